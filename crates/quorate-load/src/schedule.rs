@@ -1,6 +1,6 @@
 //! The seeded arrival process of a workload.
 //!
-//! The schedule is split into independent Poisson streams, one per pacing thread, whose sum has the workload's rate.
+//! The schedule is split into independent Poisson streams, whose sum has the workload's rate.
 //! Every stream covers all regions, so a generator that runs one region's share also knows the other regions' triggers
 //! that it must fire redundantly.
 
@@ -13,8 +13,8 @@ use rand_distr::{Exp1, Zipf};
 use crate::clock::{convert_ms_to_us, convert_seconds_to_us};
 use crate::workload::{ActionKind, Phase, Workload};
 
-/// Leaves a pacing thread and a network thread 67 us per trigger, which covers a wake-up and a write for each.
-pub(crate) const MAX_STREAM_RATE: f64 = 15_000.0;
+/// A stream is the smallest share of the load that a thread can fire.
+const MAX_STREAM_RATE: f64 = 15_000.0;
 const MAX_RETRY_DELAY_US: i64 = 2_000_000;
 const MAX_REPIN_DELAY_US: i64 = 5_000_000;
 const MAX_REDUNDANT_DELAY_US: i64 = 5_000;

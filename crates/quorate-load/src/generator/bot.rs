@@ -40,17 +40,24 @@ pub(super) fn create_options(
 
 pub(super) struct Bot {
     pub calls: Arc<CallTable>,
+    /// The thread that runs the bot's tasks.
+    pub thread_index: usize,
     client: Client,
     http: Option<Arc<HttpTransport>>,
 }
 
 impl Bot {
     /// The bot's tasks run on the current runtime.
-    pub async fn connect(options: ClientOptions, protocol: Protocol, calls: Arc<CallTable>) -> anyhow::Result<Self> {
+    pub async fn connect(
+        options: ClientOptions,
+        protocol: Protocol,
+        calls: Arc<CallTable>,
+        thread_index: usize,
+    ) -> anyhow::Result<Self> {
         let http = (protocol != Protocol::Grpc).then(|| HttpTransport::new(&options, protocol == Protocol::Http2));
         let http = http.transpose()?.map(Arc::new);
         let client = Client::connect(ClientOptions { observer: Some(calls.clone()), ..options }).await;
-        Ok(Self { calls, client: client.context("a bot cannot connect to the cluster")?, http })
+        Ok(Self { calls, thread_index, client: client.context("a bot cannot connect to the cluster")?, http })
     }
 
     pub fn get_pin_slot(&self) -> Slot {

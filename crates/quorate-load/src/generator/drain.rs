@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use super::Run;
 use super::bot::{Bot, CALL_TIMEOUT};
+use super::pacer::create_intent;
 use crate::clock::convert_seconds_to_us;
 use crate::history::{Attempt, HistoryReader, Purpose, Record};
 use crate::workload::Workload;
@@ -165,7 +166,7 @@ impl Run {
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.abandon_calls());
         self.get_history().flush();
         let work = plan_work(HistoryReader::open(&self.history_path)?, plan)?;
-        self.generator.runtimes[0].block_on(async {
+        self.generator.threads[0].runtime.block_on(async {
             self.resend_requests(work.resends, plan.resend_timeout, is_cancelled).await;
             self.reread_answers(work.rereads, plan.reread_timeout, is_cancelled).await;
         });
@@ -187,7 +188,7 @@ impl Run {
             let scheduled_at_us = self.generator.clock.get_time_us();
             let attempt = Attempt { purpose, scheduled_at_us, lag_us: 0, ..original };
             let bot = self.find_bot(attempt.region_index.into(), attempt.intent_number);
-            let response = bot.submit_request(attempt, &self.create_intent(&attempt)).await;
+            let response = bot.submit_request(attempt, &create_intent(&self.header, &self.market, &attempt)).await;
             (!response.is_final()).then_some(original)
         };
         let progressed_at = std::cell::Cell::new(Instant::now());

@@ -1,12 +1,13 @@
 //! The open-loop load generator.
 //!
 //! ```text
-//! pacing threads --fire--> bots (SDK clients on network threads) --result--> call table --> history file
+//! pacer --fire--> bots (SDK clients) --result--> call table --> history file
 //! ```
 //!
-//! A pacing thread never waits for an answer, so a slow cluster does not slow the load.
+//! Each thread runs one pacer and its own bots. A pacer never waits for an answer, so a slow cluster does not slow the load.
 
 mod bot;
+mod bot_thread;
 mod call_table;
 mod drain;
 mod http;
@@ -20,21 +21,26 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use quorate_config::ClientConfig;
+use anyhow::ensure;
+use quorate_config::{ClientConfig, Settings};
 use quorate_market::Market;
-use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
-use tokio::runtime::Runtime;
+use quorate_scheduling::get_process_cpu_count;
+use tokio::task::JoinSet;
 
 use self::bot::Bot;
+use self::bot_thread::BotThread;
 use self::pacer::Pacer;
 use crate::clock::Clock;
 use crate::history::{Header, HistorySender, HistoryWriter};
-use crate::schedule::{MAX_STREAM_RATE, SlotGrid, compute_stream_count};
+use crate::schedule::{SlotGrid, compute_burst_rate, compute_stream_count};
 use crate::workload::Workload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Triggers per second of one thread on shared CPUs. Fewer threads make larger batches and fewer wake-ups.
+const MAX_THREAD_RATE: f64 = 40_000.0;
+/// A bot has a connection to every executor, and each costs time when the pin changes.
+const MAX_THREAD_BOT_COUNT: usize = 150;
 
 /// How bots send their triggers. Pins and queries always use the SDK.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -60,18 +66,17 @@ pub struct GeneratorSettings<'a> {
 /// The bots of one process, connected to a cluster.
 pub struct Generator {
     /// By region index; empty for another generator's region.
-    bots: Vec<Vec<Bot>>,
+    bots: Vec<Vec<Arc<Bot>>>,
     clock: Clock,
     history: Arc<OnceLock<HistorySender>>,
-    /// One thread each, so that a bot's tasks never migrate.
-    runtimes: Vec<Runtime>,
+    threads: Vec<BotThread>,
 }
 
 /// A generator with an open history.
 pub struct Run {
     generator: Generator,
-    header: Header,
-    market: Market,
+    header: Arc<Header>,
+    market: Arc<Market>,
     history_path: PathBuf,
     writer: HistoryWriter,
 }
@@ -80,51 +85,54 @@ impl Generator {
     /// Returns once every bot has a pin.
     pub fn connect(settings: GeneratorSettings) -> anyhow::Result<Self> {
         let GeneratorSettings { workload, client_configs, protocol, clock } = settings;
-        quorate_testbed::raise_open_file_limit().context("cannot raise the limit on open files")?;
         let bot_count = client_configs.iter().flatten().count() * workload.load.clients_per_region;
-        let thread_count = (workload.get_peak_rate() / MAX_STREAM_RATE).max(bot_count as f64 / 150.0).ceil();
-        let cpu_count = get_process_cpu_count().unwrap_or(thread::available_parallelism()?.get());
-        let thread_count = (thread_count as usize).min(bot_count).min(cpu_count).max(1);
-        let build_runtime = |index| {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder
-                .worker_threads(1)
-                .thread_name("bot")
-                .on_thread_start(move || place_thread(Placement::Cpu(index)))
-                .enable_all()
-                .build()
-        };
-        let runtimes: Vec<_> = (0..thread_count).map(build_runtime).collect::<Result<_, _>>()?;
+        let threads: Vec<_> =
+            (0..choose_thread_count(workload, bot_count)?).map(BotThread::start).collect::<Result<_, _>>()?;
 
         let history = Arc::new(OnceLock::new());
         let mut bots = Vec::new();
         for (region_index, config) in client_configs.iter().enumerate() {
             let mut connecting = Vec::new();
             if let Some(config) = config {
-                let bot_count = workload.load.clients_per_region;
-                for runtime in runtimes.iter().cycle().skip(region_index * bot_count).take(bot_count) {
+                for bot_index in 0..workload.load.clients_per_region {
+                    let thread_index = (bots.iter().map(Vec::len).sum::<usize>() + bot_index) % threads.len();
                     let calls = call_table::CallTable::new(region_index as u8, clock, history.clone());
                     let options = bot::create_options(config, &workload.topology, region_index)?;
-                    connecting.push(runtime.spawn(Bot::connect(options, protocol, calls)));
+                    connecting.push(threads[thread_index].runtime.spawn(Bot::connect(
+                        options,
+                        protocol,
+                        calls,
+                        thread_index,
+                    )));
                 }
             }
-            let connected = runtimes[0].block_on(futures::future::try_join_all(connecting))?;
-            bots.push(connected.into_iter().collect::<anyhow::Result<Vec<_>>>()?);
+            let connected = threads[0].runtime.block_on(futures::future::try_join_all(connecting))?;
+            bots.push(connected.into_iter().map(|bot| bot.map(Arc::new)).collect::<anyhow::Result<Vec<_>>>()?);
         }
         let start = Instant::now();
         while bots.iter().flatten().any(|bot| bot.get_pin_slot() == 0) {
             ensure!(start.elapsed() < CONNECT_TIMEOUT, "no executor gave the bots a pin in {CONNECT_TIMEOUT:?}");
             thread::sleep(POLL_INTERVAL);
         }
-        Ok(Self { bots, clock, history, runtimes })
+        Ok(Self { bots, clock, history, threads })
     }
 
     pub fn start_run(self, header: Header, history_path: &Path) -> anyhow::Result<Run> {
         let writer = HistoryWriter::create(history_path, &header)?;
         self.history.get_or_init(|| writer.get_sender());
-        let market = Market::new(header.market_seed, header.workload.load.account_count as usize);
-        Ok(Run { generator: self, header, market, history_path: history_path.to_owned(), writer })
+        let market = Arc::new(Market::new(header.market_seed, header.workload.load.account_count as usize));
+        Ok(Run { generator: self, header: Arc::new(header), market, history_path: history_path.to_owned(), writer })
     }
+}
+
+/// Uses every CPU that the process was given, and otherwise as few threads as the load allows.
+fn choose_thread_count(workload: &Workload, bot_count: usize) -> anyhow::Result<usize> {
+    let slot_us = Settings::default().slot_ms as i64 * 1000;
+    let rate_thread_count = (compute_burst_rate(workload, slot_us) / MAX_THREAD_RATE).ceil() as usize;
+    let shared_thread_count = rate_thread_count.max(bot_count.div_ceil(MAX_THREAD_BOT_COUNT));
+    let thread_count =
+        get_process_cpu_count().unwrap_or(shared_thread_count.min(thread::available_parallelism()?.get()));
+    Ok(thread_count.min(compute_stream_count(workload, slot_us)).min(bot_count).max(1))
 }
 
 /// Counts since the start of a run.
@@ -158,15 +166,21 @@ impl Run {
 
     /// Fires the whole schedule, including the retries that fall after its end. Stops early if `is_cancelled` is set.
     pub fn fire_load(&self, grid: SlotGrid, is_cancelled: &AtomicBool) -> anyhow::Result<()> {
-        thread::scope(|scope| {
-            for stream_index in 0..compute_stream_count(&self.header.workload, grid.slot_us) {
-                let pacer = Pacer::new(self, grid, stream_index);
-                thread::Builder::new()
-                    .name("pacer".into())
-                    .spawn_scoped(scope, || pacer.fire_schedule(is_cancelled))?;
+        let mut pacers = JoinSet::new();
+        for (thread_index, thread) in self.generator.threads.iter().enumerate() {
+            let pacer = Pacer::new(self, thread_index);
+            pacers.spawn_on(pacer.fire_schedule(grid, thread.create_timer(self.generator.clock)), &thread.runtime);
+        }
+        while !pacers.is_empty() {
+            thread::sleep(POLL_INTERVAL);
+            if is_cancelled.load(Ordering::Relaxed) {
+                pacers.abort_all();
             }
-            Ok(())
-        })
+            if let Some(Err(error)) = pacers.try_join_next() {
+                ensure!(error.is_cancelled(), "a pacer failed: {error}");
+            }
+        }
+        Ok(())
     }
 
     /// Returns when no call is waiting, when `timeout` has passed, or when `is_cancelled` is set.
@@ -182,7 +196,7 @@ impl Run {
 
     /// Records the calls that still wait as unanswered, and closes the history.
     pub fn finish(self) -> anyhow::Result<()> {
-        drop(self.generator.runtimes);
+        drop(self.generator.threads);
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.abandon_calls());
         self.writer.finish()
     }

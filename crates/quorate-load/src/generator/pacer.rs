@@ -1,25 +1,25 @@
-//! Fires one stream of the schedule from a plain thread. `journal/load-generator.md` has the measurements.
+//! Fires one thread's streams of the schedule.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::iter::Peekable;
+use std::sync::Arc;
 
 use quorate_client::Intent;
+use quorate_market::Market;
 use quorate_protocol::Slot;
-use quorate_scheduling::{Placement, disable_timer_slack, place_thread};
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::Run;
 use super::bot::Bot;
-use crate::history::{Attempt, Purpose, RequestContent};
+use super::bot_thread::PreciseTimer;
+use crate::clock::Clock;
+use crate::history::{Attempt, Header, Purpose, RequestContent};
 use crate::schedule::{Schedule, SlotGrid, Trigger, compute_stream_count, draw_preloaded_triggers};
 
-/// Bounds the time until a cancellation is noticed. A short sleep also ends more precisely than a long one.
-const MAX_SLEEP: Duration = Duration::from_millis(20);
-
-/// A wake-up costs several times as much as a trigger. The wait counts toward the measured latency.
-const MIN_SLEEP: Duration = Duration::from_micros(150);
+/// A pacer that is behind its schedule lets the bots send and receive after this many calls.
+const MAX_PASS_CALL_COUNT: usize = 512;
 
 /// How a call chooses its pinned slot.
 #[derive(Clone, Copy)]
@@ -40,49 +40,68 @@ struct PlannedCall {
     avoided_executor: Option<usize>,
 }
 
-pub(super) struct Pacer<'a> {
-    run: &'a Run,
-    schedule: Schedule<'a>,
+pub(super) struct Pacer {
+    header: Arc<Header>,
+    market: Arc<Market>,
+    clock: Clock,
+    /// By region index: the bots on this thread, or all if it has none of them.
+    bots: Vec<Vec<Arc<Bot>>>,
     /// Retries, re-pins, redundant triggers and preloaded ids, by time, intent number and purpose.
     planned: BTreeMap<(i64, u64, Purpose), PlannedCall>,
     random: SmallRng,
-    stream_index: usize,
-    stream_count: usize,
+    thread_index: usize,
+    thread_count: usize,
 }
 
-impl<'a> Pacer<'a> {
-    pub fn new(run: &'a Run, grid: SlotGrid, stream_index: usize) -> Self {
-        let workload = &run.header.workload;
-        let mut pacer = Self {
-            run,
-            schedule: Schedule::new(workload, grid, stream_index),
-            planned: BTreeMap::new(),
-            stream_index,
-            stream_count: compute_stream_count(workload, grid.slot_us),
-            random: SmallRng::seed_from_u64(workload.seed.wrapping_add(stream_index as u64)),
+impl Pacer {
+    pub fn new(run: &Run, thread_index: usize) -> Self {
+        let select_bots = |bots: &Vec<Arc<Bot>>| {
+            let own_bots: Vec<_> = bots.iter().filter(|bot| bot.thread_index == thread_index).cloned().collect();
+            if own_bots.is_empty() { bots.clone() } else { own_bots }
         };
-        if stream_index == 0 {
-            for trigger in draw_preloaded_triggers(workload, grid) {
-                pacer.plan_call(pacer.create_call(&trigger, Purpose::Preloaded, 0));
-            }
+        Self {
+            header: run.header.clone(),
+            market: run.market.clone(),
+            clock: run.generator.clock,
+            bots: run.generator.bots.iter().map(select_bots).collect(),
+            planned: BTreeMap::new(),
+            random: SmallRng::seed_from_u64(run.header.workload.seed.wrapping_add(thread_index as u64)),
+            thread_index,
+            thread_count: run.generator.threads.len(),
         }
-        pacer
     }
 
-    pub fn fire_schedule(mut self, is_cancelled: &AtomicBool) {
-        place_thread(Placement::Cpu(self.stream_index));
-        disable_timer_slack();
-        let mut next_trigger = self.schedule.next();
-        while !is_cancelled.load(Ordering::Relaxed) {
-            let trigger_at_us = next_trigger.map(|trigger| self.run.header.origin_us + trigger.time_us);
-            let planned_at_us = self.planned.first_key_value().map(|((time_us, ..), _)| *time_us);
-            let Some(due_at_us) = trigger_at_us.into_iter().chain(planned_at_us).min() else { return };
-            let remaining = self.run.generator.clock.get_duration_until(due_at_us);
-            if !remaining.is_zero() {
-                std::thread::sleep(remaining.clamp(MIN_SLEEP, MAX_SLEEP));
-            } else if let Some(trigger) = next_trigger.filter(|_| trigger_at_us == Some(due_at_us)) {
+    pub async fn fire_schedule(mut self, grid: SlotGrid, timer: PreciseTimer) {
+        let workload = &self.header.clone().workload;
+        if self.thread_index == 0 {
+            for trigger in draw_preloaded_triggers(workload, grid) {
+                self.plan_call(self.create_call(&trigger, Purpose::Preloaded, 0));
+            }
+        }
+        let indexes = (self.thread_index..compute_stream_count(workload, grid.slot_us)).step_by(self.thread_count);
+        let mut streams: Vec<_> = indexes.map(|index| Schedule::new(workload, grid, index).peekable()).collect();
+        while let Some(due_at_us) = self.fire_due_calls(&mut streams) {
+            timer.wait_toward(due_at_us).await;
+        }
+    }
+
+    /// Returns the time of the next call, or `None` at the end of the schedule.
+    fn fire_due_calls(&mut self, streams: &mut [Peekable<Schedule>]) -> Option<i64> {
+        let now_us = self.clock.get_time_us();
+        let mut call_count = 0;
+        loop {
+            let triggers = streams
+                .iter_mut()
+                .enumerate()
+                .filter_map(|(index, stream)| Some((self.header.origin_us + stream.peek()?.time_us, Some(index))));
+            let planned = self.planned.first_key_value().map(|((time_us, ..), _)| (*time_us, None));
+            let (due_at_us, stream_index) = triggers.chain(planned).min()?;
+            if due_at_us > now_us || call_count == MAX_PASS_CALL_COUNT {
+                return Some(due_at_us);
+            }
+            call_count += 1;
+            if let Some(trigger) = stream_index.and_then(|index| streams[index].next()) {
                 self.fire_trigger(&trigger);
-                next_trigger = self.schedule.next();
             } else if let Some((_, call)) = self.planned.pop_first() {
                 self.fire_call(call);
             }
@@ -90,10 +109,10 @@ impl<'a> Pacer<'a> {
     }
 
     fn create_call(&self, trigger: &Trigger, purpose: Purpose, delay_us: i64) -> PlannedCall {
-        let scheduled_at_us = self.run.header.origin_us + trigger.time_us + delay_us;
+        let scheduled_at_us = self.header.origin_us + trigger.time_us + delay_us;
         let attempt = Attempt {
             content: RequestContent { kind: trigger.kind, account_index: trigger.account_index, pinned_slot: 0 },
-            deadline_ms: (scheduled_at_us / 1000) as u64 + u64::from(self.run.header.workload.load.window_ms),
+            deadline_ms: (scheduled_at_us / 1000) as u64 + u64::from(self.header.workload.load.window_ms),
             ..Attempt::new(purpose, trigger.intent_number, trigger.region_index, scheduled_at_us)
         };
         PlannedCall { attempt, pin_rule: PinRule::BehindDefault(0), avoided_executor: None }
@@ -133,45 +152,34 @@ impl<'a> Pacer<'a> {
         }
     }
 
-    /// Returns a random bot of the region, if possible one whose network thread shares this thread's CPU. Waking a
-    /// thread on another CPU costs more than the rest of a trigger, and a late pacing thread could not catch up.
-    fn choose_bot(&mut self, region_index: usize) -> Option<&'a Bot> {
-        let generator = &self.run.generator;
-        let bots = &generator.bots[region_index];
-        let group_count = generator.runtimes.len().min(self.stream_count).min(bots.len()).max(1);
-        // `Generator::connect` deals the bots of all regions to the network threads in turn.
-        let first_index = (self.stream_index + group_count - region_index * bots.len() % group_count) % group_count;
-        let mut group = bots.iter().skip(first_index).step_by(group_count);
-        group.nth(self.random.random_range(0..group.len().max(1)))
-    }
-
     /// Returns the pinned slot and the first executor, or `None` if another generator runs the call's region.
     fn fire_call(
         &mut self,
         PlannedCall { mut attempt, pin_rule, avoided_executor }: PlannedCall,
     ) -> Option<(Slot, Option<usize>)> {
-        let bot = self.choose_bot(usize::from(attempt.region_index))?;
+        let bot = self.bots[usize::from(attempt.region_index)].choose(&mut self.random)?;
         attempt.content.pinned_slot = match pin_rule {
             PinRule::BehindDefault(slot_count) => bot.get_pin_slot().saturating_sub(slot_count),
             PinRule::AtLeast(slot) => bot.get_pin_slot().max(slot),
             PinRule::Exactly(slot) => slot,
         };
-        let executor_count = self.run.header.workload.topology.get_executor_count();
+        let executor_count = self.header.workload.topology.get_executor_count();
         let first_executor =
             avoided_executor.map(|index| (index + self.random.random_range(1..executor_count)) % executor_count);
-        Some((attempt.content.pinned_slot, bot.fire_request(attempt, self.run.create_intent(&attempt), first_executor)))
+        Some((
+            attempt.content.pinned_slot,
+            bot.fire_request(attempt, create_intent(&self.header, &self.market, &attempt), first_executor),
+        ))
     }
 }
 
-impl Run {
-    pub(super) fn create_intent(&self, attempt: &Attempt) -> Intent {
-        let window_ms = self.header.workload.load.window_ms;
-        let action = attempt.content.to_action(&self.market);
-        Intent {
-            triggered_at_ms: Some(attempt.deadline_ms - u64::from(window_ms)),
-            window_ms,
-            pinned_slot: Some(attempt.content.pinned_slot),
-            ..Intent::new(self.header.to_intent_id(attempt), action)
-        }
+pub(super) fn create_intent(header: &Header, market: &Market, attempt: &Attempt) -> Intent {
+    let window_ms = header.workload.load.window_ms;
+    let action = attempt.content.to_action(market);
+    Intent {
+        triggered_at_ms: Some(attempt.deadline_ms - u64::from(window_ms)),
+        window_ms,
+        pinned_slot: Some(attempt.content.pinned_slot),
+        ..Intent::new(header.to_intent_id(attempt), action)
     }
 }
