@@ -21,6 +21,7 @@ mod ledger;
 mod mailbox;
 mod network;
 mod panic_hook;
+mod polling;
 mod shards;
 mod shared;
 mod startup;

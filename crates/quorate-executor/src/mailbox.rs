@@ -2,10 +2,13 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+
+use crate::clock::get_monotonic_us;
 
 /// Past this length, [`Mailbox::try_extend`] refuses. Input that cannot be refused is bounded by its source.
 const CAPACITY: usize = 200_000;
@@ -24,6 +27,8 @@ enum Signal {
 
 pub struct Mailbox<T> {
     queue: Mutex<Queue<T>>,
+    /// Lets the receiver poll without the lock.
+    has_items: AtomicBool,
     signal: Signal,
 }
 
@@ -38,7 +43,8 @@ impl<T> Mailbox<T> {
     }
 
     fn from_signal(signal: Signal) -> Self {
-        Self { queue: Mutex::new(Queue { items: Vec::new(), is_receiver_asleep: false }), signal }
+        let queue = Mutex::new(Queue { items: Vec::new(), is_receiver_asleep: false });
+        Self { queue, has_items: AtomicBool::new(false), signal }
     }
 
     pub fn push(&self, item: T) {
@@ -68,11 +74,19 @@ impl<T> Mailbox<T> {
         update(&mut queue.items);
         let must_wake = std::mem::take(&mut queue.is_receiver_asleep);
         drop(queue);
+        self.has_items.store(true, Ordering::Relaxed);
         match &self.signal {
             _ if !must_wake => {}
             Signal::Condition(condition) => drop(condition.notify_one()),
             // The only failure is a full counter, and then the receiver is being woken.
             Signal::Descriptor(descriptor) => drop(rustix::io::write(descriptor, &1_u64.to_ne_bytes())),
+        }
+    }
+
+    /// Spins until the queue may have an item, or until the monotonic clock reaches `end_us`.
+    pub fn spin_until(&self, end_us: u64) {
+        while !self.has_items.load(Ordering::Relaxed) && get_monotonic_us() < end_us {
+            (0..16).for_each(|_| std::hint::spin_loop());
         }
     }
 
@@ -89,6 +103,7 @@ impl<T> Mailbox<T> {
             }
             queue.is_receiver_asleep = false;
         }
+        self.has_items.store(false, Ordering::Relaxed);
         std::mem::swap(&mut queue.items, batch);
     }
 }

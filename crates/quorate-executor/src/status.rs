@@ -26,7 +26,7 @@ pub fn collect_status(shared: &Arc<Shared>) -> ExecutorStatus {
     };
     let is_ready = shared.is_ready.load(Ordering::Acquire);
     let log_backlog_us = shared.disk.log.get_backlog_age().as_micros() as u64;
-    let build_delay_us = shared.shards.iter().map(|handle| handle.get_build_delay_us()).max().unwrap_or(0);
+    let build_delay_us = shared.shards.get_max_build_delay_us();
     let is_slow = log_backlog_us + build_delay_us > cluster.settings.suspicion_timeout_us;
     let healthy_count = (cluster.peers - view.suspected).len() + usize::from(is_ready && !is_slow);
     ExecutorStatus {

@@ -1,5 +1,6 @@
 //! The network thread: it owns the peer socket and the coordinator, and passes messages between peers and shards.
 
+mod flush_schedule;
 mod monitor;
 mod packets;
 mod stable_period;
@@ -20,6 +21,7 @@ use quorate_transport::PeerNetwork;
 use self::monitor::Monitor;
 use self::packets::{Packet, PacketChannel};
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
+use crate::polling::PollPolicy;
 use crate::shards::{ShardBatches, ShardInput};
 use crate::shared::Shared;
 use crate::{catch_up, ledger};
@@ -27,7 +29,9 @@ use crate::{catch_up, ledger};
 /// Under load, the coordinator is advanced this often. An idle executor advances it for each heartbeat.
 const COORDINATOR_INTERVAL_US: u64 = 1_000;
 
-/// A busy network thread starts a pass at most this often. While it sleeps nobody has to wake it, and its packets and
+/// A polling network thread reads its socket this often.
+const SOCKET_POLL_INTERVAL_US: u64 = 15;
+/// A busy network thread that does not poll starts a pass at most this often. While it sleeps nobody has to wake it, and its packets and
 /// the shards' batches grow. `journal/scheduling.md` has the measurements.
 const PASS_INTERVAL_US: u64 = 200;
 /// A pass that handles this many frames and inputs counts as busy.
@@ -102,14 +106,17 @@ impl Network {
         let (mut inputs, mut packets, mut frames) = (Vec::new(), Vec::new(), Vec::new());
         quorate_scheduling::disable_timer_slack();
         self.apply_effects();
+        let mut poll_policy = PollPolicy::new(self.shared.shards.has_own_cpus());
+        let mut is_polling = false;
         loop {
-            self.shared.network.receive(&mut inputs, self.compute_timeout(), Some(self.channel.transport.as_fd()));
+            let timeout = if is_polling { Duration::ZERO } else { self.compute_timeout() };
+            self.shared.network.receive(&mut inputs, timeout, Some(self.channel.transport.as_fd()));
             if get_monotonic_us() - self.advanced_us > STALE_INPUT_US {
                 self.channel.discard_waiting_packets();
             }
             self.channel.receive(&mut packets, &mut frames);
             let now_us = get_monotonic_us();
-            let is_busy = frames.len() + inputs.len() >= BUSY_ITEM_COUNT;
+            let item_count = frames.len() + inputs.len();
             self.handle_packets(now_us, packets.drain(..), frames.drain(..));
             inputs.drain(..).for_each(|input| self.handle_input(now_us, input));
             if now_us >= self.coordinator.get_next_timeout_us().min(self.advanced_us + COORDINATOR_INTERVAL_US) {
@@ -118,12 +125,19 @@ impl Network {
             if self.is_superseded {
                 bail!("a later incarnation of this executor exists; another process may use its identity");
             }
-            self.channel.flush();
-            self.replies.drain(..).for_each(|(waiter, reply)| waiter.send_reply(reply));
-            if is_busy {
+            is_polling = poll_policy.find_poll_end_us(now_us).is_some();
+            if self.channel.flush_due_packets(if is_polling { now_us } else { u64::MAX }) {
+                self.replies.drain(..).for_each(|(waiter, reply)| waiter.send_reply(reply));
+            }
+            if is_polling {
+                self.shared.network.spin_until(now_us + SOCKET_POLL_INTERVAL_US);
+            } else if item_count >= BUSY_ITEM_COUNT {
                 std::thread::sleep(Duration::from_micros(
                     (now_us + PASS_INTERVAL_US).saturating_sub(get_monotonic_us()),
                 ));
+            }
+            if item_count > 0 {
+                poll_policy.record_work(now_us, get_monotonic_us());
             }
         }
     }
@@ -164,9 +178,12 @@ impl Network {
         match input {
             NetworkInput::Message { .. } if self.is_superseded => {}
             NetworkInput::Message { receivers, message } => {
-                self.channel.send_frame(receivers, &Frame::Message(message))
+                self.channel.send_frame(now_us, receivers, &Frame::Message(message))
             }
-            NetworkInput::Reply(waiter, reply) => self.replies.push((waiter, reply)),
+            NetworkInput::Reply(waiter, reply) => {
+                self.channel.schedule.add_reply(now_us);
+                self.replies.push((waiter, reply));
+            }
             NetworkInput::SplitVote => self.coordinator.handle_split_votes(now_us, 1),
             NetworkInput::UnknownLanding { key, slot } => {
                 self.coordinator.handle_unknown_landing(slot);
@@ -185,7 +202,7 @@ impl Network {
         while let Some((_, sequence)) = self.unsynced_records.pop_front_if(|record| record.0 <= synced_ticket) {
             self.coordinator.handle_synced(sequence);
         }
-        let build_delay_us = shared.shards.iter().map(|handle| handle.get_build_delay_us()).max().unwrap_or(0);
+        let build_delay_us = shared.shards.get_max_build_delay_us();
         let local = LocalStatus {
             wall_offset_us: measure_wall_offset_us(),
             newest_slot: shared.ledger_state.get_newest_slot(),
@@ -252,7 +269,11 @@ impl Network {
                     self.channel.set_incarnations(&incarnations);
                 }
                 Effect::SendHeartbeat { peer, heartbeat } => {
-                    self.channel.send_frame(ExecutorSet::from_index(peer), &Frame::Heartbeat(heartbeat));
+                    self.channel.send_frame(
+                        self.advanced_us,
+                        ExecutorSet::from_index(peer),
+                        &Frame::Heartbeat(heartbeat),
+                    );
                 }
                 Effect::AppendProgress { sequence, progress } => self.append_progress(sequence, progress),
                 Effect::FetchState { peer, request } => catch_up::start_fetch(&self.shared, peer, request),

@@ -4,6 +4,8 @@ use quorate_protocol::wire::{Frame, PacketCodec};
 use quorate_protocol::{Cluster, ExecutorIndex, ExecutorSet, Incarnations};
 use quorate_transport::PeerNetwork;
 
+use super::flush_schedule::FlushSchedule;
+
 /// One received packet. Its frames are the next `frame_count` of the batch.
 pub struct Packet {
     pub sender: ExecutorIndex,
@@ -15,27 +17,32 @@ pub struct PacketChannel {
     pub transport: PeerNetwork,
     codec: PacketCodec,
     peers: ExecutorSet,
+    pub schedule: FlushSchedule,
 }
 
 impl PacketChannel {
     pub fn new(transport: PeerNetwork, cluster: &Cluster) -> Self {
         let codec = PacketCodec::new(cluster.get_own_index(), cluster.members.len(), transport.get_max_payload_bytes());
-        Self { transport, codec, peers: cluster.peers }
+        Self { transport, codec, peers: cluster.peers, schedule: FlushSchedule::new(cluster) }
     }
 
     /// Puts `incarnations` on every frame from now on.
     pub fn set_incarnations(&mut self, incarnations: &Incarnations) {
-        self.flush();
+        self.flush_due_packets(u64::MAX);
         self.codec.set_incarnations(incarnations);
     }
 
-    pub fn send_frame(&mut self, receivers: ExecutorSet, frame: &Frame) {
+    pub fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame) {
+        self.schedule.add_frame(now_us, receivers, frame);
         self.codec.push_frame(receivers, frame, |receiver, packet| self.transport.send(receiver, packet));
     }
 
-    pub fn flush(&mut self) {
-        self.codec.close_packets(self.peers, |receiver, packet| self.transport.send(receiver, packet));
+    /// Sends the packets that are due at `time_us`, and returns whether no frame remains.
+    pub fn flush_due_packets(&mut self, time_us: u64) -> bool {
+        let receivers = self.schedule.take_due_peers(time_us);
+        self.codec.close_packets(receivers, |receiver, packet| self.transport.send(receiver, packet));
         self.transport.flush();
+        receivers == self.peers
     }
 
     pub fn discard_waiting_packets(&mut self) {

@@ -23,6 +23,9 @@ use self::worker::Worker;
 use crate::mailbox::Mailbox;
 use crate::shared::Shared;
 
+/// Of a process's own CPUs, the last two are left to the network thread and to I/O.
+const IO_CPU_COUNT: usize = 2;
+
 pub enum ShardInput {
     ClientRequest(Request, Waiter),
     ClientQuery {
@@ -116,6 +119,15 @@ impl Shards {
         Self::MAX_UNFINISHED_COUNT / self.0.len() as u64
     }
 
+    pub fn get_max_build_delay_us(&self) -> u64 {
+        self.iter().map(ShardHandle::get_build_delay_us).max().unwrap_or(0)
+    }
+
+    /// Returns whether each shard and the network thread has a CPU to itself.
+    pub fn has_own_cpus(&self) -> bool {
+        get_process_cpu_count().is_some_and(|cpu_count| cpu_count >= self.0.len() + IO_CPU_COUNT)
+    }
+
     pub fn get_followed_slot(&self) -> Slot {
         self.iter().map(|handle| handle.followed_slot.load(Ordering::Acquire)).min().unwrap_or(0)
     }
@@ -175,12 +187,13 @@ impl ShardBatches {
     }
 }
 
-/// Returns the number of CPUs that the shards can use. Of a process's own CPUs, the last two are left to the network
-/// thread and to I/O; of a whole machine, a quarter.
+/// Returns the number of CPUs that the shards can use. A quarter of a whole machine is left to other threads.
 pub fn get_shard_cpu_count() -> usize {
     const MAX_COUNT: usize = 8;
     let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) * 3 / 4;
-    get_process_cpu_count().map_or_else(get_machine_share, |count| count.saturating_sub(2)).clamp(1, MAX_COUNT)
+    get_process_cpu_count()
+        .map_or_else(get_machine_share, |count| count.saturating_sub(IO_CPU_COUNT))
+        .clamp(1, MAX_COUNT)
 }
 
 /// Starts the shard threads and the threads that read outcomes for them.

@@ -16,10 +16,11 @@ use super::host::ShardHost;
 use super::{ShardHandle, ShardInput};
 use crate::clock::get_monotonic_us;
 use crate::network::NetworkInput;
+use crate::polling::PollPolicy;
 use crate::shared::Shared;
 
 /// The most builds between two looks at the mailbox. A vote that completes a certificate waits for at most this many.
-const BUILD_BATCH_COUNT: usize = 8;
+const BUILD_BATCH_COUNT: usize = 4;
 /// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
 const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
@@ -27,7 +28,7 @@ const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 const BUILD_COST_US: u64 = 50;
 /// Sending ends this long before the deadline, which covers the error of cluster time.
 const DEADLINE_MARGIN_US: u64 = 1_000;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT_US: u64 = 1_000_000;
 
 pub struct Worker {
     pub shard: Shard<ShardHost>,
@@ -59,8 +60,10 @@ impl Worker {
 
     pub fn run(mut self) -> ! {
         let mut inputs = Vec::new();
+        let mut poll_policy = PollPolicy::new(self.shared.shards.has_own_cpus());
         loop {
-            self.get_handle().mailbox.receive(&mut inputs, self.compute_timeout(), None);
+            self.receive_inputs(&mut inputs, &poll_policy);
+            let start_us = (!inputs.is_empty()).then(get_monotonic_us);
             self.view = **self.shared.view.load();
             self.shard.set_view(self.view);
             self.update_time();
@@ -75,15 +78,26 @@ impl Worker {
                 self.flush();
             }
             self.publish_state();
+            if let Some(start_us) = start_us {
+                poll_policy.record_work(start_us, get_monotonic_us());
+            }
         }
     }
 
-    fn compute_timeout(&self) -> Duration {
-        if self.shard.get_build_queue_length() > 0 || !self.deferred_inputs.is_empty() {
-            return Duration::ZERO;
+    fn receive_inputs(&self, inputs: &mut Vec<ShardInput>, poll_policy: &PollPolicy) {
+        let (mailbox, now_us) = (&self.get_handle().mailbox, get_monotonic_us());
+        let mut timeout_us = self.compute_timeout_us(now_us);
+        if let Some(end_us) = poll_policy.find_poll_end_us(now_us) {
+            mailbox.spin_until(end_us.min(now_us + std::mem::take(&mut timeout_us)));
         }
-        let timeout_us = self.shard.find_next_timeout_us().map(|time_us| time_us.saturating_sub(get_monotonic_us()));
-        timeout_us.map_or(IDLE_TIMEOUT, Duration::from_micros)
+        mailbox.receive(inputs, Duration::from_micros(timeout_us), None);
+    }
+
+    fn compute_timeout_us(&self, now_us: u64) -> u64 {
+        if self.shard.get_build_queue_length() > 0 || !self.deferred_inputs.is_empty() {
+            return 0;
+        }
+        self.shard.find_next_timeout_us().map_or(IDLE_TIMEOUT_US, |time_us| time_us.saturating_sub(now_us))
     }
 
     fn update_time(&mut self) {
@@ -137,7 +151,7 @@ impl Worker {
             ShardInput::Lookup { key, stored } => self.shard.handle_lookup(key, stored.map(|outcome| *outcome)),
             ShardInput::NewSlot => self.shard.handle_new_slot(),
             ShardInput::Landings { slot, landings } => self.shard.handle_landings(slot, &landings),
-            ShardInput::Block { slot } => self.shard.handle_block(slot, &[]),
+            ShardInput::Block { slot } => self.shard.handle_block(slot),
             ShardInput::Restore(unfinished) => self.shard.restore_intent(&unfinished),
             ShardInput::Call(call) => call(self),
         }

@@ -302,15 +302,13 @@ impl<H: Host> Shard<H> {
         self.shared.build_queue.extend(waiters);
     }
 
-    /// Handles this shard's landings in the block of `slot`. The driver may omit those that are in the outcome store.
-    /// Every landing in an earlier slot is in the store or was passed before.
-    pub fn handle_block(&mut self, slot: Slot, landings: &[Landing]) {
-        self.handle_landings(slot, landings);
+    /// Reports that every landing through `slot` is in the outcome store or was passed to [`Shard::handle_landings`].
+    pub fn handle_block(&mut self, slot: Slot) {
         self.received_slot = slot;
         self.update_followed_slot();
     }
 
-    /// Handles a part of a block's landings ahead of [`Shard::handle_block`].
+    /// Handles some of this shard's landings in the block of `slot`, ahead of [`Shard::handle_block`].
     pub fn handle_landings(&mut self, slot: Slot, landings: &[Landing]) {
         for &Landing { key, signature } in landings {
             let outcome = Outcome {

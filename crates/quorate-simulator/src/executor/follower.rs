@@ -65,7 +65,7 @@ impl Process {
     }
 
     pub(super) fn start_follower(&mut self, environment: &mut Environment, followed_slot: Slot) {
-        self.shards.iter_mut().for_each(|shard| shard.handle_block(followed_slot, &[]));
+        self.shards.iter_mut().for_each(|shard| shard.handle_block(followed_slot));
         // The ledger's history before the run is empty.
         self.follower.followed_slot = Some(followed_slot.max(environment.history.ledger.get_newest_slot(0) - 1));
         let conditions = &environment.conditions[self.index];
@@ -87,7 +87,8 @@ impl Process {
                             || self.resources.borrow().disk.store.find_outcome(landing.key).is_none())
                 };
                 let landings: Vec<Landing> = environment.history.ledger.read_block(slot).filter(is_passed).collect();
-                shard.handle_block(slot, &landings);
+                shard.handle_landings(slot, &landings);
+                shard.handle_block(slot);
             }
             self.follower.followed_slot = Some(slot);
         }
