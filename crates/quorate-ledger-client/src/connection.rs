@@ -1,7 +1,7 @@
 //! The interface between an executor and a ledger.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::{IntentKey, Slot};
 
@@ -33,7 +33,9 @@ pub enum LedgerReply {
     Receipt(Receipt),
     /// The reply to a ping of this connection, so `newest_slot` was read after the connection was created.
     Pong {
+        /// Until the kernel received the pong.
         round_trip: Duration,
+        sent_at: Instant,
         newest_slot: Slot,
         ledger_time_ns: u64,
     },

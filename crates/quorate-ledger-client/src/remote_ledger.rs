@@ -11,12 +11,15 @@ use quorate_transaction::MAX_TRANSACTION_BYTES;
 
 use crate::connection::{LedgerConnection, LedgerReply, SendReport, Submission, Subscription};
 use crate::deadline_send::{SendStatus, send_before_deadline};
-use crate::socket::{DatagramSocket, ReceiveBuffers, is_icmp_error};
+use crate::socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns, is_icmp_error};
 use crate::subscription;
 use crate::wire::{Block, Datagram, Ping, SUBMISSION_BYTES, StateMessage};
 
 /// The most submissions in one system call: generic segmentation offload (GSO) takes at most 65,507 bytes.
 const MAX_SEGMENT_COUNT: usize = 65_507 / SUBMISSION_BYTES;
+/// The kernel doubles it. A write fails beyond that, so copies wait in this machine's transmit queue for at most 4 ms
+/// at 1 Gbit/s, whatever `net.core.wmem_default` is.
+const SOCKET_SEND_BUFFER_BYTES: i32 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LedgerAddresses {
@@ -49,6 +52,7 @@ impl RemoteLedger {
         };
         let socket = DatagramSocket::bind(local_address)?;
         socket.get_socket().connect(addresses.submission)?;
+        socket.set_option(libc::SOL_SOCKET, libc::SO_SNDBUF, SOCKET_SEND_BUFFER_BYTES)?;
         // The kernel splits each write into datagrams of this size.
         socket.set_option(libc::SOL_UDP, libc::UDP_SEGMENT, SUBMISSION_BYTES as i32)?;
         Ok(Self {
@@ -121,13 +125,18 @@ impl LedgerConnection for RemoteLedger {
 
     fn receive_receipts(&self, timeout: Duration, handle_reply: &mut dyn FnMut(LedgerReply)) -> io::Result<()> {
         let mut buffers = self.receive_buffers.lock().expect("a reply handler panicked");
-        self.socket.receive_datagrams(&mut buffers, timeout, |bytes, _| match Datagram::decode(bytes) {
+        self.socket.receive_datagrams(&mut buffers, timeout, |bytes, metadata| match Datagram::decode(bytes) {
             Ok(Datagram::Receipts(receipts)) => {
                 receipts.iter().for_each(|&receipt| handle_reply(LedgerReply::Receipt(receipt)));
             }
             Ok(Datagram::Pong { ping, newest_slot, ledger_time_ns }) if ping.nonce == self.ping_nonce => {
-                let round_trip = self.created_at.elapsed().saturating_sub(Duration::from_nanos(ping.sent_at_ns));
-                handle_reply(LedgerReply::Pong { round_trip, newest_slot, ledger_time_ns });
+                let elapsed = self.created_at.elapsed();
+                let sent_after = Duration::from_nanos(ping.sent_at_ns).min(elapsed);
+                let now = Duration::from_nanos(get_unix_time_ns());
+                let unread = metadata.timestamp.map_or(Duration::ZERO, |received| now.saturating_sub(received));
+                let (round_trip, sent_at) =
+                    ((elapsed - sent_after).saturating_sub(unread), self.created_at + sent_after);
+                handle_reply(LedgerReply::Pong { round_trip, sent_at, newest_slot, ledger_time_ns });
             }
             _ => {}
         })?;

@@ -34,9 +34,9 @@ impl LedgerProbe {
         self.ledger.send_ping();
         while let Some(timeout) = end.checked_duration_since(Instant::now()) {
             self.ledger.receive_receipts(timeout, &mut |reply| {
-                if let LedgerReply::Pong { round_trip, newest_slot, ledger_time_ns } = reply {
+                if let LedgerReply::Pong { sent_at, newest_slot, ledger_time_ns, .. } = reply {
                     let received_at_us = self.clock.get_time_us();
-                    let sent_at_us = received_at_us - round_trip.as_micros() as i64;
+                    let sent_at_us = received_at_us - sent_at.elapsed().as_micros() as i64;
                     let ledger_time_us = (ledger_time_ns / 1000) as i64;
                     handle_pong(ClockSample { sent_at_us, ledger_time_us, received_at_us }, newest_slot);
                 }

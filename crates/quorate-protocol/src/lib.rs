@@ -26,6 +26,7 @@ pub use rules::{
     Certificate, Close, MAX_ROUND_COUNT, Quorums, Record, Tally, UnsyncedRecord, Version, Viability, Vote,
 };
 pub use shard::{
-    CertifiedTransaction, Event, Host, Landing, LogSequence, Lookup, OutcomeSource, Shard, UnfinishedIntent,
+    CertifiedTransaction, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, OutcomeSource, Shard,
+    UnfinishedIntent,
 };
 pub use types::*;

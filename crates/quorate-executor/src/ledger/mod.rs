@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 pub use follower::start_follower;
 use parking_lot::Mutex;
 use quorate_ledger_client::Subscription;
-use quorate_protocol::Slot;
+use quorate_protocol::{LedgerDelay, Slot};
 use quorate_scheduling::Placement;
 use quorate_transaction::SlotWindow;
 
@@ -44,6 +44,7 @@ struct Pong {
 #[derive(Default)]
 pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,
+    pub delay: ArcSwap<LedgerDelay>,
     newest_pong: Mutex<Option<Pong>>,
     /// The ledger's newest slot in the first pong, plus one; zero before it.
     first_pong_slot_number: AtomicU64,

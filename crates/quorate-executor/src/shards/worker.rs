@@ -26,8 +26,6 @@ const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 /// An upper estimate of one build's cost. It tells a long queue from a short one that is old because of a stall.
 const BUILD_COST_US: u64 = 50;
-/// Sending ends this long before the deadline, which covers the error of cluster time.
-const DEADLINE_MARGIN_US: u64 = 1_000;
 const IDLE_TIMEOUT_US: u64 = 1_000_000;
 
 pub struct Worker {
@@ -66,6 +64,7 @@ impl Worker {
             let start_us = (!inputs.is_empty()).then(get_monotonic_us);
             self.view = **self.shared.view.load();
             self.shard.set_view(self.view);
+            self.shard.set_ledger_delay(**self.shared.ledger_state.delay.load());
             self.update_time();
             inputs.drain(..).for_each(|input| self.admit_input(input));
             self.handle_deferred_inputs();
@@ -180,7 +179,7 @@ impl Worker {
             let submissions = transactions.iter().map(|transaction| Submission {
                 tag: transaction.get_key(),
                 bytes: transaction.get_bytes(),
-                deadline_us: transaction.get_deadline_ms().saturating_mul(1000).saturating_sub(DEADLINE_MARGIN_US),
+                deadline_us: transaction.get_last_send_us(),
             });
             let clock_offset_us = self.view.clock_offset_us;
             let get_cluster_time_us = || get_monotonic_us().saturating_add_signed(clock_offset_us);

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::ledger_link::LedgerLink;
 use super::retry_budget::RetryBudget;
-use super::submission::ReceiptDelay;
 use super::{Event, Host, LogSequence};
 use crate::wire::{LogRecord, Message};
 use crate::{Cluster, ExecutorSet, Incarnations, IntentKey, Slot, View};
@@ -31,7 +31,7 @@ pub(super) struct SharedState {
     pub outcome_retries: RetryBudget,
     /// Until then a certificate may need every executor's vote, because a recent intent had a mismatch.
     pub mismatch_until_us: u64,
-    pub receipt_delay: ReceiptDelay,
+    pub ledger_link: LedgerLink,
     pub log_epoch: u64,
     /// The number of unfinished intents whose newest log record is from an even and from an odd epoch.
     pub epoch_intent_counts: [usize; 2],

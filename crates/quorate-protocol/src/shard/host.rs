@@ -52,7 +52,7 @@ pub trait Host {
 
     fn send_message(&mut self, receivers: ExecutorSet, message: Message);
 
-    /// Sends `transaction` to the ledger once, unless its deadline has passed by the time of the send.
+    /// Sends `transaction` to the ledger once, unless its last send time has passed by the time of the send.
     fn submit_transaction(&mut self, transaction: CertifiedTransaction);
 
     fn answer_client(&mut self, waiter: Self::Waiter, answer: Answer);

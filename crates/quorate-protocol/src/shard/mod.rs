@@ -11,6 +11,7 @@ mod exchange;
 mod finished;
 mod host;
 mod intent;
+mod ledger_link;
 mod policy;
 mod retry_budget;
 mod submission;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 pub use event::{Event, OutcomeSource};
 pub use host::{Host, Landing, LogSequence, Lookup, UnfinishedIntent};
+pub use ledger_link::LedgerDelay;
 use smallvec::SmallVec;
 pub use submission::CertifiedTransaction;
 
@@ -69,7 +71,7 @@ impl<H: Host> Shard<H> {
             voting_retries: RetryBudget::new(VOTING_RETRIES_PER_S),
             outcome_retries: RetryBudget::new(OUTCOME_RETRIES_PER_S),
             mismatch_until_us: 0,
-            receipt_delay: Default::default(),
+            ledger_link: Default::default(),
             log_epoch: 0,
             epoch_intent_counts: [0; 2],
             unfinished_count: 0,
@@ -97,6 +99,10 @@ impl<H: Host> Shard<H> {
 
     pub fn set_view(&mut self, view: View) {
         self.shared.view = view;
+    }
+
+    pub fn set_ledger_delay(&mut self, delay: LedgerDelay) {
+        self.shared.ledger_link.delay = delay;
     }
 
     /// Loads the intent if necessary, applies `update`, and marks the intent to be advanced.

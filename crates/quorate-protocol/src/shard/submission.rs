@@ -5,14 +5,11 @@ use smallvec::SmallVec;
 
 use super::candidate::Candidate;
 use super::context::{Backoff, Context};
+use super::ledger_link::{CopyKind, MAX_IDLE_MARGIN_US};
 use super::voting::Voting;
 use super::{Event, Host};
 use crate::{Certificate, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
 
-/// The time between one submitter's expected receipt and the next one's send follows the ledger's recent delay within
-/// this range. Otherwise a slow ledger would get every copy, and get slower.
-const MIN_STAGGER_US: u64 = 5_000;
-const MAX_STAGGER_US: u64 = 20_000;
 /// A submitter yields to a peer that precedes it in the tie order unless that peer's copy arrives this much later...
 const YIELD_TOLERANCE_US: u64 = 2_000;
 /// ...and to any other peer only if its copy arrives this much earlier. Submitters predict arrivals with different
@@ -21,40 +18,24 @@ const OVERTAKE_MARGIN_US: u64 = 4_500;
 /// A vote is overdue this long after its predicted arrival.
 const VOTE_MARGIN_US: u64 = 5_000;
 /// A backup sends at least this long before its copy would arrive late.
-const LAST_SEND_MARGIN_US: u64 = 30_000;
-
-/// The moving average of the time from a first send to its receipt, less the round trip.
-#[derive(Default)]
-pub(super) struct ReceiptDelay(u64);
-
-impl ReceiptDelay {
-    const SAMPLE_COUNT: u64 = 64;
-
-    fn add_sample(&mut self, delay_us: u64) {
-        self.0 = (self.0 * (Self::SAMPLE_COUNT - 1) + delay_us.min(MAX_STAGGER_US)) / Self::SAMPLE_COUNT;
-    }
-
-    fn get_stagger_us(&self) -> u64 {
-        (2 * self.0).clamp(MIN_STAGGER_US, MAX_STAGGER_US)
-    }
-}
+const LAST_SEND_MARGIN_US: u64 = MAX_IDLE_MARGIN_US + 2_000;
 
 /// Bytes that this executor built and that have a certificate. Nothing else can be submitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertifiedTransaction {
     key: IntentKey,
     bytes: Bytes,
-    deadline_ms: u64,
+    last_send_us: u64,
 }
 
 impl CertifiedTransaction {
-    fn new(certificate: &Certificate, candidate: &Candidate, deadline_ms: u64) -> Option<Self> {
+    fn new(certificate: &Certificate, candidate: &Candidate, last_send_us: u64) -> Option<Self> {
         let is_certified = candidate.get_version()?.has_same_bytes(&certificate.version);
         let bytes = candidate.get_transaction()?.bytes.clone();
         (is_certified && !candidate.request.flags.is_dry_run).then_some(Self {
             key: candidate.request.key,
             bytes,
-            deadline_ms,
+            last_send_us,
         })
     }
 
@@ -66,28 +47,38 @@ impl CertifiedTransaction {
         &self.bytes
     }
 
-    /// Returns the deadline in cluster time.
-    pub fn get_deadline_ms(&self) -> u64 {
-        self.deadline_ms
+    /// Returns the last cluster time at which a send is predicted to arrive before the deadline, with a margin.
+    pub fn get_last_send_us(&self) -> u64 {
+        self.last_send_us
     }
+}
+
+/// When this executor sends its own first copy.
+#[derive(Clone, Copy)]
+struct SendPlan {
+    kind: CopyKind,
+    /// The time for a link without a queue. A queue delays the earlier copies' receipts, and so this copy too...
+    earliest_us: u64,
+    /// ...up to this time.
+    latest_us: u64,
 }
 
 pub(super) struct Submission {
     pub certificate: Certificate,
-    /// The time of the first send, once this executor has the certified bytes.
-    send_us: Option<u64>,
-    is_sent: bool,
+    /// Set once this executor has the certified bytes.
+    plan: Option<SendPlan>,
+    first_sent_us: Option<u64>,
     resend: Backoff,
 }
 
 impl Submission {
     pub fn new(certificate: Certificate) -> Self {
-        Self { certificate, send_us: None, is_sent: false, resend: Backoff::default() }
+        Self { certificate, plan: None, first_sent_us: None, resend: Backoff::default() }
     }
 
     /// Returns whether this executor can finish the intent without its peers.
     pub fn is_planned(&self) -> bool {
-        self.send_us.is_some()
+        self.plan.is_some()
     }
 }
 
@@ -97,8 +88,8 @@ impl Voting {
         let (candidate, certificate) = self.find_certified_candidate()?;
         let settings = &context.shared.cluster.settings;
         let expected_us =
-            self.submission.as_ref()?.send_us?.saturating_add(2 * settings.ledger_delays_us[settings.own_index]);
-        context.shared.receipt_delay.add_sample(context.now_us.saturating_sub(expected_us));
+            self.submission.as_ref()?.first_sent_us?.saturating_add(2 * settings.ledger_delays_us[settings.own_index]);
+        context.shared.ledger_link.add_receipt_sample(context.now_us.saturating_sub(expected_us));
         candidate.to_outcome(slot, certificate.voters)
     }
 
@@ -111,29 +102,39 @@ impl Voting {
         Some((self.candidates.iter().find(is_certified)?, certificate))
     }
 
-    /// Sends the certified bytes when it is this executor's turn, and again for as long as no receipt arrives.
+    /// Sends the certified bytes when it is this executor's turn, and again for as long as no receipt arrives. A copy
+    /// that would arrive late, or for which the link has no room, is left to the next repetition.
     pub fn advance_submission<H: Host>(&mut self, context: &mut Context<H>, deadline_ms: u64) {
         let Some((candidate, &certificate)) = self.find_certified_candidate() else { return };
-        let planned_us = self.submission.as_ref().and_then(|submission| submission.send_us);
-        let send_us = planned_us.unwrap_or_else(|| self.plan_send_us(context, &certificate, deadline_ms));
-        let transaction =
-            context.poll_timer(send_us).then(|| CertifiedTransaction::new(&certificate, candidate, deadline_ms));
-        let Some(submission) = &mut self.submission else { return };
-        submission.send_us = Some(send_us);
-        let Some(transaction) = transaction.flatten() else { return };
-        let is_resend_due = submission.resend.poll(context, |context| {
-            let settings = &context.shared.cluster.settings;
-            2 * settings.ledger_delays_us[settings.own_index] + 2 * context.shared.receipt_delay.get_stagger_us()
+        let Some(&Submission { plan, first_sent_us, .. }) = self.submission.as_ref() else { return };
+        let plan = plan.unwrap_or_else(|| {
+            context.shared.ledger_link.count_certificate();
+            self.plan_send(context, &certificate, deadline_ms)
         });
-        if (is_resend_due || !submission.is_sent) && context.shared.view.is_clock_bounded {
-            submission.is_sent = true;
+        let (link, settings) = (&context.shared.ledger_link, &context.shared.cluster.settings);
+        let kind = if first_sent_us.is_some() { CopyKind::Repeat } else { plan.kind };
+        let one_way_us = settings.ledger_delays_us[settings.own_index].max(link.delay.round_trip_us / 2);
+        let last_send_us = deadline_ms.saturating_mul(1000).saturating_sub(one_way_us + link.compute_margin_us(kind));
+        let resend_interval_us = 2 * one_way_us + link.delay.queue_us + 2 * link.get_stagger_us();
+        let send_us = (plan.earliest_us + link.delay.queue_us).min(plan.latest_us);
+        let is_turn = first_sent_us.is_some() || context.poll_timer(send_us);
+        let transaction = is_turn.then(|| CertifiedTransaction::new(&certificate, candidate, last_send_us));
+        let Some(submission) = &mut self.submission else { return };
+        submission.plan = Some(plan);
+        let Some(transaction) = transaction.flatten() else { return };
+        let is_due = submission.resend.poll(context, |_| resend_interval_us) || first_sent_us.is_none();
+        let view = &context.shared.view;
+        let is_in_time =
+            view.is_clock_bounded && context.now_us.saturating_add_signed(view.clock_offset_us) <= last_send_us;
+        if is_due && is_in_time && context.shared.ledger_link.try_admit_copy(kind) {
+            submission.first_sent_us.get_or_insert(context.now_us);
             context.report_event(Event::Sent);
             context.host.submit_transaction(transaction);
         }
     }
 
-    /// Returns the present if no peer's copy is predicted to arrive first, else the time at which its receipt is overdue.
-    fn plan_send_us<H: Host>(&self, context: &Context<H>, certificate: &Certificate, deadline_ms: u64) -> u64 {
+    /// Plans for the present if no peer's copy is predicted to arrive first, else for when its receipt is overdue.
+    fn plan_send<H: Host>(&self, context: &Context<H>, certificate: &Certificate, deadline_ms: u64) -> SendPlan {
         let (cluster, now_us) = (&context.shared.cluster, context.now_us);
         let (own_index, ledger_delays_us) = (cluster.get_own_index(), &cluster.settings.ledger_delays_us);
         let vote_times_us = self.predict_vote_times_us(context, certificate);
@@ -163,16 +164,16 @@ impl Voting {
             }
         }
         if earlier_count == 0 {
-            return now_us;
+            return SendPlan { kind: CopyKind::First, earliest_us: now_us, latest_us: now_us };
         }
-        let backup_us = receipt_us + earlier_count * context.shared.receipt_delay.get_stagger_us();
+        let earliest_us = receipt_us + earlier_count * context.shared.ledger_link.get_stagger_us();
         // A quorum of earlier submitters includes a healthy one, so this executor need not send on speculation.
-        if earlier_count >= cluster.get_quorum_size() as u64 {
-            return backup_us;
-        }
-        let last_send_us =
-            context.to_monotonic_us(deadline_ms).saturating_sub(ledger_delays_us[own_index] + LAST_SEND_MARGIN_US);
-        backup_us.min(last_send_us)
+        let latest_us = if earlier_count >= cluster.get_quorum_size() as u64 {
+            u64::MAX
+        } else {
+            context.to_monotonic_us(deadline_ms).saturating_sub(ledger_delays_us[own_index] + LAST_SEND_MARGIN_US)
+        };
+        SendPlan { kind: CopyKind::Repeat, earliest_us, latest_us }
     }
 
     /// Returns when each executor sent, or is expected to send, its vote for the certified version.

@@ -6,7 +6,6 @@ use rand::Rng;
 
 use super::host::Output;
 use super::{Input, Process};
-use crate::MS;
 use crate::client::{ClientEvent, send_to_client};
 use crate::environment::Environment;
 use crate::history::GivenAnswer;
@@ -80,7 +79,7 @@ impl Process {
                 Output::Transaction(certified) => {
                     let cluster_time_us =
                         self.now_us.saturating_add_signed(self.coordinator.get_view().clock_offset_us);
-                    if cluster_time_us < certified.get_deadline_ms() * MS {
+                    if cluster_time_us <= certified.get_last_send_us() {
                         let transaction = Transaction::from_bytes(certified.get_bytes());
                         environment.send_transaction(self.id, transaction, self.contact_times_us);
                     }

@@ -1,0 +1,119 @@
+//! What a shard knows of its link to the ledger, and what follows for the timing and the number of its copies.
+//! `journal/separate-machines.md` has the measurements.
+
+/// The time between one submitter's expected receipt and the next one's send follows the ledger's recent delay within
+/// this range. Otherwise a slow ledger would get every copy, and get slower.
+const MIN_STAGGER_US: u64 = 5_000;
+const MAX_STAGGER_US: u64 = 20_000;
+const RECEIPT_SAMPLE_COUNT: u64 = 64;
+/// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
+/// preemption inside the system call.
+const FIRST_MARGIN_US: u64 = 3_000;
+const REPEAT_MARGIN_US: u64 = 8_000;
+/// The link is congested while its peak queue delay exceeds this.
+const CONGESTION_DELAY_US: u64 = 20_000;
+/// The largest margin of a repeated copy on a link whose queue is empty at present.
+pub(super) const MAX_IDLE_MARGIN_US: u64 = REPEAT_MARGIN_US + CONGESTION_DELAY_US;
+/// A congested link gets one repeated copy from each executor per this many certificates...
+const CERTIFICATES_PER_REPEAT: u64 = 16;
+/// ...after a burst of this many from each shard.
+const REPEAT_BURST_COUNT: u64 = 128;
+
+/// The measured delay of the link to the ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LedgerDelay {
+    /// The round trip with empty queues.
+    pub round_trip_us: u64,
+    /// The time by which the present round trip exceeds `round_trip_us`.
+    pub queue_us: u64,
+    /// The recent maximum of `queue_us`.
+    pub peak_queue_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum CopyKind {
+    /// The copy that is predicted to arrive before any other.
+    First,
+    /// A backup or a resend, which is needed only if an earlier copy was lost.
+    Repeat,
+}
+
+#[derive(Default)]
+pub(super) struct LedgerLink {
+    pub delay: LedgerDelay,
+    /// The moving average of the time from a first send to its receipt, less the round trip.
+    receipt_delay_us: u64,
+    /// The number of certificates that pay for the repeated copies so far.
+    repeat_debt: u64,
+}
+
+impl LedgerLink {
+    pub fn add_receipt_sample(&mut self, delay_us: u64) {
+        let sum_us = self.receipt_delay_us * (RECEIPT_SAMPLE_COUNT - 1) + delay_us.min(MAX_STAGGER_US);
+        self.receipt_delay_us = sum_us / RECEIPT_SAMPLE_COUNT;
+    }
+
+    pub fn get_stagger_us(&self) -> u64 {
+        (2 * self.receipt_delay_us).clamp(MIN_STAGGER_US, MAX_STAGGER_US)
+    }
+
+    /// Returns the time beyond the one-way delay that a copy needs before its deadline. A queue may still be growing,
+    /// so it counts more than once.
+    pub fn compute_margin_us(&self, kind: CopyKind) -> u64 {
+        let (queue_us, variation_us) = (self.delay.queue_us, self.delay.peak_queue_us.min(CONGESTION_DELAY_US));
+        match kind {
+            CopyKind::First => FIRST_MARGIN_US + (queue_us + queue_us / 2).max(variation_us / 4),
+            CopyKind::Repeat => REPEAT_MARGIN_US + (2 * queue_us).max(variation_us),
+        }
+    }
+
+    pub fn count_certificate(&mut self) {
+        self.repeat_debt = self.repeat_debt.saturating_sub(1);
+    }
+
+    /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
+    pub fn try_admit_copy(&mut self, kind: CopyKind) -> bool {
+        if kind == CopyKind::First || self.delay.peak_queue_us <= CONGESTION_DELAY_US {
+            return true;
+        }
+        let debt = self.repeat_debt + CERTIFICATES_PER_REPEAT;
+        let is_admitted = debt <= REPEAT_BURST_COUNT * CERTIFICATES_PER_REPEAT;
+        if is_admitted {
+            self.repeat_debt = debt;
+        }
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_link(queue_us: u64, peak_queue_us: u64) -> LedgerLink {
+        LedgerLink { delay: LedgerDelay { round_trip_us: 2_000, queue_us, peak_queue_us }, ..LedgerLink::default() }
+    }
+
+    fn count_admitted_copies(link: &mut LedgerLink, kind: CopyKind) -> u64 {
+        (0..1_000).filter(|_| link.try_admit_copy(kind)).count() as u64
+    }
+
+    #[test]
+    fn only_repeats_on_a_congested_link_are_limited() {
+        assert_eq!(count_admitted_copies(&mut create_link(0, 5_000), CopyKind::Repeat), 1_000);
+        let mut link = create_link(0, 30_000);
+        assert_eq!(count_admitted_copies(&mut link, CopyKind::Repeat), REPEAT_BURST_COUNT);
+        assert_eq!(count_admitted_copies(&mut link, CopyKind::First), 1_000);
+        (0..3 * CERTIFICATES_PER_REPEAT).for_each(|_| link.count_certificate());
+        assert_eq!(count_admitted_copies(&mut link, CopyKind::Repeat), 3);
+    }
+
+    #[test]
+    fn margin_exceeds_the_present_queue_and_forgets_most_of_a_past_one() {
+        let congested = create_link(60_000, 60_000);
+        assert!(congested.compute_margin_us(CopyKind::First) > 60_000);
+        assert!(congested.compute_margin_us(CopyKind::Repeat) > congested.compute_margin_us(CopyKind::First));
+        let drained = create_link(0, 500_000);
+        assert_eq!(drained.compute_margin_us(CopyKind::Repeat), MAX_IDLE_MARGIN_US);
+        assert!(drained.compute_margin_us(CopyKind::First) < 10_000);
+    }
+}
