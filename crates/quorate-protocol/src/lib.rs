@@ -26,7 +26,7 @@ pub use rules::{
     Certificate, Close, MAX_ROUND_COUNT, Quorums, Record, Tally, UnsyncedRecord, Version, Viability, Vote,
 };
 pub use shard::{
-    CertifiedTransaction, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, OutcomeSource, Shard,
-    UnfinishedIntent,
+    CertifiedTransaction, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, OutcomeSource, PREFETCH_BATCH_COUNT,
+    Shard, UnfinishedIntent,
 };
 pub use types::*;

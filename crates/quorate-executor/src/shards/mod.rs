@@ -61,6 +61,16 @@ pub enum ShardInput {
 }
 
 impl ShardInput {
+    /// Returns the prefix of the intent, if the input is for one that is probably in memory.
+    fn find_prefix(&self) -> Option<KeyPrefix> {
+        match self {
+            Self::Message { message: Message::Request { .. }, .. } => None,
+            Self::Message { message, .. } => Some(message.get_prefix()),
+            Self::Receipt { key, .. } => Some(key.to_prefix()),
+            _ => None,
+        }
+    }
+
     /// Drops input for which there is no room. A client is told so; a peer repeats its message.
     pub fn reject(self) {
         if let Self::ClientRequest(_, waiter) | Self::ClientQuery { waiter, .. } = self {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_gateway::Reply;
 use quorate_ledger_client::Submission;
 use quorate_protocol::wire::Message;
-use quorate_protocol::{LogSequence, Shard, View};
+use quorate_protocol::{LogSequence, PREFETCH_BATCH_COUNT, Shard, View};
 use quorate_storage::Ticket;
 
 use super::deferred::DeferredInputs;
@@ -66,7 +66,7 @@ impl Worker {
             self.shard.set_view(self.view);
             self.shard.set_ledger_delay(**self.shared.ledger_state.delay.load());
             self.update_time();
-            inputs.drain(..).for_each(|input| self.admit_input(input));
+            self.admit_inputs(&mut inputs);
             self.handle_deferred_inputs();
             self.shard.advance();
             // Requests and certified bytes go out before the builds, which are slow.
@@ -103,6 +103,16 @@ impl Worker {
         let now_us = get_monotonic_us();
         self.shard.set_time(now_us);
         self.shard.host.time_us = now_us.saturating_add_signed(self.view.clock_offset_us);
+    }
+
+    fn admit_inputs(&mut self, inputs: &mut Vec<ShardInput>) {
+        let mut inputs = inputs.drain(..);
+        while inputs.len() > 0 {
+            self.shard.prefetch_intents(
+                inputs.as_slice().iter().take(PREFETCH_BATCH_COUNT).filter_map(ShardInput::find_prefix),
+            );
+            inputs.by_ref().take(PREFETCH_BATCH_COUNT).for_each(|input| self.admit_input(input));
+        }
     }
 
     fn admit_input(&mut self, input: ShardInput) {

@@ -13,6 +13,7 @@ mod host;
 mod intent;
 mod ledger_link;
 mod policy;
+mod prefetch;
 mod retry_budget;
 mod submission;
 mod table;
@@ -26,6 +27,7 @@ pub use host::{Host, Landing, LogSequence, Lookup, UnfinishedIntent};
 pub use ledger_link::LedgerDelay;
 use smallvec::SmallVec;
 pub use submission::CertifiedTransaction;
+pub use table::PREFETCH_BATCH_COUNT;
 
 use self::candidate::Candidate;
 use self::compact::{CompactContent, CompactMessage, EarlyMessages};
@@ -36,7 +38,8 @@ use self::table::IntentTable;
 use self::timer_wheel::{Tick, TimerWheel};
 use crate::wire::{KeyHead, Message};
 use crate::{
-    Cluster, ExecutorIndex, ExecutorSet, Incarnations, IntentKey, Outcome, OutcomeStatus, Request, Slot, View,
+    Cluster, ExecutorIndex, ExecutorSet, Incarnations, IntentKey, KeyPrefix, Outcome, OutcomeStatus, Request, Slot,
+    View,
 };
 
 /// Enough to repair what the transport's redundancy leaves. One repetition costs the cluster as much as five intents.
@@ -103,6 +106,11 @@ impl<H: Host> Shard<H> {
 
     pub fn set_ledger_delay(&mut self, delay: LedgerDelay) {
         self.shared.ledger_link.delay = delay;
+    }
+
+    /// Announces input for the intents with `prefixes`, of which there should be at most [`PREFETCH_BATCH_COUNT`].
+    pub fn prefetch_intents(&self, prefixes: impl Iterator<Item = KeyPrefix>) {
+        self.intents.prefetch(prefixes);
     }
 
     /// Loads the intent if necessary, applies `update`, and marks the intent to be advanced.
@@ -280,6 +288,8 @@ impl<H: Host> Shard<H> {
     /// Reports that every append through `sequence` is durable.
     pub fn handle_synced(&mut self, sequence: LogSequence) {
         self.shared.synced_sequence = sequence;
+        let synced = self.shared.sync_waiters.iter().take_while(|waiter| waiter.0 <= sequence);
+        self.intents.prefetch(synced.map(|waiter| waiter.1.to_prefix()).take(4 * PREFETCH_BATCH_COUNT));
         while let Some((_, key)) = self.shared.sync_waiters.pop_front_if(|waiter| waiter.0 <= sequence) {
             self.update_loaded_intent(key, |_, _| true);
         }
@@ -367,10 +377,13 @@ impl<H: Host> Shard<H> {
         self.early_messages.expire(self.now_us, |prefix, senders| {
             self.host.send_message(senders, Message::PrefixQuery { prefix });
         });
-        self.timers.expire(self.now_us, |tick, key| {
-            if let Some(intent) = self.intents.get_mut(key).filter(|intent| intent.wake_tick == tick) {
-                intent.wake_tick = Tick::MAX;
-                mark_dirty(&mut self.dirty_keys, key, intent);
+        self.timers.expire(self.now_us, |tick, keys| {
+            self.intents.prefetch(keys.iter().map(|key| key.to_prefix()));
+            for &key in keys {
+                if let Some(intent) = self.intents.get_mut(key).filter(|intent| intent.wake_tick == tick) {
+                    intent.wake_tick = Tick::MAX;
+                    mark_dirty(&mut self.dirty_keys, key, intent);
+                }
             }
         });
         for key in self.dirty_keys.drain(..) {

@@ -1,9 +1,14 @@
 //! The intents of a shard, by key and by key prefix.
 
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 
-use super::intent::Intent;
+use super::intent::{Intent, Stage};
+use super::prefetch::prefetch_value;
 use crate::{IntentKey, KeyPrefix};
+
+/// A batch of this many intents fits in the first-level cache.
+pub const PREFETCH_BATCH_COUNT: usize = 16;
 
 /// Hashes only the prefix, so that a compact message finds its intent.
 pub(super) struct IntentTable<W>(HashTable<(IntentKey, Box<Intent<W>>)>);
@@ -30,6 +35,18 @@ impl<W> IntentTable<W> {
 
     pub fn iter_keys(&self, prefix: KeyPrefix) -> impl Iterator<Item = IntentKey> {
         self.0.iter_hash(hash_prefix(prefix)).map(|entry| entry.0).filter(move |key| key.to_prefix() == prefix)
+    }
+
+    /// Starts to load the intents with `prefixes` into the cache.
+    pub fn prefetch(&self, prefixes: impl Iterator<Item = KeyPrefix>) {
+        let find_intent = |prefix| self.0.find(hash_prefix(prefix), |entry| entry.0.to_prefix() == prefix);
+        let intents: SmallVec<[&Intent<W>; PREFETCH_BATCH_COUNT]> =
+            prefixes.filter_map(find_intent).map(|entry| &*entry.1).inspect(|intent| prefetch_value(*intent)).collect();
+        for intent in intents {
+            if let Stage::Voting(voting) = &intent.stage {
+                prefetch_value(&**voting);
+            }
+        }
     }
 
     pub fn remove(&mut self, key: IntentKey) {

@@ -35,13 +35,13 @@ impl TimerWheel {
         ticks.find(|tick| !self.buckets[(tick % BUCKET_COUNT) as usize].is_empty()).map(|tick| tick * BUCKET_US)
     }
 
-    /// Removes the entries that are due at `now_us` and passes them to `on_expiry`.
-    pub fn expire(&mut self, now_us: u64, mut on_expiry: impl FnMut(Tick, IntentKey)) {
+    /// Removes the entries that are due at `now_us` and passes them to `on_expiry`, by tick.
+    pub fn expire(&mut self, now_us: u64, mut on_expiry: impl FnMut(Tick, &[IntentKey])) {
         let end_tick = now_us / BUCKET_US + 1;
         while self.entry_count > 0 && self.next_tick < end_tick {
             let bucket = std::mem::take(&mut self.buckets[(self.next_tick % BUCKET_COUNT) as usize]);
             self.entry_count -= bucket.len();
-            bucket.into_iter().for_each(|key| on_expiry(self.next_tick, key));
+            on_expiry(self.next_tick, &bucket);
             self.next_tick += 1;
         }
         self.next_tick = self.next_tick.max(end_tick);
