@@ -61,6 +61,8 @@ struct SendPlan {
     earliest_us: u64,
     /// ...up to this time.
     latest_us: u64,
+    /// When a vote on which the earlier copies may depend is overdue. The plan is made again then.
+    review_us: u64,
 }
 
 pub(super) struct Submission {
@@ -107,10 +109,16 @@ impl Voting {
     pub fn advance_submission<H: Host>(&mut self, context: &mut Context<H>, deadline_ms: u64) {
         let Some((candidate, &certificate)) = self.find_certified_candidate() else { return };
         let Some(&Submission { plan, first_sent_us, .. }) = self.submission.as_ref() else { return };
-        let plan = plan.unwrap_or_else(|| {
+        let mut plan = plan.unwrap_or_else(|| {
             context.shared.ledger_link.count_certificate();
             self.plan_send(context, &certificate, deadline_ms)
         });
+        if first_sent_us.is_none() && plan.review_us < plan.earliest_us && context.poll_timer(plan.review_us) {
+            let reviewed = self.plan_send(context, &certificate, deadline_ms);
+            let is_earlier = reviewed.earliest_us < plan.earliest_us;
+            plan = if is_earlier { reviewed } else { SendPlan { review_us: reviewed.review_us, ..plan } };
+            context.poll_timer(plan.review_us);
+        }
         let (link, settings) = (&context.shared.ledger_link, &context.shared.cluster.settings);
         let kind = if first_sent_us.is_some() { CopyKind::Repeat } else { plan.kind };
         let one_way_us = settings.ledger_delays_us[settings.own_index].max(link.delay.round_trip_us / 2);
@@ -137,7 +145,7 @@ impl Voting {
     fn plan_send<H: Host>(&self, context: &Context<H>, certificate: &Certificate, deadline_ms: u64) -> SendPlan {
         let (cluster, now_us) = (&context.shared.cluster, context.now_us);
         let (own_index, ledger_delays_us) = (cluster.get_own_index(), &cluster.settings.ledger_delays_us);
-        let vote_times_us = self.predict_vote_times_us(context, certificate);
+        let (vote_times_us, review_us) = self.predict_vote_times_us(context, certificate);
         let own_arrival_us = now_us + ledger_delays_us[own_index];
         // The key spreads equal submitters evenly; its first bytes select the shard, so another byte is used.
         let get_tie_order = |index: ExecutorIndex| (ledger_delays_us[index], context.key.0[8 + index], index);
@@ -164,7 +172,7 @@ impl Voting {
             }
         }
         if earlier_count == 0 {
-            return SendPlan { kind: CopyKind::First, earliest_us: now_us, latest_us: now_us };
+            return SendPlan { kind: CopyKind::First, earliest_us: now_us, latest_us: now_us, review_us };
         }
         let earliest_us = receipt_us + earlier_count * context.shared.ledger_link.get_stagger_us();
         // A quorum of earlier submitters includes a healthy one, so this executor need not send on speculation.
@@ -173,15 +181,16 @@ impl Voting {
         } else {
             context.to_monotonic_us(deadline_ms).saturating_sub(ledger_delays_us[own_index] + LAST_SEND_MARGIN_US)
         };
-        SendPlan { kind: CopyKind::Repeat, earliest_us, latest_us }
+        SendPlan { kind: CopyKind::Repeat, earliest_us, latest_us, review_us }
     }
 
-    /// Returns when each executor sent, or is expected to send, its vote for the certified version.
+    /// Returns when each executor sent, or is expected to send, its vote for the certified version, and when the first
+    /// of the expected votes is overdue here.
     fn predict_vote_times_us<H: Host>(
         &self,
         context: &Context<H>,
         certificate: &Certificate,
-    ) -> SmallVec<[(ExecutorIndex, u64); MAX_EXECUTOR_COUNT]> {
+    ) -> (SmallVec<[(ExecutorIndex, u64); MAX_EXECUTOR_COUNT]>, u64) {
         let (cluster, own_index) = (&context.shared.cluster, context.shared.cluster.get_own_index());
         let voters = self.tally.find_voters(certificate.round, &certificate.version);
         let get_sent_us =
@@ -190,13 +199,17 @@ impl Voting {
         let decided = self.tally.get_authors().filter(|author| self.tally.get_round_count(author) > certificate.round);
         let unreadable: ExecutorSet = self.unmatched_messages.iter().map(|message| message.sender).collect();
         let undecided = cluster.peers - decided - self.tally.get_closed() - unreadable - context.shared.view.suspected;
+        let mut first_overdue_us = u64::MAX;
         for peer in undecided.iter() {
             // A request travels with the first votes.
             let sent_us = voters.iter().map(|voter| get_sent_us(voter) + cluster.get_delay_us(voter, peer)).min();
-            let is_expected =
-                |sent_us: &u64| sent_us + cluster.get_delay_us(peer, own_index) + VOTE_MARGIN_US > context.now_us;
-            times_us.extend(sent_us.filter(is_expected).map(|sent_us| (peer, sent_us)));
+            let Some(sent_us) = sent_us else { break };
+            let overdue_us = sent_us + cluster.get_delay_us(peer, own_index) + VOTE_MARGIN_US;
+            if overdue_us > context.now_us {
+                times_us.push((peer, sent_us));
+                first_overdue_us = first_overdue_us.min(overdue_us);
+            }
         }
-        times_us
+        (times_us, first_overdue_us)
     }
 }
