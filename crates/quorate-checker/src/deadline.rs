@@ -30,23 +30,30 @@ pub(crate) enum Timeliness {
 
 pub(crate) fn classify_send(index: &FaultIndex, arrival: &Arrival, link_delay_us: i64, deadline_us: i64) -> Timeliness {
     let (sender, sent_at_us) = (usize::from(arrival.sender), arrival.time_us - link_delay_us);
-    if sent_at_us - deadline_us <= LATE_SEND_MARGIN_US {
+    let is_in_time = |time_us: i64| time_us - deadline_us <= LATE_SEND_MARGIN_US;
+    // A stall can move an arrival past the end of the fault that delayed it, so the stall is subtracted first.
+    let compute_injected_us = |stall_us: i64| {
+        compute_injected_delay_us(index, Interval { start_us: sent_at_us - stall_us, end_us: arrival.time_us })
+    };
+    if is_in_time(sent_at_us) {
         return Timeliness::InTime;
     }
-    let injected_us = compute_injected_delay_us(index, sent_at_us);
-    let lateness_us = sent_at_us - injected_us - deadline_us;
-    if lateness_us <= LATE_SEND_MARGIN_US {
+    let injected_us = compute_injected_us(0);
+    if is_in_time(sent_at_us - injected_us) {
         return Timeliness::InTime;
     }
-    if lateness_us - index.find_stall_us(arrival.time_us) <= LATE_SEND_MARGIN_US {
+    let stall_us = index.find_stall_us(arrival.time_us);
+    let earliest_send_us = sent_at_us - stall_us - compute_injected_us(stall_us);
+    if is_in_time(earliest_send_us) {
         return Timeliness::Stalled;
     }
+    let lateness_us = sent_at_us - injected_us - deadline_us;
     let mut pauses =
         index.faults.iter().filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(sender));
     let interrupting_pause = pauses.find(|pause| {
         let resume = Interval { start_us: pause.certain.end_us, end_us: pause.possible.end_us + RESUME_MARGIN_US };
-        let send = Interval { start_us: sent_at_us - injected_us, end_us: sent_at_us + LATE_SEND_MARGIN_US };
-        pause.possible.start_us <= deadline_us + LATE_SEND_MARGIN_US && resume.overlaps(send)
+        let send = Interval { start_us: earliest_send_us, end_us: sent_at_us + LATE_SEND_MARGIN_US };
+        is_in_time(pause.possible.start_us) && resume.overlaps(send)
     });
     match interrupting_pause {
         Some(pause) => Timeliness::Paused { fault_index: pause.index, lateness_us },
@@ -54,8 +61,8 @@ pub(crate) fn classify_send(index: &FaultIndex, arrival: &Arrival, link_delay_us
     }
 }
 
-/// Returns the longest time for which `ledger_delay` faults can have held a submission that they released at `time_us`.
-fn compute_injected_delay_us(index: &FaultIndex, time_us: i64) -> i64 {
+/// Returns the longest time for which `ledger_delay` faults can have held a submission that they released in `release`.
+fn compute_injected_delay_us(index: &FaultIndex, release: Interval) -> i64 {
     let delays = index.faults.iter().filter_map(|fault| match fault.kind {
         FaultKind::LedgerDelay { delay_ms } => Some((fault.possible, convert_ms_to_us(delay_ms))),
         _ => None,
@@ -64,8 +71,8 @@ fn compute_injected_delay_us(index: &FaultIndex, time_us: i64) -> i64 {
     let is_holding = |(interval, _): &(Interval, i64)| {
         let overlapping = delays.clone().filter(|(other, _)| other.overlaps(*interval));
         let sum_us: i64 = overlapping.map(|(_, delay_us)| delay_us).sum();
-        Interval { end_us: interval.end_us + sum_us + LATE_SEND_MARGIN_US, ..*interval }.contains(time_us)
+        Interval { end_us: interval.end_us + sum_us + LATE_SEND_MARGIN_US, ..*interval }.overlaps(release)
     };
-    let started = delays.clone().filter(|(interval, _)| interval.start_us <= time_us);
+    let started = delays.clone().filter(|(interval, _)| interval.start_us <= release.end_us);
     started.filter(is_holding).map(|(_, delay_us)| delay_us).sum()
 }
