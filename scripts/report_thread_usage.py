@@ -7,6 +7,7 @@ Threads are grouped by subcommand and name. Of the executors, only the first is 
 """
 
 import re
+import subprocess
 import sys
 import time
 from collections import defaultdict
@@ -15,13 +16,16 @@ from pathlib import Path
 Usage = dict[str, list[int]]
 
 
-def list_descendants(pid: int) -> list[int]:
-    children = [
-        int(stat.parent.name)
-        for stat in Path("/proc").glob("[0-9]*/stat")
-        if stat.exists() and int(stat.read_text().rpartition(")")[2].split()[1]) == pid
-    ]
-    return [pid, *(descendant for child in sorted(children) for descendant in list_descendants(child))]
+def list_descendants(root_pid: int) -> list[int]:
+    """Return `root_pid` and its descendants, parents first."""
+    table = subprocess.check_output(["ps", "-e", "-o", "pid=,ppid=", "--sort=pid"], text=True)
+    children = defaultdict(list)
+    for pid, parent_pid in (map(int, line.split()) for line in table.splitlines()):
+        children[parent_pid].append(pid)
+    pids = [root_pid]
+    for pid in pids:
+        pids.extend(children[pid])
+    return pids
 
 
 def read_usage(pids: list[int]) -> Usage:
