@@ -96,6 +96,27 @@ def test_falsified_history_is_reported(promise: str, falsify: Callable[[History]
     assert promise in {violation.promise for violation in find_violations(history)}
 
 
+@pytest.mark.parametrize(
+    ("period_kind", "peer_fields", "expected"),
+    [
+        ("one_way", {}, False),
+        ("minority", {}, True),
+        ("one_way", {"executor": "a"}, True),
+        ("one_way", {"request": None}, True),
+        ("one_way", {"sent_at": 10.25, "received_at": 10.3}, True),
+        ("one_way", {"status_code": 503, "response": ERROR, "expected": None}, True),
+    ],
+)
+def test_final_answer_in_a_one_way_partition_needs_an_earlier_request_at_a_peer(
+    period_kind: str, peer_fields: dict[str, object], expected: bool
+) -> None:
+    history = create_history()
+    add_period(period_kind)(history)
+    history.exchanges.append(replace(history.exchanges[0], executor="b"))
+    edit_exchange(2, **peer_fields)(history)
+    assert ("minority_is_pending" in {violation.promise for violation in find_violations(history)}) == expected
+
+
 def test_second_landing_on_a_real_ledger_is_reported_and_raises_an_alarm(tmp_path: Path) -> None:
     with run_cluster(tmp_path) as cluster:
         audit = Audit(cluster, seed=1)

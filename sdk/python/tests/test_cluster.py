@@ -211,9 +211,12 @@ async def test_every_intent_lands_once_when_an_ingress_fails(
         generator.cancel()
         await run_command(cluster, "heal")
     assert [answer for answer in answers if not isinstance(answer, Submitted)] == []
-    # An intent that was hedged before its stream ended needs no resend.
-    assert after.hedge_count + after.resend_count > before.hedge_count + before.resend_count
-    assert fault == "pause" or after.disconnect_count > before.disconnect_count
+    if fault == "pause":
+        assert after.hedge_count > before.hedge_count
+    else:
+        # An intent that was hedged before its stream ended needs no resend. The routing scenarios test the resend.
+        assert after.hedge_count + after.resend_count > before.hedge_count + before.resend_count
+        assert after.disconnect_count > before.disconnect_count
     last_slot = max(answer.slot for answer in answers) + 1
     await wait_for_block(cluster, last_slot)
     expected = sorted(answer.signature for answer in answers)

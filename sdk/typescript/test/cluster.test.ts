@@ -213,9 +213,13 @@ for (const fault of ["kill", "pause"]) {
       clearInterval(generator);
       answers = await Promise.all(promises.map(expectSubmitted));
       const final = client.getStatistics();
-      // An intent that was hedged before its stream ended needs no resend.
-      assert.ok(final.hedgeCount + final.resendCount > initial.hedgeCount + initial.resendCount);
-      assert.ok(fault === "pause" || final.disconnectCount > initial.disconnectCount);
+      if (fault === "pause") {
+        assert.ok(final.hedgeCount > initial.hedgeCount);
+      } else {
+        // An intent that was hedged before its stream ended needs no resend. The routing scenarios test the resend.
+        assert.ok(final.hedgeCount + final.resendCount > initial.hedgeCount + initial.resendCount);
+        assert.ok(final.disconnectCount > initial.disconnectCount);
+      }
     } finally {
       clearInterval(generator);
       await cluster.runCommand("heal");
