@@ -30,6 +30,7 @@ pub use files::{parse_toml, read_secret_text, read_text};
 pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_cluster};
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
-pub use settings::{CollisionPolicy, Redundancy, Settings, TransportSettings};
+pub use quorate_protocol::CollisionPolicy;
+pub use settings::{Redundancy, Settings, TransportSettings};
 pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet};
 pub use topology::{Link, Region, Topology};

@@ -1,19 +1,11 @@
 //! The tunable values of an executor.
 
+use quorate_protocol::{Cluster, ClusterSettings, CollisionPolicy, ExecutorIndex};
 use quorate_transaction::BLOCKHASH_HISTORY_SLOTS;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, check_range};
-
-/// Which executors a vote excludes when requests for one intent may collide. It affects only latency and liveness.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CollisionPolicy {
-    #[default]
-    Adaptive,
-    PreferredPair,
-    SuspectedOnly,
-}
+use crate::topology::Topology;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -67,6 +59,24 @@ impl Settings {
             check_range("settings.slot_bound_retention_slots", slot_count, self.lifetime_slots + 1..=1 << 40)?;
         }
         Ok(())
+    }
+
+    /// Returns the protocol's description of `topology` for the executor `own_index`.
+    pub fn create_cluster(&self, topology: &Topology, own_index: ExecutorIndex) -> Cluster {
+        let indexes = || 0..topology.get_executor_count();
+        let to_us = |delay_ms: f64| (delay_ms * 1000.0) as u64;
+        let list_delays_us =
+            |sender| indexes().map(|receiver| to_us(topology.get_peer_delay_ms(sender, receiver))).collect();
+        Cluster::new(ClusterSettings {
+            own_index,
+            regions: indexes().map(|index| topology.get_region_index(index)).collect(),
+            peer_delays_us: indexes().map(list_delays_us).collect(),
+            ledger_delays_us: indexes().map(|index| to_us(topology.get_ledger_delay_ms(index))).collect(),
+            lifetime_slots: self.lifetime_slots,
+            collision_policy: self.collision_policy,
+            vote_timeout_us: self.vote_timeout_ms * 1000,
+            suspicion_timeout_us: self.suspicion_timeout_ms * 1000,
+        })
     }
 }
 

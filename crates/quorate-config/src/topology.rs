@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use indexmap::IndexMap;
-use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Quorums};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, WithPath, check_name, check_range, check_unique, check_value};
@@ -108,7 +108,7 @@ impl Topology {
     }
 
     pub fn get_quorum_size(&self) -> usize {
-        self.get_executor_count() / 2 + 1
+        Quorums::compute_size(self.get_executor_count())
     }
 
     pub fn get_executor_names(&self) -> &[String] {

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{EngineState, GatewaySettings};
 use quorate_ledger_client::{LedgerAddresses, RemoteLedger};
-use quorate_protocol::{Cluster, ClusterSettings, CollisionPolicy, Coordinator, View};
+use quorate_protocol::{Coordinator, View};
 use quorate_scheduling::{Placement, get_process_cpu_count, start_threads};
 use quorate_transaction::StrategyRegistry;
 use quorate_transport::{PeerNetwork, StreamEndpoint};
@@ -57,7 +57,7 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
     tracing::info!(name = config.name, shard_count, unfinished_count = replay.unfinished.len(), "recovering");
 
     let shared = Arc::new(Shared {
-        cluster: Arc::new(create_cluster(&config)),
+        cluster: Arc::new(config.settings.create_cluster(&config.topology, config.get_own_index())),
         config,
         builder: Arc::clone(&builder),
         disk,
@@ -97,26 +97,4 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
     // Stopping the gateway would wait for calls into threads that may have failed.
     std::mem::forget(gateway);
     result
-}
-
-fn create_cluster(config: &ExecutorConfig) -> Cluster {
-    let (topology, settings) = (&config.topology, &config.settings);
-    let indexes = || 0..topology.get_executor_count();
-    let to_us = |delay_ms: f64| (delay_ms * 1000.0) as u64;
-    let list_delays_us =
-        |sender| indexes().map(|receiver| to_us(topology.get_peer_delay_ms(sender, receiver))).collect();
-    Cluster::new(ClusterSettings {
-        own_index: config.get_own_index(),
-        regions: indexes().map(|index| topology.get_region_index(index)).collect(),
-        peer_delays_us: indexes().map(list_delays_us).collect(),
-        ledger_delays_us: indexes().map(|index| to_us(topology.get_ledger_delay_ms(index))).collect(),
-        lifetime_slots: settings.lifetime_slots,
-        collision_policy: match settings.collision_policy {
-            quorate_config::CollisionPolicy::Adaptive => CollisionPolicy::Adaptive,
-            quorate_config::CollisionPolicy::PreferredPair => CollisionPolicy::PreferredPair,
-            quorate_config::CollisionPolicy::SuspectedOnly => CollisionPolicy::SuspectedOnly,
-        },
-        vote_timeout_us: settings.vote_timeout_ms * 1000,
-        suspicion_timeout_us: settings.suspicion_timeout_ms * 1000,
-    })
 }

@@ -1,9 +1,12 @@
 //! The fixed description of a cluster, as one executor sees it.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Quorums};
 
 /// Which executors a first vote excludes. Every choice is safe; see `journal/collision-policy.md`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum CollisionPolicy {
     /// `SuspectedOnly` until votes split between requests, then `PreferredPair` for as long as they do.
     #[default]

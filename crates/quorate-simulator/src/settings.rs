@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::ops::RangeInclusive;
 
 use quorate_config::Topology;
-use quorate_protocol::{Cluster, ClusterSettings, CollisionPolicy, ExecutorIndex};
+use quorate_protocol::{Cluster, CollisionPolicy, ExecutorIndex};
 
 use crate::{MS, SECOND};
 
@@ -51,20 +51,9 @@ impl Settings {
     }
 
     pub fn create_cluster(&self, own_index: ExecutorIndex) -> Cluster {
-        let (topology, defaults) = (&self.topology, quorate_config::Settings::default());
-        let indexes = || 0..topology.get_executor_count();
-        let get_delays_us =
-            |source| indexes().map(|target| to_us(topology.get_peer_delay_ms(source, target))).collect();
-        Cluster::new(ClusterSettings {
-            own_index,
-            regions: indexes().map(|index| topology.get_region_index(index)).collect(),
-            peer_delays_us: indexes().map(get_delays_us).collect(),
-            ledger_delays_us: indexes().map(|index| to_us(topology.get_ledger_delay_ms(index))).collect(),
-            lifetime_slots: self.lifetime_slots,
-            collision_policy: self.collision_policy,
-            vote_timeout_us: defaults.vote_timeout_ms * MS,
-            suspicion_timeout_us: defaults.suspicion_timeout_ms * MS,
-        })
+        let Self { lifetime_slots, collision_policy, .. } = *self;
+        let settings = quorate_config::Settings { lifetime_slots, collision_policy, ..Default::default() };
+        settings.create_cluster(&self.topology, own_index)
     }
 }
 

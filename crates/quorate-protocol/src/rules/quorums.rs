@@ -10,9 +10,13 @@ pub struct Quorums {
 
 impl Quorums {
     pub fn new(executor_count: usize) -> Self {
-        let size = executor_count / 2 + 1;
+        let size = Self::compute_size(executor_count);
         let sets = (0..=ExecutorSet::from_count(executor_count).0).map(ExecutorSet).filter(|set| set.len() == size);
         Self { size, sets: sets.collect() }
+    }
+
+    pub fn compute_size(executor_count: usize) -> usize {
+        executor_count / 2 + 1
     }
 
     pub fn get_size(&self) -> usize {
