@@ -1,4 +1,4 @@
-//! Clients, which hedge and resend as the SDK does.
+//! Clients, which hedge and resend.
 
 use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Request, RequestFlags, Slot};
 use rand::Rng;
@@ -13,8 +13,20 @@ use crate::{ActionKind, MS, SECOND};
 const ACKNOWLEDGEMENT_MARGIN_US: u64 = 3 * MS;
 /// The time beyond twice the latency floor after which a missing answer makes the client hedge.
 const ANSWER_MARGIN_US: u64 = 20 * MS;
+/// As in the SDKs, a hedge without an acknowledgement is followed by a second after at most this long.
+const SECOND_HEDGE_DELAY_US: u64 = 20 * MS;
 /// How long an executor holds a call before it answers `Pending`, and the interval of resends.
 pub(crate) const CALL_TIMEOUT_US: u64 = SECOND / 2;
+
+/// The executors that get a call whose acknowledgement or answer is overdue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Hedging {
+    /// All at once, which gives the most interleavings.
+    #[default]
+    All,
+    /// The nearest that has no copy, as in the SDKs.
+    Nearest,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pin {
@@ -77,6 +89,7 @@ pub(crate) enum ClientEvent {
     Acknowledgement(CallId),
     Answer(CallId, Answer),
     AcknowledgementTimeout(CallId),
+    SecondHedgeTimeout(CallId),
     AnswerTimeout(CallId),
     ResendTimeout(CallId),
 }
@@ -117,6 +130,22 @@ fn send_call(environment: &mut Environment, id: CallId, executors: ExecutorSet) 
         if let Some(delay_us) = find_delay_us(environment, id, executor) {
             environment.schedule_event(delay_us, Event::Machine(executor, Input::Call(id)));
         }
+    }
+}
+
+impl CallState {
+    /// Returns the round trip to the receiver if there is only one.
+    fn send_hedge(&mut self, environment: &mut Environment, id: CallId) -> Option<u64> {
+        if environment.settings.hedging == Hedging::All {
+            send_call(environment, id, std::mem::take(&mut self.unused));
+            return None;
+        }
+        let region_index = get_call(environment, id).region_index;
+        let get_delay_us = |executor| to_us(environment.settings.topology.get_client_delay_ms(region_index, executor));
+        let (delay_us, nearest) = self.unused.iter().map(|executor| (get_delay_us(executor), executor)).min()?;
+        self.unused.remove(nearest);
+        send_call(environment, id, ExecutorSet::from_index(nearest));
+        Some(2 * delay_us)
     }
 }
 
@@ -174,6 +203,7 @@ impl Clients {
         let (ClientEvent::Acknowledgement(id)
         | ClientEvent::Answer(id, _)
         | ClientEvent::AcknowledgementTimeout(id)
+        | ClientEvent::SecondHedgeTimeout(id)
         | ClientEvent::AnswerTimeout(id)
         | ClientEvent::ResendTimeout(id)) = event;
         let (state, now_us) = (&mut self.states[id.serial], environment.now_us);
@@ -188,10 +218,15 @@ impl Clients {
                 state.is_open = false;
                 self.open_call_count -= 1;
             }
-            ClientEvent::AcknowledgementTimeout(_) if state.is_acknowledged => {}
+            ClientEvent::AcknowledgementTimeout(_) | ClientEvent::SecondHedgeTimeout(_) if state.is_acknowledged => {}
             ClientEvent::AcknowledgementTimeout(_) | ClientEvent::AnswerTimeout(_) => {
-                send_call(environment, id, std::mem::take(&mut state.unused));
+                if let Some(round_trip_us) = state.send_hedge(environment, id) {
+                    state.is_acknowledged = false;
+                    let timeout_us = (round_trip_us + ACKNOWLEDGEMENT_MARGIN_US).min(SECOND_HEDGE_DELAY_US);
+                    environment.schedule_event(timeout_us, Event::Client(ClientEvent::SecondHedgeTimeout(id)));
+                }
             }
+            ClientEvent::SecondHedgeTimeout(_) => _ = state.send_hedge(environment, id),
             ClientEvent::ResendTimeout(_) => {
                 let executor = environment.random.random_range(0..environment.clusters.len());
                 send_call(environment, id, state.executors.unwrap_or(ExecutorSet::from_index(executor)));

@@ -18,7 +18,7 @@ pub mod study;
 mod transaction;
 mod world;
 
-pub use client::{CallId, Pin, Trigger};
+pub use client::{CallId, Hedging, Pin, Trigger};
 pub use fault::{Fault, FaultKind, RollbackScope};
 pub use history::{History, IntentHistory};
 pub use scenario::{RunReport, Scenario, run_seed};

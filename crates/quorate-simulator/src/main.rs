@@ -9,7 +9,7 @@ use quorate_config::Topology;
 use quorate_protocol::CollisionPolicy;
 use quorate_simulator::model::{Bounds, check_model};
 use quorate_simulator::study::{Case, Measurement, Traffic};
-use quorate_simulator::{SECOND, Scenario, Trigger, run_seed};
+use quorate_simulator::{Hedging, SECOND, Scenario, Trigger, run_seed};
 use rayon::prelude::*;
 
 /// How many failed seeds are printed per guarantee, and how many fault combinations per case of the study.
@@ -41,6 +41,9 @@ enum Command {
 struct StudyArguments {
     #[arg(long, default_value = "global", value_parser = Topology::get_built_in_names())]
     topology: String,
+    /// The executors that get a call whose acknowledgement or answer is overdue.
+    #[arg(long, value_enum, default_value_t = Hedging::Nearest)]
+    hedging: Hedging,
     /// The number of runs per case.
     #[arg(long, default_value_t = 200)]
     seed_count: u64,
@@ -119,7 +122,13 @@ fn run_study(arguments: &StudyArguments) -> bool {
     for fault_count in 0..=2 {
         for traffic in [Traffic::Uncontested, Traffic::Redundant, Traffic::FirstRedundant, Traffic::Repinned] {
             for policy in [CollisionPolicy::Adaptive, CollisionPolicy::PreferredPair, CollisionPolicy::SuspectedOnly] {
-                let case = Case { topology_name: &arguments.topology, policy, traffic, fault_count };
+                let case = Case {
+                    topology_name: &arguments.topology,
+                    policy,
+                    hedging: arguments.hedging,
+                    traffic,
+                    fault_count,
+                };
                 let name = format!("{policy:?}/{traffic:?}/{fault_count}");
                 if !name.contains(&arguments.case) {
                     continue;

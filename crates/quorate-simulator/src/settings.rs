@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use quorate_config::Topology;
 use quorate_protocol::{Cluster, CollisionPolicy, ExecutorIndex};
 
-use crate::{MS, SECOND};
+use crate::{Hedging, MS, SECOND};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -15,6 +15,7 @@ pub struct Settings {
     pub slot_us: u64,
     pub lifetime_slots: u64,
     pub collision_policy: CollisionPolicy,
+    pub hedging: Hedging,
     pub shard_count: usize,
     pub sync_us: RangeInclusive<u64>,
     /// The largest random addition to a packet's delay.
@@ -35,6 +36,7 @@ impl Settings {
             slot_us: 400 * MS,
             lifetime_slots: 8,
             collision_policy: CollisionPolicy::default(),
+            hedging: Hedging::default(),
             shard_count: 1,
             sync_us: 300..=1_200,
             jitter_us: 200,

@@ -10,7 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::checkers::Violation;
 use crate::scenario::Step;
 use crate::settings::to_us;
-use crate::{ActionKind, Fault, FaultKind, History, MS, Pin, RollbackScope, SECOND, Scenario, Settings, Trigger};
+use crate::{
+    ActionKind, Fault, FaultKind, Hedging, History, MS, Pin, RollbackScope, SECOND, Scenario, Settings, Trigger,
+};
 
 const WINDOW_US: u64 = 300 * MS;
 const DURATION_US: u64 = 3 * SECOND;
@@ -37,6 +39,7 @@ pub enum Traffic {
 pub struct Case<'a> {
     pub topology_name: &'a str,
     pub policy: CollisionPolicy,
+    pub hedging: Hedging,
     pub traffic: Traffic,
     /// The number of faulty executors. Their faults overlap, and are undone before the triggers end.
     pub fault_count: usize,
@@ -95,7 +98,8 @@ fn draw_fault_kind(random: &mut ChaCha8Rng, executor_count: usize) -> FaultKind 
 impl Case<'_> {
     pub fn create_scenario(&self, seed: u64) -> Scenario {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
-        let settings = Settings { collision_policy: self.policy, ..Settings::from_built_in(seed, self.topology_name) };
+        let defaults = Settings::from_built_in(seed, self.topology_name);
+        let settings = Settings { collision_policy: self.policy, hedging: self.hedging, ..defaults };
         let (executor_count, region_count) =
             (settings.topology.get_executor_count(), settings.topology.get_region_count());
         let fault_us = WARMUP_US + 200 * MS + random.random_range(0..settings.slot_us);

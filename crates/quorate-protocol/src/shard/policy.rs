@@ -95,12 +95,16 @@ impl Voting {
         let is_ingress_region = cluster.settings.regions[ingress] == cluster.settings.regions[own_index];
         // The remote executor's vote is rarely in the first certificate, so restricting it costs no latency. That
         // leaves one version viable when the first collision between two regions meets an undetected fault.
-        let restricts_remote = round == 0
+        let may_restrict_remote = round == 0
             && is_outside_pair
-            && view.suspected.is_empty()
             && context.now_us >= context.shared.mismatch_until_us
             && cluster.settings.collision_policy == CollisionPolicy::Adaptive;
+        let restricts_remote = may_restrict_remote && view.suspected.is_empty();
         let is_remote = own_index == cluster.remote_index;
+        if may_restrict_remote && is_remote && !is_ingress_region && view.suspected.len() == 1 {
+            // A slow member's vote may come too late to break a tie, and would keep both versions viable until then.
+            suspected |= view.suspected & cluster.preferred_pair;
+        }
         if uses_pair && is_outside_pair || restricts_remote && is_remote {
             suspected |= self.await_pair(context, round, version, suspected, round > 0 || !is_ingress_region)?;
         }

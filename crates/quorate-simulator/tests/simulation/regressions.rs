@@ -1,7 +1,7 @@
-//! One schedule for each bug in `journal/simulation.md` that a script reaches.
+//! One schedule for each bug in `journal/simulation.md` and `journal/collision-policy.md` that a script reaches.
 
 use quorate_protocol::{Answer, CollisionPolicy, Phase};
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, run_seed};
+use quorate_simulator::{FaultKind, MS, Pin, SECOND, Settings, Trigger, run_seed};
 
 use crate::fixture::*;
 
@@ -111,4 +111,18 @@ fn seeds_that_once_failed_keep_every_guarantee() {
     for seed in [15275, 15894] {
         assert_eq!(run_seed(seed).violations, [], "seed={seed}");
     }
+}
+
+#[test]
+fn first_collision_lands_while_a_member_of_the_pair_has_a_slow_disk() {
+    // A and B are the pair, C and D the other region, and E the remote executor.
+    let mut world = start_world(Settings::from_built_in(1, "global"));
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 2 * SECOND }.with_targets([B]));
+    world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(A) });
+    // B's backlog now makes it suspected everywhere.
+    world.run_for(200 * MS);
+    let call = world.fire_trigger(&create_trigger(A));
+    world.fire_trigger(&Trigger { region_index: 1, pin: Pin::Default(-1), ..create_trigger(C) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
 }

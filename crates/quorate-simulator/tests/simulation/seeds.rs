@@ -2,8 +2,8 @@
 
 use quorate_protocol::CollisionPolicy;
 use quorate_simulator::model::{Bounds, check_model};
-use quorate_simulator::run_seed;
 use quorate_simulator::study::{Case, Measurement, Traffic};
+use quorate_simulator::{Hedging, run_seed};
 use rayon::prelude::*;
 
 #[test]
@@ -20,7 +20,7 @@ fn seed_replays_exactly() {
 }
 
 fn measure_case(policy: CollisionPolicy, traffic: Traffic, fault_count: usize) -> Measurement {
-    let case = Case { topology_name: "global", policy, traffic, fault_count };
+    let case = Case { topology_name: "global", policy, hedging: Hedging::All, traffic, fault_count };
     let measurements = (0..20).into_par_iter().map(|seed| case.measure_seed(seed));
     let measurement = measurements.reduce(Measurement::default, Measurement::merge);
     assert_eq!(measurement.violations, []);
@@ -43,8 +43,9 @@ fn two_faults_cause_no_uncontested_miss() {
 #[test]
 fn healthy_cluster_is_near_the_floor_with_about_one_copy() {
     for topology_name in ["global", "atlantic", "global-single-ledger"] {
-        let policy = CollisionPolicy::Adaptive;
-        let measurement = Case { topology_name, policy, traffic: Traffic::Uncontested, fault_count: 0 }.measure_seed(0);
+        let (policy, hedging) = (CollisionPolicy::Adaptive, Hedging::All);
+        let measurement =
+            Case { topology_name, policy, hedging, traffic: Traffic::Uncontested, fault_count: 0 }.measure_seed(0);
         assert!(measurement.excess_latencies_us.iter().all(|&excess_us| excess_us < 4_000), "topology={topology_name}");
         assert!(measurement.copy_count * 100 < measurement.intent_count * 120, "topology={topology_name}");
     }
