@@ -24,7 +24,7 @@ const ATTEMPTS_PER_PARTITION: u64 = 250_000;
 /// Keeps the two files per partition within the usual limit of 1,024 descriptors.
 const MAX_PARTITION_COUNT: usize = 384;
 /// Bounds the memory, which is one partition per thread.
-const MAX_THREAD_COUNT: usize = 16;
+const MAX_THREAD_COUNT: usize = 32;
 
 pub struct CheckOptions<'a> {
     pub history_paths: &'a [PathBuf],

@@ -23,7 +23,8 @@ pub(super) fn apply_faults(session: &Session) -> anyhow::Result<()> {
 
 fn run_fault(session: &Session, scheduled: &ScheduledFault) -> anyhow::Result<()> {
     let (cluster, fault) = (session.cluster, &scheduled.fault);
-    if matches!(fault.kind, FaultKind::Rollback { .. }) {
+    let is_rollback = matches!(fault.kind, FaultKind::Rollback { .. });
+    if is_rollback {
         cluster.take_snapshot(fault)?;
     }
     if !session.sleep_until(scheduled.at_s) {
@@ -34,6 +35,10 @@ fn run_fault(session: &Session, scheduled: &ScheduledFault) -> anyhow::Result<()
     if session.sleep_until(session.workload.get_fault_end_s(scheduled)) {
         cluster.undo_fault(id).with_context(|| format!("cannot undo fault {fault}"))?;
         session.print_progress(format_args!("undone: {fault}"));
+    }
+    // Rollbacks with one `snapshot_at_s` can share a copy.
+    if is_rollback && session.workload.faults.iter().filter(|other| other.fault.kind == fault.kind).count() == 1 {
+        cluster.remove_snapshot(fault)?;
     }
     Ok(())
 }

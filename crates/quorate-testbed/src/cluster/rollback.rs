@@ -62,6 +62,16 @@ impl LocalCluster {
         Ok(targets.iter().all(|index| supervisor.get_snapshot_path(index, snapshot_at_s).exists()))
     }
 
+    /// Deletes the copies of the rollback `fault`, each of which is as large as a data directory.
+    pub fn remove_snapshot(&self, fault: &Fault) -> Result<()> {
+        let FaultKind::Rollback { snapshot_at_s } = fault.kind else { bail!("fault {fault} has no snapshot") };
+        for index in check_fault(self.get_topology(), fault)?.iter() {
+            let path = self.lock_supervisor().get_snapshot_path(index, snapshot_at_s);
+            fs::remove_dir_all(&path).with_context(|| format!("cannot remove snapshot={}", path.display()))?;
+        }
+        Ok(())
+    }
+
     /// Returns false if another fault changed the data directory during the copy.
     fn try_snapshot(&self, index: ExecutorIndex, snapshot_at_s: f64) -> Result<bool> {
         let (shim, disk_change_count) = {
