@@ -273,7 +273,10 @@ fn main() -> Result<()> {
                 (TrafficClass::Peer, arguments.peer_rate, PEER_MESSAGE_BYTES, network.peer_links[index].clone()),
                 (TrafficClass::Ledger, arguments.ledger_rate, LEDGER_MESSAGE_BYTES, ledger_links),
             ] {
-                let socket = UdpSocket::bind("127.0.0.1:0")?;
+                let socket = match class {
+                    TrafficClass::Peer => peer.get_socket().try_clone()?,
+                    _ => UdpSocket::bind("127.0.0.1:0")?,
+                };
                 let send = move |address: &SocketAddr, bytes: &[u8]| _ = socket.send_to(bytes, address).unwrap();
                 scope.spawn(move || run.send_messages(class, rate / executor_count, length, &links, send));
             }

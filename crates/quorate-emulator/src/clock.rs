@@ -3,6 +3,8 @@
 pub const NS_PER_US: u64 = 1_000;
 pub const NS_PER_MS: u64 = 1_000_000;
 pub const NS_PER_S: u64 = 1_000_000_000;
+/// The most time between the reads of the two clocks.
+const MAX_READING_NS: u64 = 20 * NS_PER_US;
 
 pub fn convert_to_ns(time: libc::timespec) -> u64 {
     time.tv_sec as u64 * NS_PER_S + time.tv_nsec as u64
@@ -30,10 +32,16 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
-    /// Reads the wall clock first: a preemption between the two reads then makes arrivals later, never earlier.
+    /// A preemption between the two reads would make arrivals later by its length, and no lateness would show it.
+    /// Such a reading is repeated. The remaining error makes arrivals later, never earlier.
     pub fn read_clocks() -> Self {
-        let wall_ns = read_clock_ns(libc::CLOCK_REALTIME);
-        Self { wall_ns, monotonic_ns: get_time_ns() }
+        let mut start_ns = get_time_ns();
+        loop {
+            let (wall_ns, monotonic_ns) = (read_clock_ns(libc::CLOCK_REALTIME), get_time_ns());
+            if monotonic_ns - std::mem::replace(&mut start_ns, monotonic_ns) <= MAX_READING_NS {
+                return Self { wall_ns, monotonic_ns };
+            }
+        }
     }
 
     /// Returns the time of this reading if the kernel gave no timestamp.

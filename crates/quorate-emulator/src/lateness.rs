@@ -1,5 +1,6 @@
 //! The emulator's measurement of its own error: how long after its due time each delivery completed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hdrhistogram::Histogram;
@@ -7,6 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::NS_PER_US;
+use crate::plan::TrafficClass;
 
 const MAX_LATENESS_US: u64 = 60_000_000;
 
@@ -25,32 +27,35 @@ fn create_histogram() -> Histogram<u64> {
 }
 
 /// The samples of one relay thread.
-#[derive(Clone)]
-pub struct LatenessRecorder(Arc<Mutex<Histogram<u64>>>);
+#[derive(Clone, Default)]
+pub struct LatenessRecorder(Arc<Mutex<BTreeMap<TrafficClass, Histogram<u64>>>>);
 
 impl LatenessRecorder {
-    pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(create_histogram())))
-    }
-
-    pub fn record_delivery(&self, due_ns: u64, delivered_ns: u64) {
-        self.0.lock().saturating_record(delivered_ns.saturating_sub(due_ns) / NS_PER_US);
+    pub fn record_delivery(&self, class: TrafficClass, due_ns: u64, delivered_ns: u64) {
+        let lateness_us = delivered_ns.saturating_sub(due_ns) / NS_PER_US;
+        self.0.lock().entry(class).or_insert_with(create_histogram).saturating_record(lateness_us);
     }
 }
 
-/// Summarizes and resets `recorders`.
-pub fn take_lateness(recorders: &[LatenessRecorder]) -> Lateness {
-    let mut total = create_histogram();
+/// Summarizes and resets `recorders`. The result has each class that has ever had a delivery.
+pub fn take_lateness(recorders: &[LatenessRecorder]) -> BTreeMap<TrafficClass, Lateness> {
+    let mut totals = BTreeMap::new();
     for recorder in recorders {
-        let empty = create_histogram();
-        let samples = std::mem::replace(&mut *recorder.0.lock(), empty);
-        total.add(samples).expect("all histograms have the same bounds");
+        // The relay thread waits for the lock, so nothing but a swap happens under it.
+        let classes: Vec<_> = recorder.0.lock().keys().copied().collect();
+        for class in classes {
+            let empty = create_histogram();
+            let samples = recorder.0.lock().insert(class, empty).expect("a class is never removed");
+            let total = totals.entry(class).or_insert_with(create_histogram);
+            total.add(samples).expect("all histograms have the same bounds");
+        }
     }
-    Lateness {
+    let summarize = |total: Histogram<u64>| Lateness {
         delivery_count: total.len(),
         p50_us: total.value_at_quantile(0.5),
         p99_us: total.value_at_quantile(0.99),
         p999_us: total.value_at_quantile(0.999),
         max_us: total.max(),
-    }
+    };
+    totals.into_iter().map(|(class, total)| (class, summarize(total))).collect()
 }

@@ -17,6 +17,7 @@ mod poller;
 mod ports;
 mod socket;
 mod stream;
+mod worker;
 
 pub use control::{ControlClient, serve_control};
 pub use emulator::Emulator;

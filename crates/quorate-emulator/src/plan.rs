@@ -41,7 +41,7 @@ pub struct PeerLink {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerLinkEnd {
-    /// Where this end listens.
+    /// Where this end listens, and the source of what it sends.
     pub node_address: SocketAddr,
     /// The emulator's port, to which this end sends.
     pub relay_address: SocketAddr,
@@ -70,7 +70,7 @@ pub struct StreamLink {
     pub to_client_path: PathIndex,
 }
 
-/// Each class has its own threads, so that bulk transfers never delay latency-critical links.
+/// The kinds of links. Lateness is reported per class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TrafficClass {

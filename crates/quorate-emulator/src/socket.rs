@@ -42,6 +42,16 @@ pub fn bind_datagram_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
+/// A call on a connected socket reports that an earlier datagram found a closed port, instead of doing its work.
+fn retry_after_refusal(mut call: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
+    loop {
+        match call() {
+            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+            result => return result,
+        }
+    }
+}
+
 #[derive(Default)]
 struct ControlMessages {
     wall_timestamp_ns: Option<u64>,
@@ -135,11 +145,20 @@ impl ReceiveBuffers {
             msg_hdr.msg_namelen = size_of::<libc::sockaddr_in>() as _;
             libc::mmsghdr { msg_hdr, msg_len: 0 }
         });
-        // SAFETY: each header points to its own buffers, which outlive the call.
-        let result = unsafe {
-            libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), RECEIVE_BATCH_SIZE as _, 0, std::ptr::null_mut())
-        };
-        let message_count = match usize::try_from(result).map_err(|_| io::Error::last_os_error()) {
+        let result = retry_after_refusal(|| {
+            // SAFETY: each header points to its own buffers, which outlive the call.
+            let result = unsafe {
+                libc::recvmmsg(
+                    socket.as_raw_fd(),
+                    headers.as_mut_ptr(),
+                    RECEIVE_BATCH_SIZE as _,
+                    0,
+                    std::ptr::null_mut(),
+                )
+            };
+            usize::try_from(result).map_err(|_| io::Error::last_os_error())
+        });
+        let message_count = match result {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             result => result?,
         };
@@ -164,13 +183,13 @@ impl ReceiveBuffers {
 /// Sends the concatenation of `parts` as datagrams of `segment_bytes`; the last may be shorter.
 pub fn send_segments(
     socket: &UdpSocket,
-    destination: &SockAddr,
+    destination: Option<&SockAddr>,
     parts: &[IoSlice],
     segment_bytes: usize,
 ) -> io::Result<usize> {
-    let header = MsgHdr::new().with_addr(destination).with_buffers(parts);
+    let header = destination.into_iter().fold(MsgHdr::new().with_buffers(parts), MsgHdr::with_addr);
     if parts.iter().map(|part| part.len()).sum::<usize>() <= segment_bytes {
-        return SockRef::from(socket).sendmsg(&header, 0);
+        return retry_after_refusal(|| SockRef::from(socket).sendmsg(&header, 0));
     }
     let mut control = ControlBuffer::default();
     // SAFETY: `control` is aligned for a `cmsghdr`, and larger than one with a `u16` of data.
@@ -182,5 +201,6 @@ pub fn send_segments(
         libc::CMSG_DATA(message).cast::<u16>().write(segment_bytes as u16);
         std::slice::from_raw_parts(message.cast::<u8>(), libc::CMSG_SPACE(size_of::<u16>() as _) as usize)
     };
-    SockRef::from(socket).sendmsg(&header.with_control(control_bytes), 0)
+    let header = header.with_control(control_bytes);
+    retry_after_refusal(|| SockRef::from(socket).sendmsg(&header, 0))
 }

@@ -114,6 +114,29 @@ fn peer_datagrams_arrive_in_order_after_the_delay_from_the_relay_address() {
 }
 
 #[test]
+fn peer_link_works_again_after_its_destination_was_closed() {
+    let network = Network::start();
+    // A socket that is connected elsewhere refuses datagrams as a closed port does, and keeps the port reserved.
+    network.peers[1].connect(network.ledger.local_addr().unwrap()).unwrap();
+    for _ in 0..3 {
+        network.peers[0].send_to(b"refused", network.peer_relays[0]).unwrap();
+    }
+    let start = Instant::now();
+    let mut delivery_count = 0;
+    while delivery_count < 3 {
+        assert!(start.elapsed() < TIMEOUT, "delivery_count={delivery_count}");
+        std::thread::sleep(Duration::from_millis(1));
+        delivery_count += network.emulator.take_lateness().values().map(|class| class.delivery_count).sum::<u64>();
+    }
+    network.peers[1].connect(network.peer_relays[1]).unwrap();
+    for (from, to) in [(0, 1), (1, 0)] {
+        network.peers[from].send_to(b"delivered", network.peer_relays[from]).unwrap();
+        assert_eq!(receive_datagram(&network.peers[to]).0, b"delivered");
+    }
+    assert_eq!(network.emulator.get_counters()[0].overflow_packet_count, 0);
+}
+
+#[test]
 fn lost_datagrams_are_counted_and_the_others_arrive() {
     let network = Network::start();
     network.set_forward_conditions(Conditions { loss_probability: 0.3, jitter_us: 50_000, ..Conditions::default() });

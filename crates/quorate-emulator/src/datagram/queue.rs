@@ -14,7 +14,7 @@ use crate::clock::{NS_PER_MS, get_time_ns};
 use crate::lateness::LatenessRecorder;
 use crate::ledger_traffic::is_probe;
 use crate::path::{IP_HEADER_BYTES, MTU_BYTES, Path, sample_loss};
-use crate::plan::Conditions;
+use crate::plan::{Conditions, TrafficClass};
 use crate::socket::send_segments;
 
 const UDP_HEADER_BYTES: usize = 8;
@@ -28,9 +28,11 @@ const MAX_BYTES_PER_SEND: usize = 65_000;
 
 /// Where the datagrams that arrive on one port go.
 pub struct Route {
+    pub class: TrafficClass,
     /// The socket whose address the destination sees as the source.
     pub socket: Arc<UdpSocket>,
-    pub destination: SockAddr,
+    /// `None` if `socket` is connected.
+    pub destination: Option<SockAddr>,
     pub path: Arc<Path>,
     /// On a ledger link, the path of pings or pongs.
     pub probe_path: Option<Arc<Path>>,
@@ -176,13 +178,14 @@ impl DatagramQueue {
         let mut parts = [IoSlice::new(&[]); MAX_SEGMENTS_PER_SEND];
         parts.iter_mut().zip(&self.outgoing).for_each(|(part, batch)| *part = IoSlice::new(&batch.bytes));
         let route = &first.route;
-        if send_segments(&route.socket, &route.destination, &parts[..self.outgoing.len()], first.segment_bytes).is_err()
+        if send_segments(&route.socket, route.destination.as_ref(), &parts[..self.outgoing.len()], first.segment_bytes)
+            .is_err()
         {
             route.path.count_overflows(self.outgoing.iter().map(Batch::get_datagram_count).sum());
         }
         let delivered_ns = get_time_ns();
         for batch in self.outgoing.drain(..) {
-            self.lateness.record_delivery(batch.due_ns, delivered_ns);
+            self.lateness.record_delivery(batch.route.class, batch.due_ns, delivered_ns);
         }
     }
 }

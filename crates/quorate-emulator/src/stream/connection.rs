@@ -17,7 +17,7 @@ use crate::clock::NS_PER_S;
 use crate::ledger_traffic::FeedRewriter;
 use crate::path::sample_loss;
 use crate::plan::TrafficClass;
-use crate::poller::Poller;
+use crate::poller::{EventSource, Poller, Side};
 use crate::socket::enable_timestamps;
 
 /// A SYN carries 8 more bytes of options than other segments.
@@ -26,13 +26,6 @@ const SYN_RETRANSMISSION_TIMEOUT_NS: u64 = NS_PER_S;
 /// The most bytes in flight per direction. A bulk window carries 290 MB/s over 115 ms.
 const CLIENT_WINDOW_BYTES: usize = 4 << 20;
 const BULK_WINDOW_BYTES: usize = 32 << 20;
-
-/// Which socket of a connection an event belongs to. Its value is the lowest bit of the poller's token.
-#[derive(Clone, Copy)]
-pub enum Side {
-    Client = 0,
-    Server = 1,
-}
 
 enum Phase {
     /// The client sends a SYN at this time, or when a partition ends.
@@ -59,12 +52,14 @@ pub struct Connection {
 
 fn register_stream(stream: &TcpStream, poller: &Poller, index: usize, side: Side) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    // Linux always permits Reno. A default such as BBR would pace the deliveries, which no lateness would show.
+    SockRef::from(stream).set_tcp_congestion(b"reno")?;
     enable_timestamps(stream)?;
-    poller.register(stream.as_raw_fd(), index * 2 + side as usize, Interest::READABLE | Interest::WRITABLE)
+    poller.register(stream.as_raw_fd(), EventSource::Connection(index, side), Interest::READABLE | Interest::WRITABLE)
 }
 
 impl Connection {
-    /// `index` identifies the connection in the tokens of `poller`.
+    /// `index` identifies the connection in the events of `poller`.
     pub fn new(
         client: TcpStream,
         route: Arc<StreamRoute>,
@@ -82,12 +77,6 @@ impl Connection {
             client,
             phase: Phase::SendingSyn { at_ns: now_ns },
         })
-    }
-
-    /// Returns the index of the connection and the side that `event` belongs to.
-    pub fn parse_token(event: &Event) -> (usize, Side) {
-        let token = event.token().0;
-        (token / 2, if token.is_multiple_of(2) { Side::Client } else { Side::Server })
     }
 
     pub fn handle_event(&mut self, side: Side, event: &Event) {
@@ -132,8 +121,10 @@ impl Connection {
                 self.phase = self.connect_server(*at_ns, poller, index).unwrap_or_else(|_| self.reset());
             }
             Phase::Established { server } => {
-                self.to_server.write_destination(server, now_ns, &context.lateness);
-                self.to_client.write_destination(&self.client, now_ns, &context.lateness);
+                let record_delivery =
+                    |due_ns, delivered_ns| context.lateness.record_delivery(self.route.class, due_ns, delivered_ns);
+                self.to_server.write_destination(server, now_ns, record_delivery);
+                self.to_client.write_destination(&self.client, now_ns, record_delivery);
                 if self.to_server.read_source(&self.client, now_ns, context) {
                     self.to_client.unacknowledged_segment_count = 0;
                 }

@@ -19,6 +19,9 @@ use crate::socket::read_stream;
 /// A stream fills a capped interface's queue only this far. It stands in for congestion control.
 const MAX_BANDWIDTH_BACKLOG_NS: u64 = 10 * NS_PER_MS;
 const MAX_CHUNKS_PER_WRITE: usize = 64;
+/// The most bytes of one read; a write takes no further chunk once it has this many. It bounds the time for which a bulk
+/// transfer holds up the thread's other links.
+pub const MAX_STEP_BYTES: usize = 32 << 10;
 
 /// What the connections of one thread share.
 pub struct RelayContext {
@@ -162,12 +165,18 @@ impl Pipe {
     }
 
     /// Writes once, if bytes are due, and passes on the end of the stream behind the last byte.
-    pub fn write_destination(&mut self, mut destination: &TcpStream, now_ns: u64, lateness: &LatenessRecorder) {
+    /// `record_delivery` receives the due time and the delivery time of each chunk.
+    pub fn write_destination(&mut self, mut destination: &TcpStream, now_ns: u64, record_delivery: impl Fn(u64, u64)) {
         if !self.is_destination_writable || matches!(self.state, PipeState::Closed | PipeState::Reset) {
             return;
         }
         let mut parts = [IoSlice::new(&[]); MAX_CHUNKS_PER_WRITE];
-        let chunks = parts.iter_mut().zip(self.queue.get_due_chunks(now_ns));
+        let mut total_bytes = 0;
+        let chunks = self.queue.get_due_chunks(now_ns).take_while(|chunk| {
+            total_bytes += chunk.len();
+            total_bytes - chunk.len() < MAX_STEP_BYTES
+        });
+        let chunks = parts.iter_mut().zip(chunks);
         let part_count = chunks.map(|(part, chunk)| *part = IoSlice::new(chunk)).count();
         if part_count > 0 {
             match destination.write_vectored(&parts[..part_count]) {
@@ -175,7 +184,7 @@ impl Pipe {
                     let delivered_ns = get_time_ns();
                     self.queue.consume_bytes(byte_count, |due_ns| {
                         if !self.is_write_stalled {
-                            lateness.record_delivery(due_ns, delivered_ns);
+                            record_delivery(due_ns, delivered_ns);
                         }
                     });
                     self.is_write_stalled &= self.queue.get_next_due_ns().is_some_and(|due_ns| due_ns <= now_ns);
