@@ -117,8 +117,8 @@ impl Ledger {
             ended_slots,
             accepted_bodies,
         };
-        ledger.spawn_thread("ledger-publish", Placement::Any, move || publisher.run(ended_slot_receiver))?;
-        ledger.spawn_thread("ledger-bodies", Placement::Any, move || {
+        ledger.spawn_thread("ledger-publish", Placement::Cpu(1), move || publisher.run(ended_slot_receiver))?;
+        ledger.spawn_thread("ledger-bodies", Placement::Cpu(1), move || {
             run_body_writer(body_writer, &history, body_receiver)
         })?;
         ledger.spawn_thread("ledger-commit", Placement::LastCpu, move || committer.run(verified_batches))?;

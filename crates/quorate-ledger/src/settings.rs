@@ -36,10 +36,10 @@ pub struct LedgerSettings {
     pub verifier_count: usize,
 }
 
-/// Returns all but one of the process's own CPUs, or else half of the machine's; between 1 and 12.
+/// Returns the number of the process's own CPUs, or else half of the machine's; between 1 and 12.
 pub fn get_default_verifier_count() -> usize {
     let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) / 2;
-    quorate_scheduling::get_process_cpu_count().map_or_else(get_machine_share, |count| count - 1).clamp(1, 12)
+    quorate_scheduling::get_process_cpu_count().unwrap_or_else(get_machine_share).clamp(1, 12)
 }
 
 impl LedgerSettings {

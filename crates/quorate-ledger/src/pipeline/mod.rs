@@ -29,10 +29,10 @@ use tokio::sync::oneshot;
 use crate::store::Arrival;
 
 /// The most submissions that are verified together. The cost per signature barely falls beyond it.
-pub const MAX_BATCH_SIZE: usize = 64;
-/// The most batches before the committer, and before the body writer: about 160 MB each. When the first queue is full,
+pub const MAX_BATCH_SIZE: usize = 256;
+/// The most batches before the committer, and before the body writer: at most 330 MB each. When the first queue is full,
 /// the receiver blocks and the kernel drops datagrams.
-pub const MAX_QUEUED_BATCH_COUNT: usize = 2048;
+pub const MAX_QUEUED_BATCH_COUNT: usize = 1024;
 
 pub enum ReplyTarget {
     Datagram { request: RecvMeta, tag: IntentKey },
@@ -111,6 +111,10 @@ impl BatchSender {
         let (verifiers, verifier_queues) = (0..verifier_count).map(create_queue).unzip();
         let (results, result_receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
         (Self { verifiers, results }, verifier_queues, result_receiver)
+    }
+
+    pub fn has_idle_verifier(&self) -> bool {
+        self.verifiers.iter().any(|verifier| verifier.1.load(Ordering::Relaxed) == 0)
     }
 
     /// Blocks while the pipeline is full. Drops `batch` if the pipeline has failed.

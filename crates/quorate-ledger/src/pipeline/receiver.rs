@@ -1,7 +1,7 @@
 //! Reads the submission port: answers pings, and gathers submissions into batches.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quorate_ledger_client::wire::Datagram;
@@ -9,9 +9,12 @@ use quorate_ledger_client::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
 
 use super::{Batch, BatchSender, MAX_BATCH_SIZE, ReplyTarget};
 
-/// How long the first submission of a batch waits for others. Verification costs 54 us per signature alone, and 12 us
-/// in a batch of 16.
-const BATCH_DELAY: Duration = Duration::from_micros(200);
+/// The least time between two batches that are not full. Verification costs 47 us per signature alone, 10 us in a batch
+/// of 32 and 8 us in one of 256.
+const BATCH_INTERVAL: Duration = Duration::from_micros(1000);
+/// A busy receiver sleeps this long between reads, so that no sender has to wake it. Arrival times come from the kernel
+/// and lose nothing by that; a pong is late by up to this much.
+const READ_INTERVAL: Duration = Duration::from_micros(450);
 /// Bounds the time between two checks for a stop under a flood.
 const MAX_DRAIN_READ_COUNT: usize = 4096;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,22 +45,27 @@ pub fn run_receiver(
         })
     };
     let mut batch = Batch::default();
+    let mut next_batch_at = Instant::now();
     while !is_stopping.load(Ordering::Relaxed) {
-        receive_datagrams(&mut batch, STOP_POLL_INTERVAL)?;
-        if batch.entries.is_empty() {
-            continue;
+        if batch.entries.is_empty() && Instant::now() >= next_batch_at {
+            receive_datagrams(&mut batch, STOP_POLL_INTERVAL)?;
+        } else {
+            std::thread::sleep(READ_INTERVAL);
         }
-        // Arrival times come from the kernel, so one sleep can replace a wake-up per datagram.
-        std::thread::sleep(BATCH_DELAY);
         for _ in 0..MAX_DRAIN_READ_COUNT {
             if receive_datagrams(&mut batch, Duration::ZERO)? {
                 break;
             }
         }
-        if !batch.entries.is_empty() {
+        // While every verifier is busy the batch grows, which lowers the cost of each signature.
+        if !batch.entries.is_empty() && Instant::now() >= next_batch_at && batch_sender.has_idle_verifier() {
+            next_batch_at = Instant::now() + BATCH_INTERVAL;
             let next_batch = Batch::with_capacity(2 * batch.entries.len());
             batch_sender.send_batch(std::mem::replace(&mut batch, next_batch));
         }
+    }
+    if !batch.entries.is_empty() {
+        batch_sender.send_batch(batch);
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use anyhow::Result;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::VerificationKeyBytes;
 use ed25519_zebra::batch::{Item, Verifier};
+use hashbrown::HashSet;
 use parking_lot::Mutex;
 use quorate_ledger_client::{RejectionCause, Verdict};
 use quorate_protocol::{Digest, Signature};
@@ -20,6 +21,8 @@ use crate::store::Arrival;
 
 /// At 40,000 transactions per second, an entry survives a 300 ms window with a probability of 95%.
 const DIGEST_CACHE_SIZE: usize = 1 << 18;
+/// An invalid batch is verified again in groups of this size, and only an invalid group one by one.
+const RETRY_GROUP_SIZE: usize = 16;
 
 /// A direct-mapped cache of the digests of correctly signed transactions, so that an exact duplicate is not verified
 /// again. An eviction costs only a second verification.
@@ -58,6 +61,7 @@ pub fn run_verifier(queue: VerifierQueue, verified_digests: &VerifiedDigests) ->
 fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<CheckedSubmission>, usize) {
     let mut submissions = Vec::with_capacity(batch.entries.len());
     let mut items: Vec<(Digest, Item)> = Vec::with_capacity(batch.entries.len());
+    let mut queued_digests = HashSet::with_capacity(batch.entries.len());
     let mut strong_keys = Vec::new();
     for entry in &batch.entries {
         let bytes = &batch.bytes[entry.byte_range.clone()];
@@ -81,10 +85,11 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
                 arrival.signature = transaction.signature;
                 arrival.fee_payer = transaction.fee_payer;
                 arrival.memo_key = transaction.get_intent_key();
-                if verified_digests.contains(digest) || items.iter().any(|item| item.0 == digest) {
+                if verified_digests.contains(digest) || queued_digests.contains(&digest) {
                     blockhash = Some(transaction.blockhash);
                 } else if has_strong_keys(&transaction, &mut strong_keys) {
                     blockhash = Some(transaction.blockhash);
+                    queued_digests.insert(digest);
                     items.extend(create_items(&transaction).map(|item| (digest, item)));
                 }
             }
@@ -122,7 +127,7 @@ fn create_items(transaction: &ParsedTransaction<'_>) -> impl Iterator<Item = Ite
     })
 }
 
-/// Verifies `items` together, and one by one if that fails.
+/// Verifies `items` together, and in smaller groups if that fails.
 fn find_invalid_digests(items: &[(Digest, Item)]) -> Vec<Digest> {
     if items.len() > 1 {
         let mut verifier = Verifier::new();
@@ -130,6 +135,9 @@ fn find_invalid_digests(items: &[(Digest, Item)]) -> Vec<Digest> {
         if verifier.verify(zebra_rand::rng()).is_ok() {
             return Vec::new();
         }
+    }
+    if items.len() > RETRY_GROUP_SIZE {
+        return items.chunks(RETRY_GROUP_SIZE).flat_map(find_invalid_digests).collect();
     }
     items.iter().filter(|(_, item)| item.clone().verify_single().is_err()).map(|&(digest, _)| digest).collect()
 }
@@ -139,7 +147,7 @@ mod tests {
     use quorate_transaction::FeePayer;
 
     use super::*;
-    use crate::pipeline::ReplyTarget;
+    use crate::pipeline::{MAX_BATCH_SIZE, ReplyTarget};
 
     /// Returns a legacy message without instructions.
     fn create_message(signers: &[Address], blockhash_byte: u8) -> Vec<u8> {
@@ -181,6 +189,17 @@ mod tests {
             let transactions = [&invalid_cosignature[..], &valid, &changed_message, &invalid_cosignature];
             assert_eq!(check_transactions(&transactions, &cache).0, [false, true, false, false]);
         }
+    }
+
+    #[test]
+    fn invalid_signatures_are_found_in_every_group_of_a_full_batch() {
+        let expected: Vec<_> = (0..MAX_BATCH_SIZE).map(|index| ![0, 31, 32, 255].contains(&index)).collect();
+        let mut transactions: Vec<_> = (0..MAX_BATCH_SIZE).map(|index| create_transaction(1, index as u8)).collect();
+        for (transaction, is_valid) in transactions.iter_mut().zip(&expected) {
+            transaction[40] ^= u8::from(!is_valid);
+        }
+        let transactions: Vec<_> = transactions.iter().map(Vec::as_slice).collect();
+        assert_eq!(check_transactions(&transactions, &VerifiedDigests::default()).0, expected);
     }
 
     #[test]
