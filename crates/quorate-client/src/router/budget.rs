@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 /// Each new call pays for this share of an extra copy.
 const COPIES_PER_CALL: f64 = 0.1;
 /// Time pays as well, so that a client with a low rate always has copies.
-const COPIES_PER_SECOND: f64 = 10.0;
+const COPIES_PER_SECOND: f64 = 2.0;
 /// The call rate that is assumed at least, so that a client's first burst can be hedged.
 const MIN_CALLS_PER_SECOND: f64 = 500.0;
 /// Short, so that the estimate of the rate follows a rise within one round trip.

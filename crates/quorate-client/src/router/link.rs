@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use quorate_api::proto::ServerState;
 
-/// An acknowledgement is overdue this long after the round trip.
-pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(3);
+use super::delay::{DelayEstimate, MIN_HEDGE_DELAY};
+
+/// A sustained delay of this length costs more than the way through another region.
+const SLOW_DELAY: Duration = Duration::from_millis(75);
 /// A stall of this length is a failure: new calls then go to a farther region if need be.
 const FAILURE_DELAY: Duration = Duration::from_millis(20);
 /// Random, because all bots reconnect at once after a restart and would then ping at once.
@@ -25,6 +27,8 @@ const ANSWER_SLACK: Duration = Duration::from_millis(20);
 pub(super) enum Health {
     /// This includes a stall that is shorter than [`FAILURE_DELAY`].
     Healthy,
+    /// Acknowledgements arrive, but [`SLOW_DELAY`] late.
+    Slow,
     Unresponsive,
     NoQuorum,
     Stopped,
@@ -45,7 +49,8 @@ pub(super) struct Link {
     pub outbox: VecDeque<u64>,
     /// Tags and send times of the intents whose acknowledgement is not due yet, oldest first.
     pub acknowledgement_queue: VecDeque<(u64, Instant)>,
-    pub stalled_since: Option<Instant>,
+    stalled_since: Option<Instant>,
+    delay: DelayEstimate,
     acknowledged_at: Instant,
     round_trips: VecDeque<Duration>,
     round_trip: Duration,
@@ -69,6 +74,7 @@ impl Link {
             outbox: VecDeque::new(),
             acknowledgement_queue: VecDeque::new(),
             stalled_since: None,
+            delay: DelayEstimate::new(now),
             acknowledged_at: now,
             round_trips: [round_trip].into(),
             round_trip,
@@ -82,7 +88,12 @@ impl Link {
     }
 
     pub fn get_acknowledgement_timeout(&self) -> Duration {
-        self.round_trip + HEDGE_DELAY
+        self.round_trip + self.delay.get_hedge_delay()
+    }
+
+    /// Returns whether another executor of the same region should be preferred.
+    pub fn is_lagging(&self, now: Instant) -> bool {
+        self.stalled_since.is_some() || self.delay.get_sustained_delay(now).is_some()
     }
 
     /// Returns `None` while the executor is recovering.
@@ -91,6 +102,7 @@ impl Link {
             ServerState { is_stopped: true, .. } => Health::Stopped,
             ServerState { has_quorum: false, .. } => Health::NoQuorum,
             _ if self.stalled_since.is_some_and(|since| now >= since + FAILURE_DELAY) => Health::Unresponsive,
+            _ if self.delay.get_sustained_delay(now) >= Some(SLOW_DELAY) => Health::Slow,
             _ => Health::Healthy,
         })
     }
@@ -104,7 +116,7 @@ impl Link {
             None | Some(Health::NoQuorum) => Progress::Failed,
             _ if now < sent_at + timeout => Progress::OnTime,
             Some(Health::Unresponsive) => Progress::Failed,
-            Some(Health::Healthy | Health::Stopped) => Progress::Late,
+            Some(Health::Healthy | Health::Slow | Health::Stopped) => Progress::Late,
         }
     }
 
@@ -112,9 +124,13 @@ impl Link {
         (self.acknowledged_at, self.stalled_since) = (now, None);
     }
 
+    pub fn record_acknowledgement_delay(&mut self, sent_at: Instant, now: Instant) {
+        self.delay.record_delay((now - sent_at).saturating_sub(self.round_trip), sent_at, now);
+    }
+
     /// A link that still acknowledges other intents is slow, not stalled.
     pub fn record_overdue_acknowledgement(&mut self, now: Instant) {
-        if self.stalled_since.is_none() && now >= self.acknowledged_at + HEDGE_DELAY {
+        if self.stalled_since.is_none() && now >= self.acknowledged_at + MIN_HEDGE_DELAY {
             self.stalled_since = Some(now);
             if let Ping::DueAt(due_at) = &mut self.ping {
                 *due_at = now + STALL_PROBE_DELAY;

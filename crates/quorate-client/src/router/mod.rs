@@ -2,7 +2,9 @@
 //!
 //! Every copy of an intent has the same bytes, so no decision here can make an intent land twice.
 
+mod backlog;
 mod budget;
+mod delay;
 mod link;
 mod replies;
 mod resends;
@@ -19,16 +21,14 @@ use quorate_api::{ApiError, Call, ErrorCode, IntentStatus, Operation};
 use quorate_protocol::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 
+use self::backlog::Backlog;
 use self::budget::CopyBudget;
 use self::link::{Health, Link};
+use self::resends::SWEEP_INTERVAL;
 use crate::options::ClientOptions;
 use crate::results::{ClientError, FinalAnswer, Statistics};
 
 const PING_TAG: u64 = 0;
-/// How often all calls are checked for timeouts, due resends and overdue answers.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
-/// The calls that pile up during an outage make the checks rarer, so that those leave time for new calls.
-const SWEEP_TIME_PER_CALL: Duration = Duration::from_micros(4);
 
 pub(crate) type Completion = oneshot::Sender<Result<FinalAnswer, ClientError>>;
 
@@ -36,6 +36,8 @@ pub(crate) struct NewCall {
     pub operation: Operation,
     pub wait_ms: Option<u32>,
     pub timeout: Duration,
+    /// After this time the call joins the [`Backlog`].
+    pub window: Duration,
     /// An intent goes there first, if that executor is healthy. A read goes nowhere else.
     pub endpoint_index: Option<usize>,
     /// What the observer gets. `None` hides the call from it.
@@ -59,6 +61,7 @@ pub(crate) struct Effects {
 struct OpenCall {
     call: NewCall,
     expires_at: Instant,
+    window_ends_at: Instant,
     /// The endpoints that have a copy and have not replied. A finished call stays until they have, for the observer.
     waiting: ExecutorSet,
     acknowledged: ExecutorSet,
@@ -96,11 +99,15 @@ pub(crate) struct Router {
     home_region: ExecutorSet,
     previous_endpoint: usize,
     calls: HashMap<u64, OpenCall>,
+    /// The calls that are not in the backlog, oldest first. It may hold tags of calls that have ended.
+    live_tags: Vec<u64>,
+    backlog: Backlog,
     unfinished_count: usize,
     max_in_flight_count: usize,
     last_tag: u64,
     hedge_budget: CopyBudget,
     overload_budget: CopyBudget,
+    outage_budget: CopyBudget,
     sweep_at: Option<Instant>,
     timer_at: Option<Instant>,
     pub pin_slot: Option<Slot>,
@@ -121,11 +128,14 @@ impl Router {
             home_region: options.region.as_ref().map(list_region).unwrap_or_default(),
             previous_endpoint: first_endpoint,
             calls: HashMap::new(),
+            live_tags: Vec::new(),
+            backlog: Backlog::default(),
             unfinished_count: 0,
             max_in_flight_count: options.max_in_flight_count,
             last_tag: PING_TAG,
             hedge_budget: CopyBudget::new(now),
             overload_budget: CopyBudget::new(now),
+            outage_budget: CopyBudget::new(now),
             sweep_at: None,
             timer_at: None,
             pin_slot: None,
@@ -150,15 +160,17 @@ impl Router {
             }
             (Some(index), Operation::GetIntentId(_)) => Some(index),
             (Some(index), _) if self.get_health(index, now) == Some(Health::Healthy) => Some(index),
-            _ => self.select_endpoint(self.list_endpoints(), now),
+            (_, operation) => self.select_first_endpoint(matches!(operation, Operation::Submit(_)), now),
         };
         self.last_tag += 1;
         self.unfinished_count += 1;
         self.statistics.call_count += 1;
         self.hedge_budget.record_call(now);
         self.overload_budget.record_call(now);
+        self.outage_budget.record_call(now);
         let open_call = OpenCall {
             expires_at: now + call.timeout,
+            window_ends_at: now + call.window,
             call,
             waiting: ExecutorSet::EMPTY,
             acknowledged: ExecutorSet::EMPTY,
@@ -172,6 +184,7 @@ impl Router {
             is_finished: false,
         };
         self.calls.insert(self.last_tag, open_call);
+        self.live_tags.push(self.last_tag);
         if let Some(index) = endpoint_index {
             self.queue_copy(self.last_tag, index, now);
         }
@@ -233,7 +246,7 @@ impl Router {
         self.connection_errors[index] = None;
         self.effects.endpoints_with_output.insert(index);
         self.update_pin(now);
-        self.review_all_calls(now);
+        self.review_live_calls(now);
     }
 
     pub fn handle_disconnected(&mut self, index: usize, error: ApiError, now: Instant) {
@@ -248,7 +261,7 @@ impl Router {
             call.doubt = call.is_intent().then(|| error.to_string());
         }
         self.update_pin(now);
-        self.review_all_calls(now);
+        self.review_live_calls(now);
     }
 
     /// Returns the time at which the driver calls [`Self::handle_timer`].
@@ -273,13 +286,7 @@ impl Router {
             }
         }
         if self.sweep_at.is_some_and(|sweep_at| now >= sweep_at) {
-            self.update_pin(now);
-            self.review_all_calls(now);
-            for link in self.links.iter_mut().flatten() {
-                link.outbox.retain(|tag| self.calls.contains_key(tag));
-            }
-            self.sweep_at = (!self.calls.is_empty())
-                .then(|| now + SWEEP_INTERVAL.max(SWEEP_TIME_PER_CALL * self.calls.len() as u32));
+            self.sweep_calls(now);
         }
         let link_times = self.links.iter().flatten().flat_map(|link| {
             let oldest = link.acknowledgement_queue.front();
@@ -317,6 +324,9 @@ impl Router {
     /// Returns why none of `endpoints` takes calls. An error that will not pass by itself comes first.
     pub fn explain_unavailability(&self, endpoints: ExecutorSet) -> ApiError {
         let errors = endpoints.iter().filter_map(|index| match &self.links[index] {
+            Some(link) if link.state.is_ready => {
+                Some(ErrorCode::Unreachable.with_message("no responsive executor has a quorum"))
+            }
             Some(_) => Some(ErrorCode::Recovering.with_message("the executors are recovering")),
             None => self.connection_errors[index].clone(),
         });

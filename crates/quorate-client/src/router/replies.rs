@@ -26,6 +26,7 @@ impl Router {
             link.record_acknowledgement(now);
             let Some(call) = self.calls.get_mut(&tag) else { continue };
             call.acknowledged.insert(index);
+            link.record_acknowledgement_delay(call.sent_at[index], now);
             if call.overload_resend == Some(index) {
                 self.overload_budget.refund(1.0);
             }
@@ -47,7 +48,7 @@ impl Router {
             self.update_pin(now);
         }
         if has_health_changed {
-            self.review_all_calls(now);
+            self.review_live_calls(now);
         }
     }
 

@@ -5,19 +5,21 @@ use std::time::{Duration, Instant};
 use quorate_api::ErrorCode;
 use quorate_protocol::ExecutorSet;
 
-use super::link::{HEDGE_DELAY, Progress};
+use super::delay::MIN_HEDGE_DELAY;
+use super::link::Progress;
 use super::{OpenCall, Router};
 use crate::results::ClientError;
 
+/// How often the calls are checked for timeouts, due resends and overdue answers.
+pub(super) const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
+/// Many calls within their window make the checks rarer, so that those leave time for new calls.
+const SWEEP_TIME_PER_CALL: Duration = Duration::from_micros(4);
 /// Hedges for mere lateness that may be unpaid, as a period of the client's calls.
 const LATE_HEDGE_BURST: Duration = Duration::from_millis(100);
 /// The same for a failed executor. Lateness cannot use up this larger share, which covers all calls in flight.
 const FAILURE_HEDGE_BURST: Duration = Duration::from_millis(750);
 /// Lateness alone never makes more copies than this. Three executors include a healthy one under two faults.
 const MAX_LATE_COPY_COUNT: usize = 3;
-/// One check resends at most this many calls of this age, so that the backlog of an outage does not delay new calls.
-const MAX_OLD_RESEND_COUNT: usize = 128;
-const OLD_CALL_AGE: Duration = Duration::from_millis(500);
 
 enum Step {
     Expire,
@@ -26,47 +28,79 @@ enum Step {
 }
 
 impl Router {
-    pub(super) fn review_all_calls(&mut self, now: Instant) {
-        let healthy = self.list_healthy(now);
-        let due_calls = self.calls.iter().filter(|(_, call)| self.find_step(call, healthy, now).is_some());
-        let mut tags: Vec<u64> = due_calls.map(|(&tag, _)| tag).collect();
-        // The newest calls have the most of their window left, so they get the budget first.
-        tags.sort_unstable_by(|left, right| right.cmp(left));
-        let mut old_resend_count = 0;
-        for tag in tags {
-            let call = &self.calls[&tag];
-            let is_old = now + call.call.timeout > call.expires_at + OLD_CALL_AGE;
-            let is_old_resend = is_old && now < call.expires_at && call.waiting.is_empty() && !call.is_finished;
-            old_resend_count += usize::from(is_old_resend);
-            if !is_old_resend || old_resend_count <= MAX_OLD_RESEND_COUNT {
-                self.review_call(tag, now);
+    pub(super) fn sweep_calls(&mut self, now: Instant) {
+        self.update_pin(now);
+        self.review_live_calls(now);
+        let interval = SWEEP_INTERVAL.max(SWEEP_TIME_PER_CALL * self.live_tags.len() as u32);
+        self.review_backlog(interval, now);
+        for link in self.links.iter_mut().flatten() {
+            link.outbox.retain(|tag| self.calls.contains_key(tag));
+        }
+        let has_calls = !self.live_tags.is_empty() || !self.backlog.tags.is_empty();
+        self.sweep_at = has_calls.then_some(now + interval);
+    }
+
+    pub(super) fn review_live_calls(&mut self, now: Instant) {
+        let mut tags = std::mem::take(&mut self.live_tags);
+        tags.retain(|tag| {
+            let Some(call) = self.calls.get(tag) else { return false };
+            let is_live = now < call.window_ends_at || now >= call.expires_at;
+            if !is_live {
+                self.backlog.tags.push_back(*tag);
             }
+            is_live
+        });
+        let healthy = self.list_healthy(now);
+        // The newest calls have the most of their window left, so they get the budget first.
+        for &tag in tags.iter().rev() {
+            if let Some(step) = self.find_step(&self.calls[&tag], healthy, now) {
+                self.apply_step(tag, step, healthy, now);
+            }
+        }
+        self.live_tags = tags;
+    }
+
+    fn review_backlog(&mut self, interval: Duration, now: Instant) {
+        let (review_count, max_copy_count) = self.backlog.plan_sweep(interval);
+        self.backlog.sent_count = 0;
+        let healthy = self.list_healthy(now);
+        for _ in 0..review_count {
+            let tag = self.backlog.tags.pop_front().expect("review_count is at most the length");
+            let Some(call) = self.calls.get(&tag) else { continue };
+            if let Some(step) = self.find_step(call, healthy, now)
+                && (self.backlog.sent_count < max_copy_count || matches!(step, Step::Expire))
+            {
+                self.backlog.sent_count += usize::from(self.apply_step(tag, step, healthy, now));
+            }
+            self.backlog.tags.push_back(tag);
         }
     }
 
     pub(super) fn review_call(&mut self, tag: u64, now: Instant) {
         let healthy = self.list_healthy(now);
-        let call = &self.calls[&tag];
-        match self.find_step(call, healthy, now) {
-            None => {}
-            Some(Step::Expire) => self.expire_call(tag),
-            Some(Step::Resend) => {
-                let is_first_copy = call.tried.is_empty() && call.backoff_count == 0;
-                if let Some(index) = self.select_endpoint(self.list_endpoints(), now) {
-                    self.statistics.resend_count += u64::from(!is_first_copy);
-                    self.queue_copy(tag, index, now);
-                }
-            }
-            Some(Step::Hedge { burst }) => {
-                let candidates = healthy - call.tried;
-                if self.hedge_budget.try_spend(burst, now)
-                    && let Some(index) = self.select_endpoint(candidates, now)
-                {
-                    self.statistics.hedge_count += 1;
-                    self.queue_copy(tag, index, now);
-                }
-            }
+        if let Some(step) = self.find_step(&self.calls[&tag], healthy, now) {
+            self.apply_step(tag, step, healthy, now);
         }
+    }
+
+    /// Returns whether it has queued a copy.
+    fn apply_step(&mut self, tag: u64, step: Step, healthy: ExecutorSet, now: Instant) -> bool {
+        let call = &self.calls[&tag];
+        let (tried, is_first_copy) = (call.tried, call.tried.is_empty() && call.backoff_count == 0);
+        let index = match step {
+            Step::Expire => {
+                self.expire_call(tag);
+                None
+            }
+            Step::Resend => self
+                .select_first_endpoint(call.is_intent(), now)
+                .inspect(|_| self.statistics.resend_count += u64::from(!is_first_copy)),
+            Step::Hedge { burst } if self.hedge_budget.try_spend(burst, now) => {
+                self.select_endpoint(healthy - tried, now).inspect(|_| self.statistics.hedge_count += 1)
+            }
+            Step::Hedge { .. } => None,
+        };
+        index.inspect(|&index| self.queue_copy(tag, index, now)).is_some()
     }
 
     fn find_step(&self, call: &OpenCall, healthy: ExecutorSet, now: Instant) -> Option<Step> {
@@ -100,7 +134,7 @@ impl Router {
             return is_allowed.then_some(Step::Hedge { burst: LATE_HEDGE_BURST });
         }
         // If the only other copy went far, learning that its executor has failed too would take most of the window.
-        let is_far = |index| self.get_link(index).get_round_trip() > HEDGE_DELAY;
+        let is_far = |index| self.get_link(index).get_round_trip() > MIN_HEDGE_DELAY;
         let needs_second_copy = !(failed - call.acknowledged).is_empty()
             && call.tried.len() < MAX_LATE_COPY_COUNT
             && (on_time - call.acknowledged).filter(is_far) == on_time;

@@ -11,6 +11,8 @@ use super::link::{Health, Link};
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(1);
 /// A burst of calls is spread in runs of this length.
 const MAX_TURN_LENGTH: usize = 32;
+/// Copies that may be unpaid during an outage, as a period of the client's calls.
+const OUTAGE_BURST: Duration = Duration::from_millis(100);
 
 impl Router {
     pub(super) fn get_link(&self, index: usize) -> &Link {
@@ -37,7 +39,7 @@ impl Router {
                 && (self.regions[best_index].contains(index)
                     || self.get_link(index).get_round_trip().abs_diff(round_trip) < ROUND_TRIP_TOLERANCE)
         });
-        let responsive = nearest.filter(|index| self.get_link(index).stalled_since.is_none());
+        let responsive = nearest.filter(|index| !self.get_link(index).is_lagging(now));
         if responsive.is_empty() { nearest } else { responsive }
     }
 
@@ -51,6 +53,16 @@ impl Router {
             self.previous_endpoint = nearest.iter().find(|&index| index > previous).or(nearest.iter().next())?;
         }
         Some(self.previous_endpoint)
+    }
+
+    /// Selects an endpoint for a call of which no executor has a copy. `None` makes the call wait.
+    ///
+    /// An executor that is unresponsive or has no quorum gets only a share of the intents. The others would pile up in
+    /// its socket or its memory, and after the outage they would all be ahead of the new ones.
+    pub(super) fn select_first_endpoint(&mut self, is_intent: bool, now: Instant) -> Option<usize> {
+        let index = self.select_endpoint(self.list_endpoints(), now)?;
+        let is_outage = matches!(self.get_health(index, now), Some(Health::Unresponsive | Health::NoQuorum));
+        (!is_intent || !is_outage || self.outage_budget.try_spend(OUTAGE_BURST, now)).then_some(index)
     }
 
     /// The nearest executors know the quorum that is fastest for this client. One that resumes after a pause

@@ -1,163 +1,9 @@
 //! The routing policy on virtual time.
 
-use quorate_api::proto::{Reply, ReplyBatch, reply};
-use quorate_config::{Endpoint, Token};
-use quorate_protocol::Signature;
+mod harness;
 
+use self::harness::{Behavior, Harness, READY, ROUND_TRIPS_FROM_AP, ROUND_TRIPS_FROM_US};
 use super::*;
-
-const READY: ServerState = ServerState { pin_slot: 100, is_ready: true, has_quorum: true, is_stopped: false };
-const REGIONS: [&str; 5] = ["us", "us", "eu", "eu", "ap"];
-const ROUND_TRIPS_FROM_US: [u64; 5] = [500, 500, 80_000, 80_000, 150_000];
-const ROUND_TRIPS_FROM_AP: [u64; 5] = [150_000, 150_000, 230_000, 230_000, 500];
-const STEP: Duration = Duration::from_micros(100);
-const ANSWER_DELAY: Duration = Duration::from_millis(80);
-
-/// How a simulated executor treats an intent.
-#[derive(Clone, Copy)]
-enum Behavior {
-    Submit,
-    /// Nothing is read, pings included.
-    Paused,
-    AcknowledgeAfter(Duration),
-    AcknowledgeOnly,
-    AnswerPending,
-    Reject(ErrorCode),
-}
-
-struct Harness {
-    router: Router,
-    now: Instant,
-    round_trips: [Duration; 5],
-    behaviors: [Behavior; 5],
-    /// By endpoint: the time and the call of each copy that the router sent.
-    copies: [Vec<(Instant, Call)>; 5],
-    unread_calls: [Vec<Call>; 5],
-    replies_in_transit: Vec<(Instant, usize, ReplyBatch)>,
-    results: Vec<Result<FinalAnswer, ClientError>>,
-    observed_endpoints: Vec<usize>,
-}
-
-fn create_submitted() -> IntentStatus {
-    let (signature, voters) = (Signature([1; 64]), ExecutorSet(0b111));
-    IntentStatus::Submitted { signature, pinned_slot: Some(100), slot: 101, voters, is_conflict: false }
-}
-
-impl Harness {
-    fn new(round_trips_us: [u64; 5]) -> Self {
-        let create_endpoint =
-            |region: &str| Endpoint { name: String::new(), region: region.into(), url: String::new() };
-        let options = ClientOptions::new(REGIONS.map(create_endpoint).into(), Token::generate());
-        let (now, round_trips) = (Instant::now(), round_trips_us.map(Duration::from_micros));
-        let mut router = Router::new(&options, 4, now);
-        (0..5).for_each(|index| router.handle_connected(index, READY, round_trips[index], now));
-        let (copies, unread_calls, replies_in_transit, results, observed_endpoints) = Default::default();
-        let behaviors = [Behavior::Submit; 5];
-        let mut harness = Self {
-            router,
-            now,
-            round_trips,
-            behaviors,
-            copies,
-            unread_calls,
-            replies_in_transit,
-            results,
-            observed_endpoints,
-        };
-        harness.advance_ms(1_000);
-        harness
-    }
-
-    fn fire(&mut self) -> Option<usize> {
-        let call = NewCall {
-            operation: Operation::Submit(self.router.last_tag.to_le_bytes().to_vec().into()),
-            wait_ms: None,
-            timeout: Duration::from_secs(5),
-            endpoint_index: None,
-            context: Some(0),
-            completion: None,
-        };
-        self.router.start_call(call, self.now).unwrap()
-    }
-
-    /// Fires one intent each millisecond.
-    fn fire_for_ms(&mut self, duration_ms: u64) {
-        for _ in 0..duration_ms {
-            self.fire();
-            self.advance_ms(1);
-        }
-    }
-
-    fn advance_ms(&mut self, duration_ms: u64) {
-        let end = self.now + Duration::from_millis(duration_ms);
-        while self.now < end {
-            (0..5).for_each(|index| self.serve_endpoint(index));
-            self.now += STEP;
-            for (_, index, batch) in self.replies_in_transit.extract_if(.., |reply| reply.0 <= self.now) {
-                self.router.handle_replies(index, batch, self.now);
-            }
-            if self.router.get_timer().is_some_and(|due_at| due_at <= self.now) {
-                self.router.handle_timer(self.now);
-            }
-            for notification in std::mem::take(&mut self.router.effects).notifications {
-                match notification {
-                    Notification::Reply { endpoint_index, .. } => self.observed_endpoints.push(endpoint_index),
-                    Notification::Finish { result, .. } => self.results.push(result),
-                }
-            }
-        }
-    }
-
-    fn serve_endpoint(&mut self, index: usize) {
-        let calls = self.router.take_calls(index, self.now);
-        self.copies[index]
-            .extend(calls.iter().filter(|call| call.tag != PING_TAG).map(|call| (self.now, call.clone())));
-        self.unread_calls[index].extend(calls);
-        if matches!(self.behaviors[index], Behavior::Paused) {
-            return;
-        }
-        for Call { tag, .. } in std::mem::take(&mut self.unread_calls[index]) {
-            let answer = |status: IntentStatus| Some(reply::Result::Answer(status.into()));
-            let (acknowledgement_delay, result) = match self.behaviors[index] {
-                _ if tag == PING_TAG => (Some(Duration::ZERO), None),
-                Behavior::Submit | Behavior::Paused => (Some(Duration::ZERO), answer(create_submitted())),
-                Behavior::AcknowledgeAfter(delay) => (Some(delay), answer(create_submitted())),
-                Behavior::AcknowledgeOnly => (Some(Duration::ZERO), None),
-                Behavior::AnswerPending => {
-                    (Some(Duration::ZERO), answer(IntentStatus::Pending { reason: "no_quorum".into() }))
-                }
-                Behavior::Reject(code) => (None, Some(reply::Result::Error(code.with_message("test").into()))),
-            };
-            let arrival = self.now + self.round_trips[index];
-            if let Some(delay) = acknowledgement_delay {
-                let batch = ReplyBatch { acknowledged_tags: vec![tag], ..Default::default() };
-                self.replies_in_transit.push((arrival + delay, index, batch));
-            }
-            if result.is_some() {
-                let batch = ReplyBatch { replies: vec![Reply { tag, result }], ..Default::default() };
-                let delay = acknowledgement_delay.map_or(Duration::ZERO, |delay| delay + ANSWER_DELAY);
-                self.replies_in_transit.push((arrival + delay, index, batch));
-            }
-        }
-    }
-
-    fn set_state(&mut self, index: usize, state: ServerState) {
-        self.router.handle_replies(index, ReplyBatch { state: Some(state), ..Default::default() }, self.now);
-    }
-
-    fn disconnect(&mut self, index: usize) {
-        self.replies_in_transit.retain(|reply| reply.1 != index);
-        self.router.handle_disconnected(index, ErrorCode::Unreachable.with_message("test"), self.now);
-    }
-
-    fn count_copies(&self) -> [usize; 5] {
-        self.copies.each_ref().map(Vec::len)
-    }
-
-    fn count_successes(&self) -> usize {
-        self.results.iter().flatten().count()
-    }
-}
 
 #[test]
 fn load_is_spread_over_the_nearest_executors_without_extra_copies() {
@@ -353,4 +199,62 @@ fn batches_stay_within_the_limits_of_the_server() {
         assert!(prost::Message::encoded_len(&batch) <= MAX_MESSAGE_BYTES);
         sent_count += batch.calls.len();
     }
+}
+
+#[test]
+fn recurring_delay_is_not_hedged_and_is_forgotten_afterwards() {
+    let mut harness = Harness::new(ROUND_TRIPS_FROM_AP);
+    let mut hedge_counts = Vec::new();
+    for _ in 0..5 {
+        harness.behaviors[4] = Behavior::AcknowledgeAfter(Duration::from_millis(15));
+        harness.fire_for_ms(80);
+        harness.behaviors[4] = Behavior::Submit;
+        harness.fire_for_ms(320);
+        hedge_counts.push(harness.router.statistics.hedge_count);
+    }
+    // Only the intents that were overdue before the first acknowledgement.
+    assert_eq!(hedge_counts, [12; 5]);
+    harness.fire_for_ms(2_000);
+    harness.behaviors[4] = Behavior::Paused;
+    harness.fire();
+    harness.advance_ms(4);
+    assert_eq!(harness.router.statistics.hedge_count, 13);
+}
+
+#[test]
+fn slow_executor_loses_its_intents_until_it_is_fast_again() {
+    // A short delay is a reason to use the region's other executor, but not to leave the region.
+    for (round_trips, index, delay_ms, is_avoided) in
+        [(ROUND_TRIPS_FROM_US, 0, 30, true), (ROUND_TRIPS_FROM_AP, 4, 30, false), (ROUND_TRIPS_FROM_AP, 4, 90, true)]
+    {
+        let mut harness = Harness::new(round_trips);
+        harness.behaviors[index] = Behavior::AcknowledgeAfter(Duration::from_millis(delay_ms));
+        harness.fire_for_ms(600);
+        let copy_count = harness.count_copies()[index];
+        harness.fire_for_ms(500);
+        assert_eq!(harness.count_copies()[index] - copy_count, if is_avoided { 0 } else { 500 }, "delay_ms={delay_ms}");
+        harness.behaviors[index] = Behavior::Submit;
+        harness.fire_for_ms(1_000);
+        assert!([harness.fire(), harness.fire(), harness.fire()].contains(&Some(index)), "delay_ms={delay_ms}");
+    }
+}
+
+#[test]
+fn outage_keeps_most_intents_in_the_client_and_new_intents_go_first_after_it() {
+    let mut harness = Harness::new(ROUND_TRIPS_FROM_US);
+    harness.behaviors = [Behavior::Paused; 5];
+    (0..5).for_each(|index| harness.set_state(index, ServerState { has_quorum: false, ..READY }));
+    harness.fire_for_ms(2_000);
+    let outage_copy_count: usize = harness.count_copies().iter().sum();
+    assert!((200..=310).contains(&outage_copy_count), "outage_copy_count={outage_copy_count}");
+
+    harness.behaviors = [Behavior::Submit; 5];
+    (0..5).for_each(|index| harness.set_state(index, READY));
+    harness.advance_ms(100);
+    // The intents within their window, of which some had a copy already, and a few of the 1,500 others.
+    let copy_count = harness.count_copies().iter().sum::<usize>() - outage_copy_count;
+    assert!((300..=400).contains(&copy_count), "copy_count={copy_count}");
+    harness.advance_ms(5_000);
+    assert_eq!(harness.results.len(), 2_000);
+    assert!(harness.router.calls.is_empty());
 }
