@@ -13,7 +13,7 @@ use rand_distr::{Exp1, Zipf};
 use crate::clock::{convert_ms_to_us, convert_seconds_to_us};
 use crate::workload::{ActionKind, Phase, Workload};
 
-/// A stream is the smallest share of the load that a thread can fire.
+/// Changing it changes the schedule of every seed.
 const MAX_STREAM_RATE: f64 = 15_000.0;
 const MAX_RETRY_DELAY_US: i64 = 2_000_000;
 const MAX_REPIN_DELAY_US: i64 = 5_000_000;

@@ -32,15 +32,15 @@ use self::bot_thread::BotThread;
 use self::pacer::Pacer;
 use crate::clock::Clock;
 use crate::history::{Header, HistorySender, HistoryWriter};
-use crate::schedule::{SlotGrid, compute_burst_rate, compute_stream_count};
+use crate::schedule::{SlotGrid, compute_burst_rate};
 use crate::workload::Workload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Triggers per second of one thread on shared CPUs. Fewer threads make larger batches and fewer wake-ups.
 const MAX_THREAD_RATE: f64 = 40_000.0;
-/// A bot has a connection to every executor, and each costs time when the pin changes.
-const MAX_THREAD_BOT_COUNT: usize = 150;
+/// Many bots send one trigger per message, over connections whose state has left the CPU's caches.
+const MAX_THREAD_BOT_COUNT: usize = 75;
 
 /// How bots send their triggers. Pins and queries always use the SDK.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -132,7 +132,7 @@ fn choose_thread_count(workload: &Workload, bot_count: usize) -> anyhow::Result<
     let shared_thread_count = rate_thread_count.max(bot_count.div_ceil(MAX_THREAD_BOT_COUNT));
     let thread_count =
         get_process_cpu_count().unwrap_or(shared_thread_count.min(thread::available_parallelism()?.get()));
-    Ok(thread_count.min(compute_stream_count(workload, slot_us)).min(bot_count).max(1))
+    Ok(thread_count.min(bot_count).max(1))
 }
 
 /// Counts since the start of a run.

@@ -1,4 +1,4 @@
-//! Fires one thread's streams of the schedule.
+//! Fires one thread's share of the schedule.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -78,15 +78,19 @@ impl Pacer {
                 self.plan_call(self.create_call(&trigger, Purpose::Preloaded, 0));
             }
         }
-        let indexes = (self.thread_index..compute_stream_count(workload, grid.slot_us)).step_by(self.thread_count);
-        let mut streams: Vec<_> = indexes.map(|index| Schedule::new(workload, grid, index).peekable()).collect();
+        // Every thread draws the whole schedule, which is cheap, so that any number of threads get equal shares.
+        let (thread_index, thread_count) = (self.thread_index as u64, self.thread_count as u64);
+        let is_own = move |trigger: &Trigger| trigger.intent_number % thread_count == thread_index;
+        let mut streams: Vec<_> = (0..compute_stream_count(workload, grid.slot_us))
+            .map(|index| Schedule::new(workload, grid, index).filter(is_own).peekable())
+            .collect();
         while let Some(due_at_us) = self.fire_due_calls(&mut streams) {
             timer.wait_toward(due_at_us).await;
         }
     }
 
     /// Returns the time of the next call, or `None` at the end of the schedule.
-    fn fire_due_calls(&mut self, streams: &mut [Peekable<Schedule>]) -> Option<i64> {
+    fn fire_due_calls(&mut self, streams: &mut [Peekable<impl Iterator<Item = Trigger>>]) -> Option<i64> {
         let now_us = self.clock.get_time_us();
         let mut call_count = 0;
         loop {
