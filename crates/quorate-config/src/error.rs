@@ -56,7 +56,7 @@ pub(crate) fn check_value(
     if is_valid { Ok(()) } else { Err(ConfigError::from_value(key, value, requirement)) }
 }
 
-pub(crate) fn check_range<T: PartialOrd + Debug + Display>(
+pub fn check_range<T: PartialOrd + Debug + Display>(
     key: impl Display,
     value: T,
     range: RangeInclusive<T>,

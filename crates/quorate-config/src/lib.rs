@@ -21,7 +21,7 @@ pub use administration::ClusterDirectory;
 pub use certificates::{CertificateHash, TlsIdentity};
 pub use client_config::{ClientConfig, Endpoint};
 pub use cluster_file::Machine;
-pub use error::ConfigError;
+pub use error::{ConfigError, check_range};
 pub use executor_config::{
     ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, LedgerAddresses, Member, TlsFiles,
 };

@@ -43,8 +43,8 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
     let builder = Arc::new(config.create_transaction_builder(strategies)?);
     let shard_count = config.settings.shard_count.unwrap_or_else(shards::get_shard_cpu_count);
     let network_cpu_index = get_process_cpu_count().unwrap_or(0).saturating_sub(2).max(1);
-    let mut gateway_settings = GatewaySettings::from_executor_config(&config)?;
-    gateway_settings.thread_count = shard_count.div_ceil(SHARDS_PER_GATEWAY_THREAD);
+    let gateway_settings =
+        GatewaySettings::from_executor_config(&config, shard_count.div_ceil(SHARDS_PER_GATEWAY_THREAD))?;
     let shards = Arc::new(Shards::new(shard_count));
     let (disk, replay) = Disk::open(&config, Arc::clone(&shards), exit_sender.clone())?;
     let transport = PeerNetwork::bind(&config)?;

@@ -7,9 +7,6 @@ use std::time::Duration;
 use quorate_config::{ConfigError, ExecutorConfig, TlsIdentity};
 use quorate_protocol::ExecutorIndex;
 
-/// A second thread halves the requests that wait behind one client's burst; see `journal/gateway.md`.
-const DEFAULT_THREAD_COUNT: usize = 2;
-
 #[derive(Debug)]
 pub struct GatewaySettings {
     pub listen_address: SocketAddr,
@@ -26,7 +23,7 @@ pub struct GatewaySettings {
 }
 
 impl GatewaySettings {
-    pub fn from_executor_config(config: &ExecutorConfig) -> Result<Self, ConfigError> {
+    pub fn from_executor_config(config: &ExecutorConfig, thread_count: usize) -> Result<Self, ConfigError> {
         let executor_index = config.get_own_index();
         Ok(Self {
             listen_address: config.listen.api,
@@ -37,7 +34,7 @@ impl GatewaySettings {
             region: config.get_region_name(executor_index).to_owned(),
             slot_bound_retention_slots: config.settings.slot_bound_retention_slots,
             slot_duration: Duration::from_millis(config.settings.slot_ms),
-            thread_count: DEFAULT_THREAD_COUNT,
+            thread_count,
         })
     }
 

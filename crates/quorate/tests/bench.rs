@@ -203,6 +203,6 @@ fn interrupt_stops_the_cluster_and_removes_the_directory() {
 fn invalid_workload_fails_before_anything_starts() {
     let fixture = Fixture::new("window_ms = 0");
     let output = fixture.create_command("bench --workload workload.toml --work-dir runs").output().unwrap();
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("load.window_ms=0"));
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("load.window_ms = 0"));
     assert!(!fixture.get_path("runs").exists());
 }

@@ -1,9 +1,9 @@
 //! The ranges of a workload's values.
 
-use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
+use quorate_config::check_range;
 use quorate_testbed::FaultKind;
 
 use super::{KindShares, Workload};
@@ -74,11 +74,6 @@ impl Workload {
         }
         Ok(())
     }
-}
-
-fn check_range<T: PartialOrd + Display>(key: impl Display, value: T, range: RangeInclusive<T>) -> Result<()> {
-    ensure!(range.contains(&value), "{key}={value}: expected a number from {} to {}", range.start(), range.end());
-    Ok(())
 }
 
 fn check_shares<'a>(key: &str, shares: impl Iterator<Item = (&'a str, f64)>) -> Result<()> {
