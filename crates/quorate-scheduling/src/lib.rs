@@ -40,6 +40,11 @@ pub fn get_process_cpu_count() -> Option<usize> {
     PROCESS_CPUS.get().map(|cpus| cpus.0.len())
 }
 
+/// Returns whether background threads have CPUs of their own. Otherwise a thread that polls would starve them.
+pub fn has_background_cpus() -> bool {
+    BACKGROUND_CPUS.get().is_some()
+}
+
 /// Places the calling thread. It cannot leave [`Placement::Idle`] again.
 pub fn place_thread(placement: Placement) {
     let Some(cpus) = PROCESS_CPUS.get() else { return };

@@ -15,7 +15,7 @@ use quorate_protocol::wire::Message;
 use quorate_protocol::{
     ExecutorIndex, Incarnations, IntentKey, KeyPrefix, Landing, Outcome, Request, Shard, Slot, UnfinishedIntent,
 };
-use quorate_scheduling::{Placement, get_process_cpu_count};
+use quorate_scheduling::{Placement, get_process_cpu_count, has_background_cpus};
 use quorate_storage::Ticket;
 
 use self::host::ShardHost;
@@ -135,7 +135,8 @@ impl Shards {
 
     /// Returns whether each shard and the network thread has a CPU to itself.
     pub fn has_own_cpus(&self) -> bool {
-        get_process_cpu_count().is_some_and(|cpu_count| cpu_count >= self.0.len() + IO_CPU_COUNT)
+        has_background_cpus()
+            && get_process_cpu_count().is_some_and(|cpu_count| cpu_count >= self.0.len() + IO_CPU_COUNT)
     }
 
     pub fn get_followed_slot(&self) -> Slot {
