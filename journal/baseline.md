@@ -18,6 +18,7 @@ A first alternating comparison ran on a host that withheld 6 to 10 of the vCPUs.
 tag missed 79%, 38% and 23%, and commit `4db84b8` missed 71%, an unrecorded share, and 14%. On that host
 `one-executor-fails.toml` missed 52% and reported 26 violations, whose kind the output did not keep. Four attempts
 to reproduce them gave no violation: three on 10 to 12 cores, and one with real-time threads taking a third of each CPU.
+`stalled-threads.md` has the likely cause.
 
 The second, against `ec7aaab`, ran on a host that withheld 1 to 2 vCPUs. Runs of 10 s, alternating, none with a miss:
 

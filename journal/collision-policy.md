@@ -60,6 +60,33 @@ with two. On `global-single-ledger`, a delay or a bandwidth cap on one executor 
 I did not trace those. The simulated client hedges on a fixed timeout and, unlike the SDK, not when its executor reports
 no quorum.
 
+## The first collisions, traced
+
+The table above has a client that hedges to *all* executors at once. The SDKs hedge to the nearest, so under one fault
+they never send a New York bot's request to Tokyo. The study's client now does the same (`--hedging nearest`).
+
+| Misses with `adaptive`, 3,000 runs | Hedging to all | The same, with the fix below | Hedging to the nearest | The same, with the fix |
+| --- | --- | --- | --- | --- |
+| First redundant, one fault | 56 | 50 | 5 | **0** |
+| Repinned, one fault | 6 | | 3 | 3 |
+| Uncontested, two faults | 1 | 1 | | **176** |
+
+- **Most first collisions missed because of the simulated client,** not the policy. A client that does send to every
+  executor still has those misses.
+- **The other five were a slow disk in the pair.** The remote executor suspected it, therefore lifted its restriction,
+  and voted without an exclusion. It now excludes a member of the pair that is its only suspect. Uncontested intents keep
+  their latency: p50 / p99 / p99.9 under one fault are 1.3 / 41.9 / 173.5 ms above the floor before and after.
+- **Two faults cost the nearest-first client more:** 176 of 709,743, mostly with a capped, delayed or partly cut link. The
+  model reacts only to timeouts, while the SDKs also leave an executor that closes its stream or reports no quorum, so
+  this overstates their misses by an unknown amount. It was 349 before a hedge that got no acknowledgement was
+  followed by a second. The figure for repins and first collisions without the fix is from that earlier client.
+- **Re-pins under a partial link partition still miss.** When the members of the pair exclude each other, the others
+  follow whichever vote came first. I had them all exclude the member that hears the fewest peers. With only link
+  partitions (480,220 intents) the misses went from 17 to 13, but the uncontested p99 under one fault rose from 41.9 to
+  44.0 ms. Used only after round 0 it cost nothing and gave 15. That is within the noise, so it is not in the code.
+- Rejected on paper: having the pair exclude the remote executor when the ingress is in its region. It would protect a
+  client that hedges to all, but the loss of Frankfurt would cost New York a second round until it is detected.
+
 ## Changes, and what each gained
 
 | Change | Before | After |

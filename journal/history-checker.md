@@ -47,6 +47,7 @@ It cannot see a sender that ignores the votes and waits anyway. That needs a tes
   so more than 1,024 per pause are violations.
 - On a busy machine the emulator itself holds a submission for milliseconds. That is injected delay too, and the emulator
   measures it. Such sends are counted and shown, not hidden.
+- A stall is subtracted before the injected delay is looked up. The other order gave false reports (`soak.md`).
 
 ## Rejected triggers
 

@@ -63,6 +63,17 @@ submission.
   now permits a final answer only from an executor that still hears its peers, and only if a peer got a request too.
 - It expected a 404 to name the id. The message names the intent key, and no document promises more.
 
+## Review of three test changes
+
+A model that had written none of them reviewed each. The first two changed before their first commit, so the earlier
+versions are known only from this file and from a comment.
+
+| Change | Verdict |
+| --- | --- |
+| `check_minority_answers` permits a final answer from an executor that is cut off in one direction | The exemption is right: that executor hears a quorum. It was wider than its reason, because a request that a peer had rejected counted too, and no test covered it. Both are fixed; six cases now test its limits. |
+| The SDKs' ingress test accepts a hedge or a resend | The assertions that every intent is submitted and lands once are unchanged. For a kill, the new form alone would pass without any resend, since an overdue answer is hedged too. It is as strict together with `disconnect_count` and the routing scenario `acknowledged_intents_move_at_once_when_the_stream_ends`. For a pause there was no reason to accept a resend, so a hedge is required again. |
+| The gateway's fixture reserves its port | As strict. No assertion changed. The reservation never listens, so a connection to a stopped gateway is still refused, and a listener that a stop leaked would still fail the next bind. |
+
 ## Not fixed
 
 - About 3% of the landed ids in a long run lose their action hash for good, when all voters restart between the send and

@@ -6,11 +6,12 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use quorate_checker::{Arrival, CheckOptions, ExpectedTransactions, Timeline, Verdict, check_arrivals};
 use quorate_load::history::{
     Attempt, Header, HistoryWriter, Purpose, Record, RequestContent, Response, SignaturePrefix,
 };
-use quorate_load::schedule::{Schedule, SlotGrid, Trigger};
+use quorate_load::schedule::{Schedule, SlotGrid, Trigger, compute_stream_count};
 use quorate_load::workload::Workload;
 use quorate_market::{Market, get_testbed_limits};
 use quorate_protocol::{Digest, IntentKey, Request, RequestFlags, Signature, Slot};
@@ -35,6 +36,12 @@ fn create_attempt(trigger: &Trigger) -> Attempt {
     }
 }
 
+/// Returns the triggers of all streams in the order of time.
+fn merge_streams(workload: &Workload) -> impl Iterator<Item = Trigger> + Send {
+    let streams = (0..compute_stream_count(workload, GRID.slot_us)).map(|index| Schedule::new(workload, GRID, index));
+    streams.kmerge_by(|first, second| first.time_us < second.time_us)
+}
+
 /// Writes the history, and returns each intent's key and digest in the order of the schedule.
 fn write_history(
     path: &Path,
@@ -43,7 +50,7 @@ fn write_history(
     builder: &MessageBuilder,
 ) -> anyhow::Result<Vec<(IntentKey, Digest)>> {
     let writer = HistoryWriter::create(path, header)?;
-    let mut attempts = Schedule::new(&header.workload, GRID, 0).map(|trigger| create_attempt(&trigger)).peekable();
+    let mut attempts = merge_streams(&header.workload).map(|trigger| create_attempt(&trigger)).peekable();
     let (mut state, mut digests) = (SlotState::from_snapshot(&market.get_snapshot(ORIGIN_SLOT)), Vec::new());
     while attempts.peek().is_some() {
         let pinned_slot = state.get_slot();
@@ -81,7 +88,7 @@ fn main() -> anyhow::Result<()> {
     let history_paths = [directory.path().join("load.history")];
     let digests = write_history(&history_paths[0], &header, &market, &builder)?;
 
-    let triggers = Schedule::new(&header.workload, GRID, 0).zip(&digests).enumerate();
+    let triggers = merge_streams(&header.workload).zip(&digests).enumerate();
     let arrivals = triggers.flat_map(|(index, (trigger, &(key, digest)))| {
         let (attempt, verdicts) = (create_attempt(&trigger), [Verdict::Accepted, Verdict::Declined]);
         let (time_us, slot) = (attempt.scheduled_at_us + 160_000, attempt.content.pinned_slot + 1);

@@ -1,0 +1,50 @@
+# Violations on a host that withholds virtual CPUs
+
+## Problem
+
+One run of `one-executor-fails.toml` on a host that withheld 6 to 10 of 32 vCPUs missed 52% and reported 26 violations,
+whose kind was not kept. Starving the CPUs from inside the guest missed as much and reported none (`baseline.md`).
+
+## What a stall can do to each check
+
+| Stalled | Can it cause a violation? |
+| --- | --- |
+| The generator | No. It reads the time before a call and after an answer, so a stall only widens the interval that excuses. |
+| The ledger | No. Arrival times come from the kernel, and a slot's end time is read before it is published. |
+| The thread that applies a fault | No. A stall shortens the *certain* interval and lengthens the *possible* one. |
+| The thread that collects the emulator's lateness | No. The interval grows. |
+| An executor's network thread | No. A late heartbeat only widens the clock bounds, and the deadline uses the safe end. |
+| The emulator, on any link but the ledger's | No. It delays, and the certificate check uses lower bounds. |
+| The emulator, on the ledger's link | A false `late_send` at the end of a `ledger_delay` (`soak.md`), or over 100 ms after a pause. Both are fixed. The first needs a fault that this workload lacks. |
+| The emulator, between its two clock reads | A false `late_send` in principle: the batch counts as having arrived later, with no lateness. Other packets' lateness covered it in every run. It now repeats an interrupted reading. |
+| A shard, between the deadline check and the system call | Not if the guest's kernel stops it, because `rseq` repeats the check. **A host's stop is invisible to `rseq`.** |
+| A shard, inside the system call | **A true `late_send`**, for every copy of that call whose deadline passes during the stall. |
+
+The other kinds compare bytes and answers, and use no time that a stall could move against the executors.
+
+## Reproduction
+
+The workload's six faults in 19 s at 3,000/s, unpinned, with stalls of 20 to 400 ms from `scripts/stall_threads.py`:
+
+| Stalls | Count | Missed | Violations |
+| --- | --- | --- | --- |
+| Any thread of any process, two runs | 84 and 672 | 8% and 42% | 0 |
+| Threads of the emulator, the ledger and the bench | 79 | 9% | 0 |
+| After a clock read through glibc, by a preloaded library, two runs | not counted | 17% and 20% | 0 |
+| Shards, at the entry or exit of a system call | 75 | 5% | **43 `late_send`**; those that I read were 21 to 252 ms late |
+
+Only the last resembles the lost report. Its kind cannot be proved any more, but every other candidate was ruled out by
+reading and did not appear. On a host that stops vCPUs, copies are often near their deadline and many share a call.
+
+## Why it is not fixed
+
+Any check comes before the send, and a host can stop the CPU between the two, in user space or in the kernel. A margin
+before the deadline helps only for stalls shorter than it. `SO_TXTIME` with the `etf` queueing discipline would move the
+check to the device's queue; it needs root to set up, still leaves the driver's part, and was not tried. Only the
+receiver can close the gap, and the ledger's own limit is the blockhash's age. So the checker keeps reporting these
+sends, and `docs/guarantees.md` states the limit.
+
+## Wrong guess
+
+I expected the emulator's two clock reads to be the cause, because that stall is the only one that it did not measure.
+A thread that stalls there is also late for everything else in its queue, and that lateness excused the batch.
