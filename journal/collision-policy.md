@@ -65,21 +65,26 @@ no quorum.
 The table above has a client that hedges to *all* executors at once. The SDKs hedge to the nearest, so under one fault
 they never send a New York bot's request to Tokyo. The study's client now does the same (`--hedging nearest`).
 
-| Misses with `adaptive`, 3,000 runs | Hedging to all | The same, with the fix below | Hedging to the nearest | The same, with the fix |
-| --- | --- | --- | --- | --- |
-| First redundant, one fault | 56 | 50 | 5 | **0** |
-| Repinned, one fault | 6 | | 3 | 3 |
-| Uncontested, two faults | 1 | 1 | | **176** |
+| Misses with `adaptive`, 3,000 runs | Hedging to all | To the nearest | To the nearest, with the fix below | At `cce762e`: to all | At `cce762e`: to the nearest |
+| --- | --- | --- | --- | --- | --- |
+| First redundant, one fault | 56 | 5 | 0 | 54 | **1** |
+| Repinned, one fault | 6 | 3 | 3 | 12 | **11** |
+| Uncontested, one fault | 0 | 0 | 0 | | 0 |
+| Uncontested, two faults | 1 | 349 | 176 | 12 | **211** |
+
+The third column's client also follows an unacknowledged hedge with a second, which is the gain under two faults; its
+builds had a variant of the rule for re-pins that is described below. `cce762e` has the fix, that client, and the margins
+before the deadline. In the three new misses that I traced, the certificate formed 1 to 7 ms before the deadline and no
+copy was sent, so those are the price of the margins.
 
 - **Most first collisions missed because of the simulated client,** not the policy. A client that does send to every
   executor still has those misses.
 - **The other five were a slow disk in the pair.** The remote executor suspected it, therefore lifted its restriction,
   and voted without an exclusion. It now excludes a member of the pair that is its only suspect. Uncontested intents keep
   their latency: p50 / p99 / p99.9 under one fault are 1.3 / 41.9 / 173.5 ms above the floor before and after.
-- **Two faults cost the nearest-first client more:** 176 of 709,743, mostly with a capped, delayed or partly cut link. The
-  model reacts only to timeouts, while the SDKs also leave an executor that closes its stream or reports no quorum, so
-  this overstates their misses by an unknown amount. It was 349 before a hedge that got no acknowledgement was
-  followed by a second. The figure for repins and first collisions without the fix is from that earlier client.
+- **Two faults cost the nearest-first client more,** mostly with a capped, delayed or partly cut link. The model reacts
+  only to timeouts, while the SDKs also leave an executor that closes its stream or reports no quorum, so this
+  overstates their misses by an unknown amount.
 - **Re-pins under a partial link partition still miss.** When the members of the pair exclude each other, the others
   follow whichever vote came first. I had them all exclude the member that hears the fewest peers. With only link
   partitions (480,220 intents) the misses went from 17 to 13, but the uncontested p99 under one fault rose from 41.9 to

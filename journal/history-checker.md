@@ -17,7 +17,8 @@ and the checker may not trust anything that an executor reports.
 
 `check_benchmark 200` (8.0 million intents, 16 threads, a shared 32-core machine at load average 31, one run) took
 10.5 s and added 1.3 GB to the process. The memory is one partition per thread, so it stays level up to 96 million
-intents, where the partition count reaches its cap.
+intents, where the partition count reaches its cap. With 32 threads on an idle machine it took 7.2 s and 2.5 GB, which
+extrapolates to 65 s for 30 minutes at peak. A profile of a run with faults is flat: the certificates' paths take 12%.
 
 ## Rebuilding the bytes
 

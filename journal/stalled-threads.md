@@ -36,6 +36,9 @@ The workload's six faults in 19 s at 3,000/s, unpinned, with stalls of 20 to 400
 Only the last resembles the lost report. Its kind cannot be proved any more, but every other candidate was ruled out by
 reading and did not appear. On a host that stops vCPUs, copies are often near their deadline and many share a call.
 
+Ten runs of `random-workload` at 3,000/s, with 150 s of faults compressed into 37 s, had no violation and no pending
+intent in 1.1 million. Five of them also had 474 to 731 stalls outside system calls.
+
 ## Why it is not fixed
 
 Any check comes before the send, and a host can stop the CPU between the two, in user space or in the kernel. A margin
