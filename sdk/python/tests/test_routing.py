@@ -38,7 +38,7 @@ class Harness:
 
     def fire_intent(self, byte_count: int = 8) -> None:
         tag = next(self.sequence)
-        call = Call(tag, tag.to_bytes(byte_count), True, self.now + 5_000, self.record_result)
+        call = Call(tag, tag.to_bytes(byte_count), True, self.now + 5_000, self.now + 300, self.record_result)
         self.router.start_call(call, self.now)
 
     def record_result(self, result: object) -> None:

@@ -13,6 +13,7 @@ import type { Statistics } from "./routing/router.js";
 
 /** Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest. */
 const CONNECT_GRACE_PERIOD_MS = 1_000;
+const DEFAULT_WINDOW_MS = 300;
 const DEFAULT_WAIT_MS = 5_000;
 const MAX_WAIT_MS = 60_000;
 /** A read fails if its reply takes this much longer than its wait. */
@@ -61,7 +62,7 @@ export class Client {
   submit(intent: Intent): Promise<FinalAnswer> {
     const encodeCall = (tag: number) => encodeSubmit(tag, intent, this.pinSlot);
     // The router never ends an intent with `pending`.
-    return this.#startCall(encodeCall, true, this.#options.timeoutMs) as Promise<FinalAnswer>;
+    return this.#startCall(encodeCall, intent, this.#options.timeoutMs) as Promise<FinalAnswer>;
   }
 
   /** Reads an intent. An id of which a quorum has no record fails with `RejectedError` and the code `unknown_intent`. */
@@ -70,7 +71,7 @@ export class Client {
     const waitMs = Math.min(options.waitMs ?? DEFAULT_WAIT_MS, MAX_WAIT_MS);
     const index =
       executor === undefined ? undefined : this.#options.endpoints.indexOf(findEndpoint(this.#options, executor));
-    return this.#startCall((tag) => encodeRead(tag, intentId, waitMs), false, waitMs + READ_MARGIN_MS, index);
+    return this.#startCall((tag) => encodeRead(tag, intentId, waitMs), undefined, waitMs + READ_MARGIN_MS, index);
   }
 
   /** Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`. */
@@ -78,9 +79,10 @@ export class Client {
     return this.#driver.close(createClosedError());
   }
 
+  /** `intent` is undefined for a read. */
   #startCall(
     encodeCall: (tag: number) => Uint8Array,
-    isIntent: boolean,
+    intent: Intent | undefined,
     timeoutMs: number,
     fixedIndex?: number,
   ): Promise<Answer> {
@@ -93,7 +95,10 @@ export class Client {
       const tag = ++this.#lastTag;
       const now = performance.now();
       const onFinish = (result: Answer | Error) => (result instanceof Error ? reject(result) : resolve(result));
-      this.#driver.startCall(new Call(tag, encodeCall(tag), isIntent, now + timeoutMs, onFinish, fixedIndex), now);
+      const encoded = encodeCall(tag);
+      const windowEndsAt = now + (intent ? (intent.windowMs ?? DEFAULT_WINDOW_MS) : timeoutMs);
+      const call = new Call(tag, encoded, intent !== undefined, now + timeoutMs, windowEndsAt, onFinish, fixedIndex);
+      this.#driver.startCall(call, now);
     });
   }
 

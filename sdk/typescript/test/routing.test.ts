@@ -62,7 +62,7 @@ class Harness {
   fireIntent(byteCount = 4): void {
     const encoded = Buffer.alloc(byteCount);
     encoded.writeUint32BE(++this.lastTag);
-    const call = new Call(this.lastTag, encoded, true, this.now + 5_000, (result) => {
+    const call = new Call(this.lastTag, encoded, true, this.now + 5_000, this.now + 300, (result) => {
       let label = result instanceof RejectedError ? result.code : (result as Answer).status;
       if (result instanceof InDoubtError) label = `in doubt: ${result.reason}`;
       this.results[label] = (this.results[label] ?? 0) + 1;

@@ -45,7 +45,7 @@ impl DelayEstimate {
         }
     }
 
-    /// A hedge is useless while delays of this length are common, and adds load where it is least welcome.
+    /// A hedge is useless while delays of this length are common, and adds load when executors are slow.
     pub fn get_hedge_delay(&self) -> Duration {
         let max_delay = self.max_delays[0].max(self.max_delays[1]);
         (max_delay * 2).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)

@@ -19,6 +19,7 @@ from .routing.router import Statistics
 
 # Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 CONNECT_GRACE_PERIOD_MS = 1_000
+DEFAULT_WINDOW_MS = 300
 MAX_WAIT_MS = 60_000
 # A read fails if its reply takes this much longer than its wait.
 READ_MARGIN_MS = 2_000
@@ -57,7 +58,7 @@ class Client:
 
         The future fails with `RejectedError` or `InDoubtError`. Cancelling it does not cancel the intent.
         """
-        return self._start_call(lambda tag: encode_submit(tag, intent, self.pin_slot), True, self._options.timeout_ms)
+        return self._start_call(lambda tag: encode_submit(tag, intent, self.pin_slot), intent, self._options.timeout_ms)
 
     async def get_intent(self, intent_id: str, *, wait_ms: int = 5_000, executor: str | None = None) -> Answer:
         """Reads an intent from the nearest executor, or only from the one named `executor`.
@@ -68,7 +69,7 @@ class Client:
         index = None if executor is None else self._options.find_endpoint_index(executor)
         wait_ms = min(wait_ms, MAX_WAIT_MS)
         answer: Answer = await self._start_call(
-            lambda tag: encode_read(tag, intent_id, wait_ms), False, wait_ms + READ_MARGIN_MS, index
+            lambda tag: encode_read(tag, intent_id, wait_ms), None, wait_ms + READ_MARGIN_MS, index
         )
         return answer
 
@@ -83,8 +84,13 @@ class Client:
         await self.close()
 
     def _start_call(
-        self, encode_call: Callable[[int], bytes], is_intent: bool, timeout_ms: float, fixed_index: int | None = None
+        self,
+        encode_call: Callable[[int], bytes],
+        intent: Intent | None,
+        timeout_ms: float,
+        fixed_index: int | None = None,
     ) -> asyncio.Future[Any]:
+        """`intent` is None for a read."""
         future = self._driver.loop.create_future()
         try:
             if self._driver.is_closed:
@@ -93,9 +99,9 @@ class Client:
                 message = f"the client has max_in_flight_count={limit} calls without a result"
                 raise RejectedError(429, "rate_limited", message)
             tag, now = next(self._tags), get_time_ms()
-            call = Call(
-                tag, encode_call(tag), is_intent, now + timeout_ms, partial(resolve_future, future), fixed_index
-            )
+            encoded, on_finish = encode_call(tag), partial(resolve_future, future)
+            window_ms = timeout_ms if intent is None else intent.window_ms or DEFAULT_WINDOW_MS
+            call = Call(tag, encoded, intent is not None, now + timeout_ms, now + window_ms, on_finish, fixed_index)
             self._driver.start_call(call, now)
         except RejectedError as error:
             future.set_exception(error)

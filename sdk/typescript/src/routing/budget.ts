@@ -3,7 +3,7 @@
 /** Each new call pays for this share of an extra copy. */
 const COPIES_PER_CALL = 0.1;
 /** Time pays as well, so that a client with a low rate always has copies. */
-const COPIES_PER_MS = 0.01;
+const COPIES_PER_MS = 0.002;
 /** The call rate that is assumed at least, so that a client's first burst can be hedged. */
 const MIN_CALLS_PER_MS = 0.5;
 const RATE_PERIOD_MS = 250;

@@ -2,7 +2,8 @@
 
 import type { Answer } from "../answers.js";
 import type { QuorateError, RejectedError } from "../errors.js";
-import { HEDGE_DELAY_MS, type Link } from "./link.js";
+import { MIN_HEDGE_DELAY_MS } from "./delay.js";
+import type { Link } from "./link.js";
 
 const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_DOUBLING_COUNT = 4;
@@ -37,6 +38,8 @@ export class Call {
     readonly encoded: Uint8Array,
     readonly isIntent: boolean,
     readonly expiresAt: number,
+    /** After this time the call joins the backlog. */
+    readonly windowEndsAt: number,
     readonly onFinish: (result: Answer | QuorateError) => void,
     /** The only endpoint that a read may go to. */
     readonly fixedIndex?: number,
@@ -60,7 +63,7 @@ export class Call {
       hasAcknowledgedCopy ||= isAcknowledged;
       if (progress === "on-time") {
         onTimeCount += 1;
-        areOnTimeCopiesFar &&= !isAcknowledged && link.roundTripMs > HEDGE_DELAY_MS;
+        areOnTimeCopiesFar &&= !isAcknowledged && link.roundTripMs > MIN_HEDGE_DELAY_MS;
       } else if (progress === "failed") {
         failedCount += 1;
         hasUnacknowledgedFailure ||= !isAcknowledged;

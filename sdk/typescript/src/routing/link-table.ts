@@ -60,11 +60,15 @@ export class LinkTable {
     const errors = indexes.flatMap((index) => this.errors.get(index) ?? []);
     const permanentError = errors.find((error) => !error.isTransient);
     if (permanentError) return permanentError;
-    if (indexes.some((index) => this.links.has(index))) {
+    if (indexes.some((index) => this.links.get(index)?.reportedHealth === Health.Recovering)) {
       return new RejectedError(503, "recovering", "the executors are recovering");
     }
-    const error = errors.find(({ code }) => code !== "unreachable") ?? errors[0];
-    return error ?? createUnreachableError("no executor has answered");
+    const error = errors.find(({ code }) => code !== "unreachable");
+    if (error) return error;
+    if (indexes.some((index) => this.links.has(index))) {
+      return createUnreachableError("no responsive executor has a quorum");
+    }
+    return errors[0] ?? createUnreachableError("no executor has answered");
   }
 
   /** Returns the nearest of the healthiest `candidates`. */
@@ -83,7 +87,7 @@ export class LinkTable {
         (this.regions[link.index] === this.regions[best.index] ||
           Math.abs(link.roundTripMs - best.roundTripMs) < ROUND_TRIP_TOLERANCE_MS),
     );
-    const responsive = nearest.filter((link) => link.stalledSince === undefined);
+    const responsive = nearest.filter((link) => !link.isLagging(now));
     return responsive.length > 0 ? responsive : nearest;
   }
 }

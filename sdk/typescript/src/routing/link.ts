@@ -1,9 +1,10 @@
 /** What a client knows of its stream to one executor. */
 
 import type { ServerState } from "../generated/quorate/v1/executor_pb.js";
+import { DelayEstimate, MIN_HEDGE_DELAY_MS } from "./delay.js";
 
-/** An acknowledgement is overdue this long after the round trip. */
-export const HEDGE_DELAY_MS = 3;
+/** A sustained delay of this length costs more than the way through another region. */
+const SLOW_DELAY_MS = 75;
 /** A stall of this length is a failure: new calls then go to a farther region if need be. */
 const FAILURE_DELAY_MS = 20;
 /** The interval is random, because all bots reconnect at once after a restart and would then ping at once. */
@@ -21,6 +22,7 @@ const ANSWER_SLACK_MS = 20;
 /** How suitable a link is for a call. Lower is better, and a recovering executor gets no calls. */
 export enum Health {
   Healthy,
+  Slow,
   Unresponsive,
   NoQuorum,
   Stopped,
@@ -42,6 +44,7 @@ export class Link {
   #isPingQueued = true;
   #pingSentAt: number | undefined;
   #acknowledgedAt: number;
+  readonly #delay: DelayEstimate;
   #roundTripsMs: number[];
   /** Follows the upper range of the time to a final answer. */
   #answerLatencyMs: number;
@@ -53,6 +56,7 @@ export class Link {
     now: number,
   ) {
     this.#acknowledgedAt = now;
+    this.#delay = new DelayEstimate(now);
     this.#roundTripsMs = [roundTripMs];
     this.#answerLatencyMs = roundTripMs + INITIAL_ANSWER_LATENCY_MS;
   }
@@ -65,12 +69,19 @@ export class Link {
   }
 
   getHealth(now: number): Health {
-    const hasFailed = this.stalledSince !== undefined && now >= this.stalledSince + FAILURE_DELAY_MS;
-    return hasFailed && this.reportedHealth === Health.Healthy ? Health.Unresponsive : this.reportedHealth;
+    if (this.reportedHealth !== Health.Healthy) return this.reportedHealth;
+    if (this.stalledSince !== undefined && now >= this.stalledSince + FAILURE_DELAY_MS) return Health.Unresponsive;
+    return this.#delay.getSustainedDelayMs(now) >= SLOW_DELAY_MS ? Health.Slow : Health.Healthy;
+  }
+
+  /** Returns whether another executor of the same region should be preferred. */
+  isLagging(now: number): boolean {
+    return this.stalledSince !== undefined || this.#delay.getSustainedDelayMs(now) > 0;
   }
 
   getReplyTimeoutMs(isAcknowledged: boolean): number {
-    return isAcknowledged ? this.#answerLatencyMs * 1.5 + ANSWER_SLACK_MS : this.roundTripMs + HEDGE_DELAY_MS;
+    if (isAcknowledged) return this.#answerLatencyMs * 1.5 + ANSWER_SLACK_MS;
+    return this.roundTripMs + this.#delay.getHedgeDelayMs();
   }
 
   getAcknowledgementDueTime(): number {
@@ -90,9 +101,13 @@ export class Link {
     this.stalledSince = undefined;
   }
 
+  recordAcknowledgementDelay(sentAt: number, now: number): void {
+    this.#delay.recordDelay(now - sentAt - this.roundTripMs, sentAt, now);
+  }
+
   /** A link that still acknowledges other intents is slow, not stalled. */
   recordOverdueAcknowledgement(now: number): void {
-    if (this.stalledSince !== undefined || now < this.#acknowledgedAt + HEDGE_DELAY_MS) return;
+    if (this.stalledSince !== undefined || now < this.#acknowledgedAt + MIN_HEDGE_DELAY_MS) return;
     this.stalledSince = now;
     if (this.pingDueAt !== Infinity) this.pingDueAt = now + STALL_PROBE_DELAY_MS;
   }

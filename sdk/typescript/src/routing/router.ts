@@ -8,6 +8,7 @@ import type { Answer } from "../answers.js";
 import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../encoding.js";
 import { createUnreachableError, InDoubtError, type QuorateError, RejectedError } from "../errors.js";
 import type { ServerState } from "../generated/quorate/v1/executor_pb.js";
+import { Backlog } from "./backlog.js";
 import { CopyBudget } from "./budget.js";
 import type { Call } from "./call.js";
 import type { LinkTable } from "./link-table.js";
@@ -16,15 +17,17 @@ import { Health, Link } from "./link.js";
 const MAX_BATCH_CALL_COUNT = 1_024;
 /** The server's limit of 256 KiB, less a margin for one more intent. */
 const MAX_BATCH_BYTES = (256 << 10) - 2 * MAX_INTENT_BYTES;
-/** How often all calls are checked for timeouts, due resends and overdue answers. */
+/** How often the calls are checked for timeouts, due resends and overdue answers. */
 const SWEEP_INTERVAL_MS = 20;
-/** The interval grows with the number of calls, so that sweeps cannot saturate the event loop during an outage. */
+/** The interval grows with the number of calls within their window, so that sweeps cannot saturate the event loop. */
 const SWEEP_INTERVAL_PER_CALL_MS = 0.01;
 /**
  * Resends after an overload that may be unpaid, as a period of the client's calls. It covers the longest round trip,
  * after which an accepted resend is refunded.
  */
 const OVERLOAD_BURST_MS = 250;
+/** Copies that may be unpaid during an outage, as a period of the client's calls. */
+const OUTAGE_BURST_MS = 100;
 
 /** Counts since the client connected. */
 export interface Statistics {
@@ -51,6 +54,10 @@ export class Router {
   timerAt = Infinity;
   readonly #hedgeBudget: CopyBudget;
   readonly #overloadBudget: CopyBudget;
+  readonly #outageBudget: CopyBudget;
+  /** The calls that are not in the backlog, oldest first. */
+  readonly #liveCalls = new Set<Call>();
+  readonly #backlog = new Backlog();
   #sweepAt = Infinity;
 
   /** `onOutput` gets the index of an endpoint for which `takeBatch` has something. */
@@ -61,18 +68,21 @@ export class Router {
   ) {
     this.#hedgeBudget = new CopyBudget(now);
     this.#overloadBudget = new CopyBudget(now);
+    this.#outageBudget = new CopyBudget(now);
   }
 
   /** Without a ready executor, the call waits for one. */
   startCall(call: Call, now: number): void {
     const { table } = this;
     const { fixedIndex } = call;
-    const link = fixedIndex === undefined ? table.selectLink(table.listReady(now), now) : table.links.get(fixedIndex);
+    const link = fixedIndex === undefined ? this.#selectFirstLink(call, now) : table.links.get(fixedIndex);
     if (!link && fixedIndex !== undefined) throw table.explainUnavailability(fixedIndex);
     this.statistics.callCount += 1;
     this.#hedgeBudget.recordCall(now);
     this.#overloadBudget.recordCall(now);
+    this.#outageBudget.recordCall(now);
     this.calls.set(call.tag, call);
+    this.#liveCalls.add(call);
     if (link) this.#queueCopy(call, link, now);
     if (this.#sweepAt === Infinity) this.#sweepAt = now + SWEEP_INTERVAL_MS;
     this.timerAt = Math.min(this.timerAt, this.#sweepAt);
@@ -105,7 +115,7 @@ export class Router {
     this.table.links.set(index, link);
     this.table.errors.delete(index);
     this.onOutput(index);
-    this.#reviewAllCalls(now);
+    this.#reviewLiveCalls(now);
   }
 
   handleDisconnected(index: number, error: RejectedError, now: number): void {
@@ -117,7 +127,7 @@ export class Router {
     for (const call of this.calls.values()) {
       if (call.waiting.delete(link) && call.isIntent && !link.outbox.has(call.tag)) call.doubt = error.message;
     }
-    this.#reviewAllCalls(now);
+    this.#reviewLiveCalls(now);
   }
 
   handleBatch(index: number, { acknowledgedTags, replies, state }: DecodedBatch, now: number): void {
@@ -131,7 +141,7 @@ export class Router {
     }
     const hasHealthChanged = link.getHealth(now) !== previousHealth;
     for (const [tag, reply] of replies) this.#handleReply(link, tag, reply, now);
-    if (hasHealthChanged) this.#reviewAllCalls(now);
+    if (hasHealthChanged) this.#reviewLiveCalls(now);
   }
 
   handleTimer(now: number): void {
@@ -141,8 +151,9 @@ export class Router {
       if (link.queueDuePing(now)) this.onOutput(link.index);
     }
     if (now >= this.#sweepAt) {
-      this.#reviewAllCalls(now);
-      const intervalMs = Math.max(SWEEP_INTERVAL_MS, this.calls.size * SWEEP_INTERVAL_PER_CALL_MS);
+      this.#reviewLiveCalls(now);
+      const intervalMs = Math.max(SWEEP_INTERVAL_MS, this.#liveCalls.size * SWEEP_INTERVAL_PER_CALL_MS);
+      this.#reviewBacklog(intervalMs, now);
       this.#sweepAt = this.calls.size > 0 ? now + intervalMs : Infinity;
     }
     this.timerAt = Math.min(
@@ -154,6 +165,19 @@ export class Router {
   /** Ends every call: as in doubt if an executor may have taken it, and otherwise with `error`. */
   abortCalls(error: RejectedError): void {
     for (const call of this.calls.values()) this.#expireCall(call, error);
+  }
+
+  /**
+   * Selects a link for a call of which no executor has a copy. Undefined makes the call wait.
+   *
+   * An executor that is unresponsive or has no quorum gets only a share of the intents. The others would pile up in its
+   * socket or its memory, and after the outage they would all be ahead of the new ones.
+   */
+  #selectFirstLink(call: Call, now: number): Link | undefined {
+    const link = this.table.selectLink(this.table.listReady(now), now);
+    const health = link?.getHealth(now);
+    const isOutage = health === Health.Unresponsive || health === Health.NoQuorum;
+    return !call.isIntent || !isOutage || this.#outageBudget.spendCopy(OUTAGE_BURST_MS, now) ? link : undefined;
   }
 
   #queueCopy(call: Call, link: Link, now: number): void {
@@ -172,7 +196,10 @@ export class Router {
     link.recordAcknowledgement(tag, now);
     const call = this.calls.get(tag);
     const copy = call?.waiting.get(link);
-    if (copy) copy.isAcknowledged = true;
+    if (copy) {
+      copy.isAcknowledged = true;
+      link.recordAcknowledgementDelay(copy.sentAt, now);
+    }
     if (call?.overloadResendIndex === link.index) this.#overloadBudget.refundCopies(1);
   }
 
@@ -230,35 +257,59 @@ export class Router {
     }
   }
 
-  #reviewAllCalls(now: number): void {
+  #reviewLiveCalls(now: number): void {
     this.table.updatePin(now);
     // The newest calls have the most of their window left, so they get the budget first.
-    for (const call of [...this.calls.values()].reverse()) this.#reviewCall(call, now);
+    for (const call of [...this.#liveCalls].reverse()) {
+      if (now >= call.windowEndsAt && now < call.expiresAt) {
+        this.#liveCalls.delete(call);
+        this.#backlog.calls.add(call);
+      } else {
+        this.#reviewCall(call, now);
+      }
+    }
   }
 
-  #reviewCall(call: Call, now: number): void {
+  #reviewBacklog(intervalMs: number, now: number): void {
+    const backlog = this.#backlog;
+    const [reviewCount, maxCopyCount] = backlog.planSweep(intervalMs);
+    backlog.sentCount = 0;
+    let reviewedCount = 0;
+    for (const call of backlog.calls) {
+      if (reviewedCount++ === reviewCount) break;
+      backlog.calls.delete(call);
+      backlog.calls.add(call);
+      if (backlog.sentCount < maxCopyCount || now >= call.expiresAt) {
+        backlog.sentCount += Number(this.#reviewCall(call, now));
+      }
+    }
+  }
+
+  /** Returns whether it has queued a copy. */
+  #reviewCall(call: Call, now: number): boolean {
     const { table } = this;
     const isFixed = call.fixedIndex !== undefined;
     if (now >= call.expiresAt || (isFixed && call.waiting.size === 0)) {
       this.#expireCall(call, call.lastError ?? table.explainUnavailability(call.fixedIndex));
-      return;
+      return false;
     }
-    if (isFixed || now < call.resendAt) return;
+    if (isFixed || now < call.resendAt) return false;
     if (call.waiting.size === 0) {
-      const link = table.selectLink(table.listReady(now), now);
-      if (!link) return;
+      const link = this.#selectFirstLink(call, now);
+      if (!link) return false;
       if (call.triedIndexes.length > 0 || call.backoffCount > 0) this.statistics.resendCount += 1;
       this.#queueCopy(call, link, now);
-      return;
+      return true;
     }
     const burstMs = call.findHedgeBurstMs(now);
-    if (burstMs === undefined) return;
+    if (burstMs === undefined) return false;
     const candidates = table.listLinks(Health.Healthy, now, call.triedIndexes);
     const link =
       candidates.length > 0 && this.#hedgeBudget.spendCopy(burstMs, now) && table.selectLink(candidates, now);
-    if (!link) return;
+    if (!link) return false;
     this.statistics.hedgeCount += 1;
     this.#queueCopy(call, link, now);
+    return true;
   }
 
   #expireCall(call: Call, error: RejectedError): void {
@@ -272,6 +323,8 @@ export class Router {
 
   #finishCall(call: Call, result: Answer | QuorateError): void {
     this.calls.delete(call.tag);
+    this.#liveCalls.delete(call);
+    this.#backlog.calls.delete(call);
     for (const link of call.waiting.keys()) link.outbox.delete(call.tag);
     call.onFinish(result);
   }

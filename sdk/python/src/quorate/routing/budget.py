@@ -3,7 +3,7 @@
 # Each new call pays for this share of an extra copy.
 COPIES_PER_CALL = 0.1
 # Time pays as well, so that a client with a low rate always has copies.
-COPIES_PER_MS = 0.01
+COPIES_PER_MS = 0.002
 # The call rate that is assumed at least, so that a client's first burst can be hedged.
 MIN_CALLS_PER_MS = 0.5
 RATE_PERIOD_MS = 250

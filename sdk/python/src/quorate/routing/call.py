@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 
 from ..answers import Answer
 from ..errors import QuorateError, RejectedError
-from .link import HEDGE_DELAY_MS, Link, Progress
+from .delay import MIN_HEDGE_DELAY_MS
+from .link import Link, Progress
 
 FIRST_BACKOFF_MS = 100
 MAX_BACKOFF_DOUBLING_COUNT = 4
@@ -30,6 +31,8 @@ class Call:
     """Every copy has these bytes, so no routing decision can make an intent land twice."""
     is_intent: bool
     expires_at: float
+    window_ends_at: float
+    """After this time the call joins the backlog."""
     on_finish: Callable[[Answer | QuorateError], None]
     fixed_index: int | None = None
     """The only endpoint that a read may go to."""
@@ -73,7 +76,8 @@ class Call:
                 any(not self.waiting[link].is_acknowledged for link in failed)
                 and len(self.tried_indexes) < MAX_LATE_COPY_COUNT
                 and all(
-                    link.round_trip_ms > HEDGE_DELAY_MS and not self.waiting[link].is_acknowledged for link in on_time
+                    link.round_trip_ms > MIN_HEDGE_DELAY_MS and not self.waiting[link].is_acknowledged
+                    for link in on_time
                 )
             )
         return LATE_HEDGE_BURST_MS if is_needed else None

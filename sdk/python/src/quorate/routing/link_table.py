@@ -58,8 +58,13 @@ class LinkTable:
         """Returns why no endpoint takes calls. An error that will not pass by itself comes first."""
         indexes: Iterable[int] = range(len(self._regions)) if only_index is None else [only_index]
         recovering = RejectedError(503, "recovering", "the executors are recovering")
+        no_quorum = create_unreachable_error("no responsive executor has a quorum")
         no_reply = create_unreachable_error("no executor has answered")
-        errors = [recovering if index in self.links else self.errors.get(index, no_reply) for index in indexes]
+        known_errors = self.errors | {
+            index: recovering if link.reported_health is Health.RECOVERING else no_quorum
+            for index, link in self.links.items()
+        }
+        errors = [known_errors.get(index, no_reply) for index in indexes]
         error = min(errors, key=lambda error: (error.is_transient, error.code == "unreachable", error is no_reply))
         # A new instance, because raising an exception extends its traceback.
         return RejectedError(error.http_status, error.code, error.message)
@@ -80,4 +85,4 @@ class LinkTable:
             if (regions[link.index] == region or abs(link.round_trip_ms - round_trip_ms) < ROUND_TRIP_TOLERANCE_MS)
             and link.get_health(now) is health
         ]
-        return [link for link in nearest if link.stalled_since is None] or nearest
+        return [link for link in nearest if not link.is_lagging(now)] or nearest

@@ -8,6 +8,7 @@ from ..answers import Answer, Pending, Submitted
 from ..encoding import ENCODED_PING, MAX_INTENT_BYTES, PING_TAG
 from ..errors import InDoubtError, QuorateError, RejectedError, create_unreachable_error
 from ..v1.executor_pb2 import ServerState
+from .backlog import Backlog
 from .budget import CopyBudget
 from .call import Call, Copy
 from .link import Health, Link
@@ -16,13 +17,15 @@ from .link_table import LinkTable
 MAX_BATCH_CALL_COUNT = 1_024
 # The server's limit of 256 KiB, less a margin for one more intent.
 MAX_BATCH_BYTES = (256 << 10) - 2 * MAX_INTENT_BYTES
-# How often all calls are checked for timeouts, due resends and overdue answers.
+# How often the calls are checked for timeouts, due resends and overdue answers.
 SWEEP_INTERVAL_MS = 20
-# The interval grows with the number of calls, so that sweeps cannot saturate the event loop during an outage.
+# The interval grows with the number of calls within their window, so that sweeps cannot saturate the event loop.
 SWEEP_INTERVAL_PER_CALL_MS = 0.01
 # Resends after an overload that may be unpaid, as a period of the client's calls. It covers the longest round trip,
 # after which an accepted resend is refunded.
 OVERLOAD_BURST_MS = 250
+# Copies that may be unpaid during an outage, as a period of the client's calls.
+OUTAGE_BURST_MS = 100
 
 
 @dataclass(slots=True)
@@ -50,18 +53,23 @@ class Router:
         self._on_output = on_output
         self._hedge_budget = CopyBudget(now)
         self._overload_budget = CopyBudget(now)
+        self._outage_budget = CopyBudget(now)
+        # The calls that are not in the backlog, oldest first.
+        self._live_calls: dict[int, Call] = {}
+        self._backlog = Backlog()
         self._sweep_at = math.inf
 
     def start_call(self, call: Call, now: float) -> None:
         """Without a ready executor, the call waits for one."""
         if call.fixed_index is None:
-            link = self.table.select_link(self.table.list_ready(now), now)
+            link = self._select_first_link(call, now)
         elif (link := self.table.links.get(call.fixed_index)) is None:
             raise self.table.explain_unavailability(call.fixed_index)
         self.statistics.call_count += 1
         self._hedge_budget.record_call(now)
         self._overload_budget.record_call(now)
-        self.calls[call.tag] = call
+        self._outage_budget.record_call(now)
+        self.calls[call.tag] = self._live_calls[call.tag] = call
         if link is not None:
             self._queue_copy(call, link, now)
         if self._sweep_at == math.inf:
@@ -88,7 +96,7 @@ class Router:
         self.table.links[index] = Link(index, state, round_trip_ms, now)
         self.table.errors.pop(index, None)
         self._on_output(index)
-        self._review_all_calls(now)
+        self._review_live_calls(now)
 
     def handle_disconnected(self, index: int, error: RejectedError, now: float) -> None:
         self.table.errors[index] = error
@@ -99,7 +107,7 @@ class Router:
         for call in self.calls.values():
             if call.waiting.pop(link, None) and call.is_intent and call.tag not in unsent_tags:
                 call.doubt = str(error)
-        self._review_all_calls(now)
+        self._review_live_calls(now)
 
     def handle_batch(
         self,
@@ -121,7 +129,7 @@ class Router:
             if (call := self.calls.get(tag)) is not None and link in call.waiting:
                 self._handle_reply(call, link, reply, now)
         if has_health_changed:
-            self._review_all_calls(now)
+            self._review_live_calls(now)
 
     def handle_timer(self, now: float) -> None:
         links = self.table.links.values()
@@ -130,12 +138,13 @@ class Router:
             if link.queue_due_ping(now):
                 self._on_output(link.index)
         if now >= self._sweep_at:
-            self._review_all_calls(now)
+            self._review_live_calls(now)
+            interval_ms = max(SWEEP_INTERVAL_MS, len(self._live_calls) * SWEEP_INTERVAL_PER_CALL_MS)
+            self._review_backlog(interval_ms, now)
             for link in links:
                 while link.outbox and link.outbox[0] not in self.calls:
                     link.outbox.popleft()
-            interval_ms = max(SWEEP_INTERVAL_MS, len(self.calls) * SWEEP_INTERVAL_PER_CALL_MS)
-            self._sweep_at = now + interval_ms if self.calls else math.inf
+            self._sweep_at = now + interval_ms if self.calls or self._backlog.tags else math.inf
         link_times = [min(link.ping_due_at, link.get_acknowledgement_due_time()) for link in links]
         self.timer_at = min([self._sweep_at, *link_times])
 
@@ -143,6 +152,17 @@ class Router:
         """Ends every call: as in doubt if an executor may have taken it, and otherwise with `error`."""
         for call in list(self.calls.values()):
             self._expire_call(call, error)
+
+    def _select_first_link(self, call: Call, now: float) -> Link | None:
+        """Selects a link for a call of which no executor has a copy. None makes the call wait.
+
+        An executor that is unresponsive or has no quorum gets only a share of the intents. The others would pile up in
+        its socket or its memory, and after the outage they would all be ahead of the new ones.
+        """
+        link = self.table.select_link(self.table.list_ready(now), now)
+        if link is not None and call.is_intent and link.get_health(now) in (Health.UNRESPONSIVE, Health.NO_QUORUM):
+            return link if self._outage_budget.spend_copy(OUTAGE_BURST_MS, now) else None
+        return link
 
     def _queue_copy(self, call: Call, link: Link, now: float) -> None:
         # A read has no acknowledgement.
@@ -159,6 +179,7 @@ class Router:
         link.record_acknowledgement(now)
         if (call := self.calls.get(tag)) is not None and (copy := call.waiting.get(link)) is not None:
             copy.is_acknowledged = True
+            link.record_acknowledgement_delay(copy.sent_at, now)
             if call.overload_resend_index == link.index:
                 self._overload_budget.refund_copies(1)
 
@@ -217,28 +238,45 @@ class Router:
                 self._review_call(call, now)
             queue.popleft()
 
-    def _review_all_calls(self, now: float) -> None:
+    def _review_live_calls(self, now: float) -> None:
         self.table.update_pin(now)
         # The newest calls have the most of their window left, so they get the budget first.
-        for call in reversed(list(self.calls.values())):
-            self._review_call(call, now)
+        for call in reversed(list(self._live_calls.values())):
+            if call.window_ends_at <= now < call.expires_at:
+                del self._live_calls[call.tag]
+                self._backlog.tags.append(call.tag)
+            else:
+                self._review_call(call, now)
 
-    def _review_call(self, call: Call, now: float) -> None:
+    def _review_backlog(self, interval_ms: float, now: float) -> None:
+        backlog = self._backlog
+        review_count, max_copy_count = backlog.plan_sweep(interval_ms)
+        backlog.sent_count = 0
+        for _ in range(review_count):
+            if (call := self.calls.get(backlog.tags.popleft())) is None:
+                continue
+            if backlog.sent_count < max_copy_count or now >= call.expires_at:
+                backlog.sent_count += self._review_call(call, now)
+            backlog.tags.append(call.tag)
+
+    def _review_call(self, call: Call, now: float) -> bool:
+        """Returns whether it has queued a copy."""
+        link = None
         if now >= call.expires_at or (call.fixed_index is not None and not call.waiting):
             self._expire_call(call, call.last_error or self.table.explain_unavailability(call.fixed_index))
         elif call.fixed_index is not None or now < call.resend_at:
-            return
+            return False
         elif not call.waiting:
-            if link := self.table.select_link(self.table.list_ready(now), now):
+            if link := self._select_first_link(call, now):
                 self.statistics.resend_count += bool(call.tried_indexes or call.backoff_count)
-                self._queue_copy(call, link, now)
         elif (burst_ms := call.find_hedge_burst_ms(now)) is not None:
             candidates = self.table.list_links(Health.HEALTHY, now, call.tried_indexes)
-            if not candidates or not self._hedge_budget.spend_copy(burst_ms, now):
-                return
-            if link := self.table.select_link(candidates, now):
+            if candidates and self._hedge_budget.spend_copy(burst_ms, now):
+                link = self.table.select_link(candidates, now)
                 self.statistics.hedge_count += 1
-                self._queue_copy(call, link, now)
+        if link is not None:
+            self._queue_copy(call, link, now)
+        return link is not None
 
     def _expire_call(self, call: Call, error: RejectedError) -> None:
         if call.is_intent and (call.doubt is not None or call.waiting):
@@ -248,4 +286,5 @@ class Router:
 
     def _finish_call(self, call: Call, result: Answer | QuorateError) -> None:
         del self.calls[call.tag]
+        self._live_calls.pop(call.tag, None)
         call.on_finish(result)
