@@ -37,7 +37,8 @@ Only the last resembles the lost report. Its kind cannot be proved any more, but
 reading and did not appear. On a host that stops vCPUs, copies are often near their deadline and many share a call.
 
 Ten runs of `random-workload` at 3,000/s, with 150 s of faults compressed into 37 s, had no violation and no pending
-intent in 1.1 million. Five of them also had 474 to 731 stalls outside system calls.
+intent in 1.1 million. Five of them also had 474 to 731 stalls outside system calls. One more, pinned at 40,000/s for
+22 s on a host that withheld about a quarter of one vCPU, had none either.
 
 ## Why it is not fixed
 
