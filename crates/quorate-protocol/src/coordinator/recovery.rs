@@ -45,6 +45,8 @@ pub(super) struct Recovery {
     /// The log sequence that holds the chosen incarnation, and the time of the choice.
     pub incarnation_record: Option<(LogSequence, u64)>,
     pub sources: [Source; MAX_EXECUTOR_COUNT],
+    /// Too few peers were active for the normal rule at some time, so the rule of a cold start applies as well.
+    pub is_cold_start: bool,
     pub is_following: bool,
     /// The log sequence that marks the recovery complete.
     pub completion_sequence: Option<LogSequence>,
@@ -143,14 +145,16 @@ impl Coordinator {
                 .iter_nearest_peers(active - active_replied)
                 .take(quorum_size - active_replied.len())
                 .collect();
-            return self.fetch_state(now_us, nearest);
+            self.fetch_state(now_us, nearest);
+        } else if self.progress.is_complete
+            && now_us >= chosen_us + self.cluster.max_round_trip_us + DISCOVERY_MARGIN_US
+        {
+            self.recovery.is_cold_start = true;
+            let sources = active | reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Recovering);
+            self.fetch_state(now_us, sources - replied);
         }
-        if !self.progress.is_complete || now_us < chosen_us + self.cluster.max_round_trip_us + DISCOVERY_MARGIN_US {
-            return;
-        }
-        let sources = active | reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Recovering);
-        self.fetch_state(now_us, sources - replied);
-        if replied.len() + 1 >= quorum_size {
+        // A cold start goes on when others complete it first. The normal rule would need new copies, under load.
+        if self.recovery.is_cold_start && self.progress.is_complete && replied.len() + 1 >= quorum_size {
             self.start_follower(self.progress.followed_slot);
             // Whatever this executor voted for before its start has then landed or expired.
             let has_waited = self.local.followed_slot >= incarnation.slot + self.cluster.settings.lifetime_slots;
