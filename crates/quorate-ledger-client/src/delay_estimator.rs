@@ -9,6 +9,8 @@ const BASE_PERIOD_US: u64 = 30_000_000;
 const PEAK_HALF_LIFE_US: f64 = 100_000.0;
 /// A longer queue delay counts as this in the peak, so that the peak of an outage decays within a second.
 const MAX_PEAK_US: u64 = 200_000;
+/// The link is stalled once a ping is overdue by this long, and no pong has arrived for this long.
+const STALL_TIMEOUT_US: u64 = 25_000;
 const MAX_UNANSWERED_COUNT: usize = 1024;
 
 /// All times are on one monotonic clock.
@@ -17,6 +19,7 @@ pub struct DelayEstimator {
     /// The send times of the pings after the newest answered one.
     unanswered_times_us: VecDeque<u64>,
     newest_round_trip_us: u64,
+    newest_pong_us: u64,
     /// The minimum of the previous period and of the present one.
     min_round_trips_us: [Option<u64>; 2],
     period_end_us: u64,
@@ -30,6 +33,7 @@ impl DelayEstimator {
             configured_round_trip_us,
             unanswered_times_us: VecDeque::new(),
             newest_round_trip_us: 0,
+            newest_pong_us: 0,
             min_round_trips_us: [None; 2],
             period_end_us: 0,
             peak_us: 0,
@@ -53,7 +57,7 @@ impl DelayEstimator {
         }
         let minimum_us = self.min_round_trips_us[1].get_or_insert(round_trip_us);
         *minimum_us = round_trip_us.min(*minimum_us);
-        self.newest_round_trip_us = round_trip_us;
+        (self.newest_round_trip_us, self.newest_pong_us) = (round_trip_us, sent_us + round_trip_us);
     }
 
     /// An overdue ping counts with its age, so a stalled link shows before its pongs arrive.
@@ -68,7 +72,9 @@ impl DelayEstimator {
             peak_queue_us = queue_us.min(MAX_PEAK_US);
             (self.peak_us, self.peak_time_us) = (peak_queue_us, now_us);
         }
-        LedgerDelay { round_trip_us, queue_us, peak_queue_us }
+        let is_stalled =
+            unanswered_us > round_trip_us + STALL_TIMEOUT_US && now_us > self.newest_pong_us + STALL_TIMEOUT_US;
+        LedgerDelay { round_trip_us, queue_us, peak_queue_us, is_stalled }
     }
 }
 
@@ -88,9 +94,21 @@ mod tests {
         exchange_ping(&mut estimator, 0, 2_000);
         estimator.record_ping(10_000);
         assert_eq!(estimator.update_estimate(12_000).queue_us, 0);
-        assert_eq!(estimator.update_estimate(92_000).queue_us, 80_000);
-        let expected = LedgerDelay { round_trip_us: 2_000, queue_us: 0, peak_queue_us: 40_000 };
+        let delay = estimator.update_estimate(92_000);
+        assert_eq!((delay.queue_us, delay.is_stalled), (80_000, true));
+        let expected = LedgerDelay { round_trip_us: 2_000, queue_us: 0, peak_queue_us: 40_000, is_stalled: false };
         assert_eq!(exchange_ping(&mut estimator, 190_000, 2_000), expected);
+    }
+
+    #[test]
+    fn link_with_a_long_queue_that_moves_is_not_stalled() {
+        let mut estimator = DelayEstimator::new(2_000);
+        exchange_ping(&mut estimator, 0, 2_000);
+        estimator.record_ping(10_000);
+        estimator.record_ping(14_000);
+        estimator.record_pong(10_000, 90_000);
+        let delay = estimator.update_estimate(102_000);
+        assert_eq!((delay.queue_us, delay.is_stalled), (88_000, false));
     }
 
     #[test]

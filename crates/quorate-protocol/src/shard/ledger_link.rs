@@ -12,8 +12,6 @@ const FIRST_MARGIN_US: u64 = 3_000;
 const REPEAT_MARGIN_US: u64 = 8_000;
 /// The link is congested while its peak queue delay exceeds this.
 const CONGESTION_DELAY_US: u64 = 20_000;
-/// The largest margin of a repeated copy on a link whose queue is empty at present.
-pub(super) const MAX_IDLE_MARGIN_US: u64 = REPEAT_MARGIN_US + CONGESTION_DELAY_US;
 /// A congested link gets one repeated copy from each executor per this many certificates...
 const CERTIFICATES_PER_REPEAT: u64 = 16;
 /// ...after a burst of this many from each shard.
@@ -28,6 +26,8 @@ pub struct LedgerDelay {
     pub queue_us: u64,
     /// The recent maximum of `queue_us`.
     pub peak_queue_us: u64,
+    /// Pongs are overdue and none arrives. A copy would only wait in a queue, for an unknown time.
+    pub is_stalled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,10 +60,10 @@ impl LedgerLink {
     /// Returns the time beyond the one-way delay that a copy needs before its deadline. A queue may still be growing,
     /// so it counts more than once.
     pub fn compute_margin_us(&self, kind: CopyKind) -> u64 {
-        let (queue_us, variation_us) = (self.delay.queue_us, self.delay.peak_queue_us.min(CONGESTION_DELAY_US));
+        let LedgerDelay { queue_us, peak_queue_us, .. } = self.delay;
         match kind {
-            CopyKind::First => FIRST_MARGIN_US + (queue_us + queue_us / 2).max(variation_us / 4),
-            CopyKind::Repeat => REPEAT_MARGIN_US + (2 * queue_us).max(variation_us),
+            CopyKind::First => FIRST_MARGIN_US + (queue_us + queue_us / 2).max(peak_queue_us / 4),
+            CopyKind::Repeat => REPEAT_MARGIN_US + (2 * queue_us).max(peak_queue_us),
         }
     }
 
@@ -73,6 +73,9 @@ impl LedgerLink {
 
     /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
     pub fn try_admit_copy(&mut self, kind: CopyKind) -> bool {
+        if self.delay.is_stalled {
+            return false;
+        }
         if kind == CopyKind::First || self.delay.peak_queue_us <= CONGESTION_DELAY_US {
             return true;
         }
@@ -90,7 +93,10 @@ mod tests {
     use super::*;
 
     fn create_link(queue_us: u64, peak_queue_us: u64) -> LedgerLink {
-        LedgerLink { delay: LedgerDelay { round_trip_us: 2_000, queue_us, peak_queue_us }, ..LedgerLink::default() }
+        LedgerLink {
+            delay: LedgerDelay { round_trip_us: 2_000, queue_us, peak_queue_us, is_stalled: false },
+            ..LedgerLink::default()
+        }
     }
 
     fn count_admitted_copies(link: &mut LedgerLink, kind: CopyKind) -> u64 {
@@ -108,12 +114,19 @@ mod tests {
     }
 
     #[test]
-    fn margin_exceeds_the_present_queue_and_forgets_most_of_a_past_one() {
+    fn stalled_link_admits_no_copy() {
+        let mut link = create_link(0, 0);
+        link.delay.is_stalled = true;
+        assert!(!link.try_admit_copy(CopyKind::First) && !link.try_admit_copy(CopyKind::Repeat));
+    }
+
+    #[test]
+    fn margin_exceeds_the_present_queue_and_only_a_repeat_allows_for_all_of_a_past_one() {
         let congested = create_link(60_000, 60_000);
         assert!(congested.compute_margin_us(CopyKind::First) > 60_000);
         assert!(congested.compute_margin_us(CopyKind::Repeat) > congested.compute_margin_us(CopyKind::First));
-        let drained = create_link(0, 500_000);
-        assert_eq!(drained.compute_margin_us(CopyKind::Repeat), MAX_IDLE_MARGIN_US);
-        assert!(drained.compute_margin_us(CopyKind::First) < 10_000);
+        let drained = create_link(0, 60_000);
+        assert!(drained.compute_margin_us(CopyKind::Repeat) > 60_000);
+        assert!(drained.compute_margin_us(CopyKind::First) < 30_000);
     }
 }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::candidate::Candidate;
 use super::context::{Backoff, Context};
-use super::ledger_link::{CopyKind, MAX_IDLE_MARGIN_US};
+use super::ledger_link::CopyKind;
 use super::voting::Voting;
 use super::{Event, Host};
 use crate::{Certificate, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
@@ -18,7 +18,9 @@ const OVERTAKE_MARGIN_US: u64 = 4_500;
 /// A vote is overdue this long after its predicted arrival.
 const VOTE_MARGIN_US: u64 = 5_000;
 /// A backup sends at least this long before its copy would arrive late.
-const LAST_SEND_MARGIN_US: u64 = MAX_IDLE_MARGIN_US + 2_000;
+const LAST_SEND_MARGIN_US: u64 = 30_000;
+/// A first copy that the link cannot take is tried again after this long.
+const HELD_COPY_RETRY_US: u64 = 5_000;
 
 /// Bytes that this executor built and that have a certificate. Nothing else can be submitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,7 +107,7 @@ impl Voting {
     }
 
     /// Sends the certified bytes when it is this executor's turn, and again for as long as no receipt arrives. A copy
-    /// that would arrive late, or for which the link has no room, is left to the next repetition.
+    /// that would arrive late, or for which the link has no room, is left to a later attempt.
     pub fn advance_submission<H: Host>(&mut self, context: &mut Context<H>, deadline_ms: u64) {
         let Some((candidate, &certificate)) = self.find_certified_candidate() else { return };
         let Some(&Submission { plan, first_sent_us, .. }) = self.submission.as_ref() else { return };
@@ -138,6 +140,8 @@ impl Voting {
             submission.first_sent_us.get_or_insert(context.now_us);
             context.report_event(Event::Sent);
             context.host.submit_transaction(transaction);
+        } else if kind == CopyKind::First {
+            context.poll_timer(context.now_us + HELD_COPY_RETRY_US);
         }
     }
 
