@@ -23,6 +23,11 @@ const MAX_REQUEST_BYTES: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A new block goes out in up to this many parts. At once, its megabytes would delay the receipts and pongs behind it,
+/// and executors would repeat their copies.
+const BLOCK_PART_COUNT: usize = 32;
+const MIN_PART_BYTES: usize = 32 << 10;
+const PART_INTERVAL: Duration = Duration::from_millis(2);
 
 struct FeedServer {
     view: Arc<LedgerView>,
@@ -61,10 +66,11 @@ impl FeedServer {
                 timeout(WRITE_TIMEOUT, stream.write_all(&frame)).await??;
                 drop(frame);
                 let load_frame = |view: &LedgerView, slot| Ok(encode_update(&view.market, slot));
-                self.stream_frames(stream, slot + 1, self.view.updates.clone(), load_frame).await
+                self.stream_frames(stream, slot + 1, self.view.updates.clone(), load_frame, 1).await
             }
             FeedFrame::SubscribeBlocks { from_slot } => {
-                self.stream_frames(stream, from_slot, self.view.blocks.clone(), load_block_frame).await
+                self.stream_frames(stream, from_slot, self.view.blocks.clone(), load_block_frame, BLOCK_PART_COUNT)
+                    .await
             }
             _ => bail!("expected a subscription request"),
         }
@@ -82,27 +88,34 @@ impl FeedServer {
         Ok(cached.insert((slot, frame.await?)).clone())
     }
 
-    /// Sends the frame of `from_slot` and of every later slot, until the subscriber disconnects.
+    /// Sends the frame of `from_slot` and of every later slot, until the subscriber disconnects. The newest slot's
+    /// frame is paced in up to `part_count` parts.
     async fn stream_frames(
         &self,
         mut stream: TcpStream,
         from_slot: Slot,
         mut publications: watch::Receiver<Publication>,
         load_frame: fn(&LedgerView, Slot) -> Result<Bytes>,
+        part_count: usize,
     ) -> Result<()> {
         for slot in from_slot..Slot::MAX {
             let newest = tokio::select! {
                 newest = publications.wait_for(|newest| newest.slot >= slot) => newest?.clone(),
                 _ = stream.read_u8() => break,
             };
-            let frame = match newest.frame.filter(|_| newest.slot == slot) {
-                Some(frame) => frame,
+            let (frame, part_count) = match newest.frame.filter(|_| newest.slot == slot) {
+                Some(frame) => (frame, part_count),
                 None => {
                     let view = self.view.clone();
-                    spawn_blocking(move || load_frame(&view, slot)).await??
+                    (spawn_blocking(move || load_frame(&view, slot)).await??, 1)
                 }
             };
-            timeout(WRITE_TIMEOUT, stream.write_all(&frame)).await??;
+            for (index, part) in frame.chunks(frame.len().div_ceil(part_count).max(MIN_PART_BYTES)).enumerate() {
+                if index > 0 {
+                    tokio::time::sleep(PART_INTERVAL).await;
+                }
+                timeout(WRITE_TIMEOUT, stream.write_all(part)).await??;
+            }
         }
         Ok(())
     }
