@@ -1,4 +1,4 @@
-//! The executor as the gateway sees it, and admission control.
+//! The executor as the gateway sees it.
 
 use std::io;
 use std::sync::Arc;
@@ -10,11 +10,6 @@ use tokio::sync::watch;
 
 use crate::shards::{ShardBatches, ShardInput};
 use crate::shared::Shared;
-
-/// The share of requests that are rejected grows from none to all over this range of build delays. A gradual response
-/// keeps the cores busy, although most of the load comes from other ingresses and arrives tens of milliseconds late.
-const MIN_REJECTION_DELAY_US: u64 = 25_000;
-const MAX_REJECTION_DELAY_US: u64 = 75_000;
 
 pub struct ExecutorEngine(pub Arc<Shared>);
 
@@ -35,13 +30,9 @@ impl ExecutorEngine {
     fn check_admission(&self, key: IntentKey) -> Result<(), Rejection> {
         self.check_ready(key)?;
         let own_delay_us = self.0.shards.get_handle(key.to_prefix()).get_build_delay_us();
-        let delay_us = own_delay_us.max(self.0.quorum_build_delay_us.load(Ordering::Relaxed));
-        // The key decides, so that a request that goes to several executors is not admitted more often.
-        let threshold_us =
-            MIN_REJECTION_DELAY_US + (MAX_REJECTION_DELAY_US - MIN_REJECTION_DELAY_US) * u64::from(key.0[15]) / 255;
         if self.0.is_stopped() {
             Err(Rejection::Stopped)
-        } else if delay_us > threshold_us {
+        } else if !self.0.admission.admits_request(key, own_delay_us) {
             Err(Rejection::Overloaded)
         } else {
             Ok(())

@@ -10,6 +10,7 @@
 //! Threads share [`Shared`](shared::Shared) and pass work through [`Mailbox`](mailbox::Mailbox)es. Only the log's sync
 //! is on the voting path; every other disk access runs on a thread of its own.
 
+mod admission;
 mod catch_up;
 mod checkpoint;
 mod clock;

@@ -1,7 +1,7 @@
 //! The state that the executor's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
@@ -15,6 +15,7 @@ use quorate_transaction::TransactionBuilder;
 use quorate_transport::StreamEndpoint;
 use tokio::sync::watch;
 
+use crate::admission::Admission;
 use crate::clock::get_monotonic_us;
 use crate::disk::Disk;
 use crate::ledger::LedgerState;
@@ -39,8 +40,7 @@ pub struct Shared {
     pub engine_state: watch::Sender<EngineState>,
     /// Recovery is complete, and the process is not shutting down.
     pub is_ready: AtomicBool,
-    /// The build delay at the slowest member of the least loaded quorum.
-    pub quorum_build_delay_us: AtomicU64,
+    pub admission: Admission,
     /// A copy from a peer holds this for reading while it changes local state. Activation sets it to false.
     pub is_copying_allowed: RwLock<bool>,
     pub exit_sender: ExitSender,

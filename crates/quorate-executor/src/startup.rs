@@ -1,7 +1,7 @@
 //! Starts the executor's threads, and waits for a signal or a failure.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -69,7 +69,7 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
         view: ArcSwap::from_pointee(View { clock_offset_us: measure_wall_offset_us(), ..View::default() }),
         engine_state: watch::Sender::new(EngineState::default()),
         is_ready: AtomicBool::new(false),
-        quorum_build_delay_us: AtomicU64::new(0),
+        admission: Default::default(),
         is_copying_allowed: RwLock::new(true),
         exit_sender,
     });

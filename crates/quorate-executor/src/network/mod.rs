@@ -220,11 +220,13 @@ impl Network {
         if self.coordinator.get_phase() != Phase::Active {
             self.shared.network.receive(&mut inputs, Duration::ZERO, None);
         }
-        self.advanced_us = get_monotonic_us();
+        let previous_us = std::mem::replace(&mut self.advanced_us, get_monotonic_us());
         inputs.into_iter().for_each(|input| self.handle_input(self.advanced_us, input));
         self.coordinator.advance(self.advanced_us, &local);
         self.shared.view.store(Arc::new(self.coordinator.get_view()));
         self.apply_effects();
+        let quorum_delay_us = self.coordinator.compute_quorum_build_delay_us();
+        self.shared.admission.record_delays(self.advanced_us - previous_us, build_delay_us, quorum_delay_us);
         self.publish_engine_state(local.newest_slot.unwrap_or(0));
         let peers = self.shared.cluster.peers.iter();
         let lost_count = peers.map(|peer| self.channel.transport.get_statistics(peer).lost_datagram_count).sum();
@@ -246,7 +248,6 @@ impl Network {
             is_stopped: shared.is_stopped(),
         };
         shared.engine_state.send_if_modified(|published| std::mem::replace(published, state) != state);
-        shared.quorum_build_delay_us.store(self.coordinator.compute_quorum_build_delay_us(), Ordering::Relaxed);
     }
 
     /// Appends the present progress, with the retention floor raised as far as `retention_slots` permits. Returns the floor.
