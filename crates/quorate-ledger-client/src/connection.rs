@@ -26,6 +26,8 @@ pub struct SendReport {
     pub expired_count: usize,
     /// Not sent because of a full socket buffer, a socket error or an oversized transaction.
     pub failed_count: usize,
+    /// The longest time by which a system call returned after the deadline of a submission that it sent.
+    pub overrun_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

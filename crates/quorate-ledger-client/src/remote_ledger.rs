@@ -104,6 +104,9 @@ impl RemoteLedger {
                 }
                 Err(_) => 0,
             };
+            if sent_count > 0 {
+                report.overrun_us = report.overrun_us.max(clock().saturating_sub(earliest_deadline_us));
+            }
             report.sent_count += sent_count;
             report.expired_count += expired_count;
             report.failed_count += submissions.len() - sent_count - expired_count;

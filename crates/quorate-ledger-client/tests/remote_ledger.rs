@@ -40,8 +40,17 @@ fn deadline_that_passes_during_encoding_withholds_only_that_submission() {
     let submissions = [create_submission(1, 99), create_submission(2, 150), create_submission(3, 200), oversized];
     let now_us = Cell::new(100);
     let report = ledger.send_transactions(&submissions, &|| now_us.replace(200));
-    assert_eq!(report, SendReport { sent_count: 1, expired_count: 2, failed_count: 1 });
+    assert_eq!(report, SendReport { sent_count: 1, expired_count: 2, failed_count: 1, overrun_us: 0 });
     assert_eq!(receive_tag(&socket), 3);
+}
+
+#[test]
+fn system_call_that_returns_after_the_deadline_is_reported() {
+    let (ledger, socket, _) = connect_to_mock();
+    socket.set_nonblocking(true).unwrap();
+    let get_time_us = || if socket.peek(&mut [0]).is_ok() { 5_100 } else { 0 };
+    let report = ledger.send_transactions(&[create_submission(1, 100)], &get_time_us);
+    assert_eq!((report.sent_count, report.overrun_us), (1, 5_000));
 }
 
 #[test]

@@ -26,6 +26,8 @@ const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 /// An upper estimate of one build's cost. It tells a long queue from a short one that is old because of a stall.
 const BUILD_COST_US: u64 = 50;
+/// A send that returns later than this after its last send time has used up the least margin.
+const MAX_SEND_OVERRUN_US: u64 = 3_000;
 const IDLE_TIMEOUT_US: u64 = 1_000_000;
 
 pub struct Worker {
@@ -193,7 +195,10 @@ impl Worker {
             });
             let clock_offset_us = self.view.clock_offset_us;
             let get_cluster_time_us = || get_monotonic_us().saturating_add_signed(clock_offset_us);
-            self.shared.ledger.send_transactions(&submissions.collect::<Vec<_>>(), &get_cluster_time_us);
+            let report = self.shared.ledger.send_transactions(&submissions.collect::<Vec<_>>(), &get_cluster_time_us);
+            if report.overrun_us > MAX_SEND_OVERRUN_US {
+                tracing::warn!(report.overrun_us, "a send to the ledger stalled in the kernel, and may arrive late");
+            }
         }
         transactions.clear();
     }

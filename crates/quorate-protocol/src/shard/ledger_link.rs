@@ -10,8 +10,13 @@ const RECEIPT_SAMPLE_COUNT: u64 = 64;
 /// preemption inside the system call.
 const FIRST_MARGIN_US: u64 = 3_000;
 const REPEAT_MARGIN_US: u64 = 8_000;
-/// The link is congested while its peak queue delay exceeds this.
+/// The link is congested while its peak queue delay exceeds this...
 const CONGESTION_DELAY_US: u64 = 20_000;
+/// ...or after this many receipts in a row with a longer delay. The queue is then inside the ledger, where pings do not
+/// wait. Loss delays only some receipts.
+const SLOW_RECEIPT_COUNT: u64 = 32;
+/// Slow receipts count for this long after the last one.
+const SLOW_RECEIPT_EXPIRY_US: u64 = 100_000;
 /// A congested link gets one repeated copy from each executor per this many certificates...
 const CERTIFICATES_PER_REPEAT: u64 = 16;
 /// ...after a burst of this many from each shard.
@@ -43,12 +48,17 @@ pub(super) struct LedgerLink {
     pub delay: LedgerDelay,
     /// The moving average of the time from a first send to its receipt, less the round trip.
     receipt_delay_us: u64,
+    /// The number of slow receipts since the last timely one.
+    slow_receipt_count: u64,
+    newest_receipt_us: u64,
     /// The number of certificates that pay for the repeated copies so far.
     repeat_debt: u64,
 }
 
 impl LedgerLink {
-    pub fn add_receipt_sample(&mut self, delay_us: u64) {
+    pub fn add_receipt_sample(&mut self, now_us: u64, delay_us: u64) {
+        self.slow_receipt_count = if delay_us > CONGESTION_DELAY_US { self.slow_receipt_count + 1 } else { 0 };
+        self.newest_receipt_us = now_us;
         let sum_us = self.receipt_delay_us * (RECEIPT_SAMPLE_COUNT - 1) + delay_us.min(MAX_STAGGER_US);
         self.receipt_delay_us = sum_us / RECEIPT_SAMPLE_COUNT;
     }
@@ -71,12 +81,17 @@ impl LedgerLink {
         self.repeat_debt = self.repeat_debt.saturating_sub(1);
     }
 
+    fn is_congested(&self, now_us: u64) -> bool {
+        self.delay.peak_queue_us > CONGESTION_DELAY_US
+            || self.slow_receipt_count >= SLOW_RECEIPT_COUNT && now_us < self.newest_receipt_us + SLOW_RECEIPT_EXPIRY_US
+    }
+
     /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
-    pub fn try_admit_copy(&mut self, kind: CopyKind) -> bool {
+    pub fn try_admit_copy(&mut self, now_us: u64, kind: CopyKind) -> bool {
         if self.delay.is_stalled {
             return false;
         }
-        if kind == CopyKind::First || self.delay.peak_queue_us <= CONGESTION_DELAY_US {
+        if kind == CopyKind::First || !self.is_congested(now_us) {
             return true;
         }
         let debt = self.repeat_debt + CERTIFICATES_PER_REPEAT;
@@ -100,7 +115,7 @@ mod tests {
     }
 
     fn count_admitted_copies(link: &mut LedgerLink, kind: CopyKind) -> u64 {
-        (0..1_000).filter(|_| link.try_admit_copy(kind)).count() as u64
+        (0..1_000).filter(|_| link.try_admit_copy(0, kind)).count() as u64
     }
 
     #[test]
@@ -114,10 +129,20 @@ mod tests {
     }
 
     #[test]
+    fn link_is_congested_only_while_every_recent_receipt_is_slow() {
+        let mut link = create_link(0, 0);
+        (0..SLOW_RECEIPT_COUNT).for_each(|_| link.add_receipt_sample(0, 50_000));
+        assert!(link.is_congested(0) && !link.is_congested(SLOW_RECEIPT_EXPIRY_US));
+        link.add_receipt_sample(0, 1_000);
+        link.add_receipt_sample(0, 50_000);
+        assert!(!link.is_congested(0));
+    }
+
+    #[test]
     fn stalled_link_admits_no_copy() {
         let mut link = create_link(0, 0);
         link.delay.is_stalled = true;
-        assert!(!link.try_admit_copy(CopyKind::First) && !link.try_admit_copy(CopyKind::Repeat));
+        assert!(!link.try_admit_copy(0, CopyKind::First) && !link.try_admit_copy(0, CopyKind::Repeat));
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Voting {
         let settings = &context.shared.cluster.settings;
         let expected_us =
             self.submission.as_ref()?.first_sent_us?.saturating_add(2 * settings.ledger_delays_us[settings.own_index]);
-        context.shared.ledger_link.add_receipt_sample(context.now_us.saturating_sub(expected_us));
+        context.shared.ledger_link.add_receipt_sample(context.now_us, context.now_us.saturating_sub(expected_us));
         candidate.to_outcome(slot, certificate.voters)
     }
 
@@ -136,7 +136,7 @@ impl Voting {
         let view = &context.shared.view;
         let is_in_time =
             view.is_clock_bounded && context.now_us.saturating_add_signed(view.clock_offset_us) <= last_send_us;
-        if is_due && is_in_time && context.shared.ledger_link.try_admit_copy(kind) {
+        if is_due && is_in_time && context.shared.ledger_link.try_admit_copy(context.now_us, kind) {
             submission.first_sent_us.get_or_insert(context.now_us);
             context.report_event(Event::Sent);
             context.host.submit_transaction(transaction);
