@@ -38,6 +38,11 @@ Pacing the replies was expected to halve the cost, since it removes about three 
 timer, which can spend 2 ms of the clients' 3 ms hedge delay, and it added up to 0.7 ms to the median answer. The commit
 "Try pacing the replies of busy streams" has the code.
 
+On a whole cluster at 100,000 to 120,000/s a request costs the gateway 16 to 17 us. Decoding, validating and answering it is
+36% of that; the rest is HTTP/2, socket calls and wake-ups. Sleeping until 400 us had passed since the last park cut the
+gateways from 1.69 to 1.45 cores (one run each, on a host that withheld 3 to 4 CPUs), and was not kept: it delays every request
+to save under 1% of the machine. More threads did harm under bursts from 900 bots ([hedging.md](hedging.md)).
+
 What is left is to wake less often, which means that requests wait, or to poll without sleeping, which costs a whole core.
 
 ## Pin updates

@@ -42,3 +42,54 @@ On virtual time at 1,000 intents/s for 5 s, the tests require:
   caused 556 misses in 2 s: that executor heard its peers, so it kept acknowledging and reporting a quorum. The hedge for
   an overdue answer fires only after about 150 ms, and its budget runs out. The SDK depends on `has_quorum` meaning that a
   quorum hears the executor.
+
+## A fixed delay and many clients
+
+The tests above have one busy client. `bursts.toml` has 900 slow ones, and each had the budget of a client at 500/s and ten
+more copies a second. When a burst delayed every acknowledgement by tens of milliseconds, they hedged most intents, and each
+hedge is forwarded to all peers again. Five seconds of the burst phase, unpinned, one run per row:
+
+| hedge delay | hedges per intent | bytes between regions | missed | p99 in ms: us / eu / ap |
+| --- | --- | --- | --- | --- |
+| 3 ms; the generator was 17 ms late at p99 | not counted | 1,084 | 11 | 137 / 132 / 173 |
+| 1.5 times the recent maximum, at most 20 ms | 0.53 | 1,144 | 58 | 153 / 162 / 188 |
+| the same, with five gateway threads instead of two | 0.70 | 1,448 | 400 | 195 / 212 / 228 |
+| **twice the maximum, at most 100 ms; two copies a second** | 0.04 | 658 | 2 | 130 / 95 / 140 |
+| the same, with one gateway thread | 0.03 | 649 | 0 | 99 / 94 / 134 |
+
+The cap of 20 ms failed because a slow client cannot tell a busy executor from a stalled one: its only intent is overdue, so
+it declares a failure and spends the larger budget. The cost of the choice is that for 1 to 2 s after a delay of d, a stall
+of the same executor costs 2d instead of 3 ms.
+
+## A slow executor
+
+Confining Tokyo's whole executor to one CPU, or half of one, caused no miss even before these changes: it stalls or rejects,
+and the SDK knew both. The misses of [separate-machines.md](separate-machines.md) appeared only with *one shard* starved, here
+for 300 of every 450 ms during 5 s at 40,000/s. The other shard keeps acknowledging, so the link never stalls, and half of
+the intents need a hedge from a budget of a tenth.
+
+| rule, one run each | missed |
+| --- | --- |
+| none | 4,458 |
+| avoid an executor whose consecutive acknowledgements are all late | 2,761 |
+| **avoid it while more than one in ten is late** | 468, all in the first 2 s |
+
+One stall must not count, because leaving Tokyo costs 40 ms per intent for 2 s. So the rule waits until an intent that was
+sent 250 ms after the first late acknowledgement is late too, and the first stall's misses remain.
+
+## After an outage
+
+During a partition the SDK kept writing every intent to an unresponsive executor, so at the heal 80,000 expired intents were
+ahead of the new ones. After a cold start it scanned and sorted all waiting calls at each connect and change of health. Now
+an outage's intents mostly stay in the client, and those past their window go to a queue that each sweep visits in part.
+With us-east partitioned for 4 s and then a power loss of all, at 40,000/s (one run each; the changes were not measured
+apart):
+
+| | generator lag p99 / p99.9, ms | missed with a quorum |
+| --- | --- | --- |
+| before | 46 / 499 | 4,392 |
+| after, while the host withheld about 1.5 CPUs | 2.1 / 36 | 1,274 |
+
+About 780 of the rest are `overloaded` rejections in the second after the heal. The backlog's rate is a tenth of its size
+per second and not a constant, because a constant per client is no limit with 900 clients. An intent that was never sent
+and reaches its timeout is `Rejected`, where it used to be in doubt.

@@ -3,7 +3,7 @@
 ## Problem
 
 Latency counts from a trigger's scheduled time, and the budget above the floor is 3 ms. Whatever the generator loses
-before the SDK call is charged to the cluster. Tokio's timers err by about 1 ms, so the schedule runs on plain threads.
+before the SDK call is charged to the cluster. Tokio's timers err by about 1 ms, so the schedule needs a timer of its own.
 All figures are from a 32-core VM that other builds and clusters were using.
 
 ## How to wait
@@ -41,9 +41,36 @@ At 400,000/s, against an executor that refused everything at once (two runs each
 spent 9 to 14 us per intent but fell behind: by 4.6 to 7.1 s over 5 s without priority, and by 1.0 s with real-time pacing
 threads only. That rate has not been measured with the chosen setting.
 
+## One thread for the schedule and its bots
+
+A pacing thread and a bots' thread shared each CPU, and the kernel let either wait out the other's time slice. Now the
+pacer is a task on the bots' runtime. When no other task is runnable it blocks the thread for 100 to 300 us, so replies
+wake nobody, and then it fires what is due. `peak.toml`, pinned, 4 to 8 s, one run each:
+
+| threads | lag p50 / p99, ms | us-east p99, ms | CPU per intent, us |
+| --- | --- | --- | --- |
+| three pacing threads and three bots' threads | 0.14 / 5.2 | 50.0 | 44 |
+| three combined threads (three runs) | 0.07 / 0.73 to 0.81 | 45.6 to 46.9 | 35 to 38 |
+| the same, spinning instead of sleeping | 0.04 / 0.30 | 44.7 | 70 |
+| **two combined threads, none on the CPU of the disk's interrupt** | 0.06 / 0.19 | 44.8 | 28 |
+| the same, spinning | 0.03 / 0.10 | 44.6 | 50 |
+| one thread, spinning | 0.05 / 0.22 | 45.5 | 25 |
+
+The first guess for the remaining 0.8 ms was a periodic scan in the SDK. Timing each pass by thread showed a p99 of 0.2 ms
+on two CPUs and 1.7 ms on the third, which also completes every disk write. Spinning gains 0.1 ms for twice the CPU time,
+and was not kept.
+
+Threads first took whole streams of the schedule. On `bursts.toml` seven streams on six threads gave one thread twice the
+load, and a lag p99 of 17 and 83 ms. Now every thread draws all streams and fires the intents whose number it owns. With
+that and twelve threads, the lag p99 is 2.2 ms, and 1.1 to 1.3 ms after the changes of [hedging.md](hedging.md).
+
+At 120,000/s on shared CPUs an intent costs 15.5 to 16.6 us: 27% for the write to the socket, 26% for drawing and encoding
+the trigger (6% is the schedule), 14% for replies and 8% for the SDK's sweeps. With 900 bots it costs 93 us, because no
+message holds two intents and the 4,500 connections do not fit the caches. No function passes 4% of that.
+
 ## Smaller choices
 
-- **One Poisson stream per 50,000/s.** Their number depends on the workload alone, so a seed gives the same schedule on
+- **One Poisson stream per 15,000/s.** Their number depends on the workload alone, so a seed gives the same schedule on
   any machine. Every stream covers all regions: a generator for one region skips the others' triggers but still fires
   its redundant copies of them, with no message between generators.
 - **No table of finished intents.** The drain reads the history file back to find what is unresolved and what to

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quorate_config::{ConfigError, ExecutorConfig, TlsIdentity};
-use quorate_protocol::ExecutorIndex;
+use quorate_protocol::{ExecutorIndex, Quorums};
 
 #[derive(Debug)]
 pub struct GatewaySettings {
@@ -39,7 +39,7 @@ impl GatewaySettings {
     }
 
     pub fn get_quorum_size(&self) -> u32 {
-        self.executor_names.len() as u32 / 2 + 1
+        Quorums::compute_size(self.executor_names.len()) as u32
     }
 
     pub fn get_executor_name(&self) -> &str {

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use quorate_api::proto::ServerState;
 
-use super::delay::{DelayEstimate, MIN_HEDGE_DELAY};
+use super::delay::{HedgeDelay, Lateness, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
 
-/// A sustained delay of this length costs more than the way through another region.
-const SLOW_DELAY: Duration = Duration::from_millis(75);
+/// Sustained delays of this length are a reason to prefer another executor of the same region.
+const LAG_DELAY: Duration = Duration::from_millis(20);
 /// A stall of this length is a failure: new calls then go to a farther region if need be.
 const FAILURE_DELAY: Duration = Duration::from_millis(20);
 /// Random, because all bots reconnect at once after a restart and would then ping at once.
@@ -27,7 +27,7 @@ const ANSWER_SLACK: Duration = Duration::from_millis(20);
 pub(super) enum Health {
     /// This includes a stall that is shorter than [`FAILURE_DELAY`].
     Healthy,
-    /// Acknowledgements arrive, but [`SLOW_DELAY`] late.
+    /// Acknowledgements arrive, but more of them exceed [`MAX_HEDGE_DELAY`] than hedges can cover.
     Slow,
     Unresponsive,
     NoQuorum,
@@ -50,7 +50,11 @@ pub(super) struct Link {
     /// Tags and send times of the intents whose acknowledgement is not due yet, oldest first.
     pub acknowledgement_queue: VecDeque<(u64, Instant)>,
     stalled_since: Option<Instant>,
-    delay: DelayEstimate,
+    hedge_delay: HedgeDelay,
+    /// Delays over [`LAG_DELAY`].
+    lag: Lateness,
+    /// Delays over [`MAX_HEDGE_DELAY`].
+    slowness: Lateness,
     acknowledged_at: Instant,
     round_trips: VecDeque<Duration>,
     round_trip: Duration,
@@ -74,7 +78,9 @@ impl Link {
             outbox: VecDeque::new(),
             acknowledgement_queue: VecDeque::new(),
             stalled_since: None,
-            delay: DelayEstimate::new(now),
+            hedge_delay: HedgeDelay::new(now),
+            lag: Lateness::new(now),
+            slowness: Lateness::new(now),
             acknowledged_at: now,
             round_trips: [round_trip].into(),
             round_trip,
@@ -88,12 +94,12 @@ impl Link {
     }
 
     pub fn get_acknowledgement_timeout(&self) -> Duration {
-        self.round_trip + self.delay.get_hedge_delay()
+        self.round_trip + self.hedge_delay.get_delay()
     }
 
     /// Returns whether another executor of the same region should be preferred.
     pub fn is_lagging(&self, now: Instant) -> bool {
-        self.stalled_since.is_some() || self.delay.get_sustained_delay(now).is_some()
+        self.stalled_since.is_some() || self.lag.is_sustained(now)
     }
 
     /// Returns `None` while the executor is recovering.
@@ -102,7 +108,7 @@ impl Link {
             ServerState { is_stopped: true, .. } => Health::Stopped,
             ServerState { has_quorum: false, .. } => Health::NoQuorum,
             _ if self.stalled_since.is_some_and(|since| now >= since + FAILURE_DELAY) => Health::Unresponsive,
-            _ if self.delay.get_sustained_delay(now) >= Some(SLOW_DELAY) => Health::Slow,
+            _ if self.slowness.is_sustained(now) => Health::Slow,
             _ => Health::Healthy,
         })
     }
@@ -125,7 +131,10 @@ impl Link {
     }
 
     pub fn record_acknowledgement_delay(&mut self, sent_at: Instant, now: Instant) {
-        self.delay.record_delay((now - sent_at).saturating_sub(self.round_trip), sent_at, now);
+        let delay = (now - sent_at).saturating_sub(self.round_trip);
+        self.hedge_delay.record_delay(delay, now);
+        self.lag.record_acknowledgement(delay > LAG_DELAY, sent_at, now);
+        self.slowness.record_acknowledgement(delay > MAX_HEDGE_DELAY, sent_at, now);
     }
 
     /// A link that still acknowledges other intents is slow, not stalled.

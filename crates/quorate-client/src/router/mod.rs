@@ -98,7 +98,8 @@ pub(crate) struct Router {
     regions: Vec<ExecutorSet>,
     home_region: ExecutorSet,
     previous_endpoint: usize,
-    calls: HashMap<u64, OpenCall>,
+    /// Boxed, so that growing the table during an outage moves little memory.
+    calls: HashMap<u64, Box<OpenCall>>,
     /// The calls that are not in the backlog, oldest first. It may hold tags of calls that have ended.
     live_tags: Vec<u64>,
     backlog: Backlog,
@@ -183,7 +184,7 @@ impl Router {
             overload_resend: None,
             is_finished: false,
         };
-        self.calls.insert(self.last_tag, open_call);
+        self.calls.insert(self.last_tag, Box::new(open_call));
         self.live_tags.push(self.last_tag);
         if let Some(index) = endpoint_index {
             self.queue_copy(self.last_tag, index, now);

@@ -1,10 +1,10 @@
 /** What a client knows of its stream to one executor. */
 
 import type { ServerState } from "../generated/quorate/v1/executor_pb.js";
-import { DelayEstimate, MIN_HEDGE_DELAY_MS } from "./delay.js";
+import { HedgeDelay, Lateness, MAX_HEDGE_DELAY_MS, MIN_HEDGE_DELAY_MS } from "./delay.js";
 
-/** A sustained delay of this length costs more than the way through another region. */
-const SLOW_DELAY_MS = 75;
+/** Sustained delays of this length are a reason to prefer another executor of the same region. */
+const LAG_DELAY_MS = 20;
 /** A stall of this length is a failure: new calls then go to a farther region if need be. */
 const FAILURE_DELAY_MS = 20;
 /** The interval is random, because all bots reconnect at once after a restart and would then ping at once. */
@@ -44,7 +44,11 @@ export class Link {
   #isPingQueued = true;
   #pingSentAt: number | undefined;
   #acknowledgedAt: number;
-  readonly #delay: DelayEstimate;
+  readonly #hedgeDelay: HedgeDelay;
+  /** Delays over `LAG_DELAY_MS`. */
+  readonly #lag = new Lateness();
+  /** Delays over `MAX_HEDGE_DELAY_MS`. */
+  readonly #slowness = new Lateness();
   #roundTripsMs: number[];
   /** Follows the upper range of the time to a final answer. */
   #answerLatencyMs: number;
@@ -56,7 +60,7 @@ export class Link {
     now: number,
   ) {
     this.#acknowledgedAt = now;
-    this.#delay = new DelayEstimate(now);
+    this.#hedgeDelay = new HedgeDelay(now);
     this.#roundTripsMs = [roundTripMs];
     this.#answerLatencyMs = roundTripMs + INITIAL_ANSWER_LATENCY_MS;
   }
@@ -71,17 +75,17 @@ export class Link {
   getHealth(now: number): Health {
     if (this.reportedHealth !== Health.Healthy) return this.reportedHealth;
     if (this.stalledSince !== undefined && now >= this.stalledSince + FAILURE_DELAY_MS) return Health.Unresponsive;
-    return this.#delay.getSustainedDelayMs(now) >= SLOW_DELAY_MS ? Health.Slow : Health.Healthy;
+    return this.#slowness.isSustained(now) ? Health.Slow : Health.Healthy;
   }
 
   /** Returns whether another executor of the same region should be preferred. */
   isLagging(now: number): boolean {
-    return this.stalledSince !== undefined || this.#delay.getSustainedDelayMs(now) > 0;
+    return this.stalledSince !== undefined || this.#lag.isSustained(now);
   }
 
   getReplyTimeoutMs(isAcknowledged: boolean): number {
     if (isAcknowledged) return this.#answerLatencyMs * 1.5 + ANSWER_SLACK_MS;
-    return this.roundTripMs + this.#delay.getHedgeDelayMs();
+    return this.roundTripMs + this.#hedgeDelay.getDelayMs();
   }
 
   getAcknowledgementDueTime(): number {
@@ -102,7 +106,10 @@ export class Link {
   }
 
   recordAcknowledgementDelay(sentAt: number, now: number): void {
-    this.#delay.recordDelay(now - sentAt - this.roundTripMs, sentAt, now);
+    const delayMs = now - sentAt - this.roundTripMs;
+    this.#hedgeDelay.recordDelay(delayMs, now);
+    this.#lag.recordAcknowledgement(delayMs > LAG_DELAY_MS, sentAt, now);
+    this.#slowness.recordAcknowledgement(delayMs > MAX_HEDGE_DELAY_MS, sentAt, now);
   }
 
   /** A link that still acknowledges other intents is slow, not stalled. */

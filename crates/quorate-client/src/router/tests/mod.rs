@@ -225,7 +225,7 @@ fn recurring_delay_is_not_hedged_and_is_forgotten_afterwards() {
 fn slow_executor_loses_its_intents_until_it_is_fast_again() {
     // A short delay is a reason to use the region's other executor, but not to leave the region.
     for (round_trips, index, delay_ms, is_avoided) in
-        [(ROUND_TRIPS_FROM_US, 0, 30, true), (ROUND_TRIPS_FROM_AP, 4, 30, false), (ROUND_TRIPS_FROM_AP, 4, 90, true)]
+        [(ROUND_TRIPS_FROM_US, 0, 30, true), (ROUND_TRIPS_FROM_AP, 4, 30, false), (ROUND_TRIPS_FROM_AP, 4, 110, true)]
     {
         let mut harness = Harness::new(round_trips);
         harness.behaviors[index] = Behavior::AcknowledgeAfter(Duration::from_millis(delay_ms));
@@ -234,8 +234,21 @@ fn slow_executor_loses_its_intents_until_it_is_fast_again() {
         harness.fire_for_ms(500);
         assert_eq!(harness.count_copies()[index] - copy_count, if is_avoided { 0 } else { 500 }, "delay_ms={delay_ms}");
         harness.behaviors[index] = Behavior::Submit;
-        harness.fire_for_ms(1_000);
+        harness.fire_for_ms(2_000);
         assert!([harness.fire(), harness.fire(), harness.fire()].contains(&Some(index)), "delay_ms={delay_ms}");
+    }
+}
+
+#[test]
+fn executor_is_avoided_if_hedges_cannot_cover_its_late_share() {
+    for (late_interval, is_avoided) in [(4, true), (20, false)] {
+        let mut harness = Harness::new(ROUND_TRIPS_FROM_AP);
+        for index in 0..1_000 {
+            let delay_ms = if index % late_interval == 0 { 150 } else { 0 };
+            harness.behaviors[4] = Behavior::AcknowledgeAfter(Duration::from_millis(delay_ms));
+            harness.fire_for_ms(1);
+        }
+        assert_eq!(harness.fire() != Some(4), is_avoided, "late_interval={late_interval}");
     }
 }
 

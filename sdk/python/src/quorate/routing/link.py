@@ -6,10 +6,10 @@ from collections import deque
 from enum import Enum, IntEnum, auto
 
 from ..v1.executor_pb2 import ServerState
-from .delay import MIN_HEDGE_DELAY_MS, DelayEstimate
+from .delay import MAX_HEDGE_DELAY_MS, MIN_HEDGE_DELAY_MS, HedgeDelay, Lateness
 
-# A sustained delay of this length costs more than the way through another region.
-SLOW_DELAY_MS = 75
+# Sustained delays of this length are a reason to prefer another executor of the same region.
+LAG_DELAY_MS = 20
 # A stall of this length is a failure: new calls then go to a farther region if need be.
 FAILURE_DELAY_MS = 20
 # Random, because all bots reconnect at once after a restart and would then ping at once.
@@ -58,7 +58,9 @@ class Link:
         self.is_ping_queued = True
         self._ping_sent_at: float | None = None
         self._acknowledged_at = now
-        self._delay = DelayEstimate(now)
+        self._hedge_delay = HedgeDelay(now)
+        # Delays over LAG_DELAY_MS, and over MAX_HEDGE_DELAY_MS.
+        self._lag, self._slowness = Lateness(), Lateness()
         self._round_trips_ms = deque([round_trip_ms], SAMPLE_COUNT)
         # Follows the upper range of the time to a final answer.
         self._answer_latency_ms = round_trip_ms + INITIAL_ANSWER_LATENCY_MS
@@ -75,18 +77,18 @@ class Link:
     def get_health(self, now: float) -> Health:
         if self.stalled_since is not None and now >= self.stalled_since + FAILURE_DELAY_MS:
             return max(self.reported_health, Health.UNRESPONSIVE)
-        if self._delay.get_sustained_delay_ms(now) >= SLOW_DELAY_MS:
+        if self._slowness.is_sustained(now):
             return max(self.reported_health, Health.SLOW)
         return self.reported_health
 
     def is_lagging(self, now: float) -> bool:
         """Returns whether another executor of the same region should be preferred."""
-        return self.stalled_since is not None or self._delay.get_sustained_delay_ms(now) > 0
+        return self.stalled_since is not None or self._lag.is_sustained(now)
 
     def get_reply_timeout_ms(self, is_acknowledged: bool) -> float:
         if is_acknowledged:
             return self._answer_latency_ms * 1.5 + ANSWER_SLACK_MS
-        return self.round_trip_ms + self._delay.get_hedge_delay_ms()
+        return self.round_trip_ms + self._hedge_delay.get_delay_ms()
 
     def get_acknowledgement_due_time(self) -> float:
         queue = self.acknowledgement_queue
@@ -103,7 +105,10 @@ class Link:
         self._acknowledged_at, self.stalled_since = now, None
 
     def record_acknowledgement_delay(self, sent_at: float, now: float) -> None:
-        self._delay.record_delay(now - sent_at - self.round_trip_ms, sent_at, now)
+        delay_ms = now - sent_at - self.round_trip_ms
+        self._hedge_delay.record_delay(delay_ms, now)
+        self._lag.record_acknowledgement(delay_ms > LAG_DELAY_MS, sent_at, now)
+        self._slowness.record_acknowledgement(delay_ms > MAX_HEDGE_DELAY_MS, sent_at, now)
 
     def record_overdue_acknowledgement(self, now: float) -> None:
         """A link that still acknowledges other intents is slow, not stalled."""
