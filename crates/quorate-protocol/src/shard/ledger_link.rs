@@ -35,13 +35,9 @@ pub struct LedgerDelay {
     pub is_stalled: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CopyKind {
-    /// The copy that is predicted to arrive before any other.
-    First,
-    /// A backup or a resend, which is needed only if an earlier copy was lost.
-    Repeat,
-}
+/// The number of copies of an intent that are predicted to precede one. Backups and resends, called repeats, have a
+/// rank above zero, and are needed only if all earlier copies were lost.
+pub(super) type CopyRank = u64;
 
 #[derive(Default)]
 pub(super) struct LedgerLink {
@@ -68,12 +64,12 @@ impl LedgerLink {
     }
 
     /// Returns the time beyond the one-way delay that a copy needs before its deadline. A queue may still be growing,
-    /// so it counts more than once.
-    pub fn compute_margin_us(&self, kind: CopyKind) -> u64 {
+    /// so it counts more than once. The less likely a copy is to be needed, the less risk of a new queue it takes.
+    pub fn compute_margin_us(&self, rank: CopyRank) -> u64 {
         let LedgerDelay { queue_us, peak_queue_us, .. } = self.delay;
-        match kind {
-            CopyKind::First => FIRST_MARGIN_US + (queue_us + queue_us / 2).max(peak_queue_us / 4),
-            CopyKind::Repeat => REPEAT_MARGIN_US + (2 * queue_us).max(peak_queue_us),
+        match rank {
+            0 => FIRST_MARGIN_US + (queue_us + queue_us / 2).max(peak_queue_us / 4),
+            _ => REPEAT_MARGIN_US + (2 * queue_us).max(rank * peak_queue_us),
         }
     }
 
@@ -87,11 +83,11 @@ impl LedgerLink {
     }
 
     /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
-    pub fn try_admit_copy(&mut self, now_us: u64, kind: CopyKind) -> bool {
+    pub fn try_admit_copy(&mut self, now_us: u64, rank: CopyRank) -> bool {
         if self.delay.is_stalled {
             return false;
         }
-        if kind == CopyKind::First || !self.is_congested(now_us) {
+        if rank == 0 || !self.is_congested(now_us) {
             return true;
         }
         let debt = self.repeat_debt + CERTIFICATES_PER_REPEAT;
@@ -114,18 +110,18 @@ mod tests {
         }
     }
 
-    fn count_admitted_copies(link: &mut LedgerLink, kind: CopyKind) -> u64 {
-        (0..1_000).filter(|_| link.try_admit_copy(0, kind)).count() as u64
+    fn count_admitted_copies(link: &mut LedgerLink, rank: CopyRank) -> u64 {
+        (0..1_000).filter(|_| link.try_admit_copy(0, rank)).count() as u64
     }
 
     #[test]
     fn only_repeats_on_a_congested_link_are_limited() {
-        assert_eq!(count_admitted_copies(&mut create_link(0, 5_000), CopyKind::Repeat), 1_000);
+        assert_eq!(count_admitted_copies(&mut create_link(0, 5_000), 1), 1_000);
         let mut link = create_link(0, 30_000);
-        assert_eq!(count_admitted_copies(&mut link, CopyKind::Repeat), REPEAT_BURST_COUNT);
-        assert_eq!(count_admitted_copies(&mut link, CopyKind::First), 1_000);
+        assert_eq!(count_admitted_copies(&mut link, 1), REPEAT_BURST_COUNT);
+        assert_eq!(count_admitted_copies(&mut link, 0), 1_000);
         (0..3 * CERTIFICATES_PER_REPEAT).for_each(|_| link.count_certificate());
-        assert_eq!(count_admitted_copies(&mut link, CopyKind::Repeat), 3);
+        assert_eq!(count_admitted_copies(&mut link, 1), 3);
     }
 
     #[test]
@@ -142,16 +138,17 @@ mod tests {
     fn stalled_link_admits_no_copy() {
         let mut link = create_link(0, 0);
         link.delay.is_stalled = true;
-        assert!(!link.try_admit_copy(0, CopyKind::First) && !link.try_admit_copy(0, CopyKind::Repeat));
+        assert!(!link.try_admit_copy(0, 0) && !link.try_admit_copy(0, 1));
     }
 
     #[test]
     fn margin_exceeds_the_present_queue_and_only_a_repeat_allows_for_all_of_a_past_one() {
         let congested = create_link(60_000, 60_000);
-        assert!(congested.compute_margin_us(CopyKind::First) > 60_000);
-        assert!(congested.compute_margin_us(CopyKind::Repeat) > congested.compute_margin_us(CopyKind::First));
+        assert!(congested.compute_margin_us(0) > 60_000);
+        assert!(congested.compute_margin_us(1) > congested.compute_margin_us(0));
         let drained = create_link(0, 60_000);
-        assert!(drained.compute_margin_us(CopyKind::Repeat) > 60_000);
-        assert!(drained.compute_margin_us(CopyKind::First) < 30_000);
+        assert!(drained.compute_margin_us(1) > 60_000);
+        assert!(drained.compute_margin_us(3) > 180_000);
+        assert!(drained.compute_margin_us(0) < 30_000);
     }
 }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::candidate::Candidate;
 use super::context::{Backoff, Context};
-use super::ledger_link::CopyKind;
+use super::ledger_link::CopyRank;
 use super::voting::Voting;
 use super::{Event, Host};
 use crate::{Certificate, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
@@ -58,7 +58,7 @@ impl CertifiedTransaction {
 /// When this executor sends its own first copy.
 #[derive(Clone, Copy)]
 struct SendPlan {
-    kind: CopyKind,
+    rank: CopyRank,
     /// The time for a link without a queue. A queue delays the earlier copies' receipts, and so this copy too...
     earliest_us: u64,
     /// ...up to this time.
@@ -72,12 +72,13 @@ pub(super) struct Submission {
     /// Set once this executor has the certified bytes.
     plan: Option<SendPlan>,
     first_sent_us: Option<u64>,
+    send_count: u64,
     resend: Backoff,
 }
 
 impl Submission {
     pub fn new(certificate: Certificate) -> Self {
-        Self { certificate, plan: None, first_sent_us: None, resend: Backoff::default() }
+        Self { certificate, plan: None, first_sent_us: None, send_count: 0, resend: Backoff::default() }
     }
 
     /// Returns whether this executor can finish the intent without its peers.
@@ -110,7 +111,7 @@ impl Voting {
     /// that would arrive late, or for which the link has no room, is left to a later attempt.
     pub fn advance_submission<H: Host>(&mut self, context: &mut Context<H>, deadline_ms: u64) {
         let Some((candidate, &certificate)) = self.find_certified_candidate() else { return };
-        let Some(&Submission { plan, first_sent_us, .. }) = self.submission.as_ref() else { return };
+        let Some(&Submission { plan, first_sent_us, send_count, .. }) = self.submission.as_ref() else { return };
         let mut plan = plan.unwrap_or_else(|| {
             context.shared.ledger_link.count_certificate();
             self.plan_send(context, &certificate, deadline_ms)
@@ -122,9 +123,9 @@ impl Voting {
             context.poll_timer(plan.review_us);
         }
         let (link, settings) = (&context.shared.ledger_link, &context.shared.cluster.settings);
-        let kind = if first_sent_us.is_some() { CopyKind::Repeat } else { plan.kind };
+        let rank = plan.rank + send_count;
         let one_way_us = settings.ledger_delays_us[settings.own_index].max(link.delay.round_trip_us / 2);
-        let last_send_us = deadline_ms.saturating_mul(1000).saturating_sub(one_way_us + link.compute_margin_us(kind));
+        let last_send_us = deadline_ms.saturating_mul(1000).saturating_sub(one_way_us + link.compute_margin_us(rank));
         let resend_interval_us = 2 * one_way_us + link.delay.queue_us + 2 * link.get_stagger_us();
         let send_us = (plan.earliest_us + link.delay.queue_us).min(plan.latest_us);
         let is_turn = first_sent_us.is_some() || context.poll_timer(send_us);
@@ -136,11 +137,12 @@ impl Voting {
         let view = &context.shared.view;
         let is_in_time =
             view.is_clock_bounded && context.now_us.saturating_add_signed(view.clock_offset_us) <= last_send_us;
-        if is_due && is_in_time && context.shared.ledger_link.try_admit_copy(context.now_us, kind) {
+        if is_due && is_in_time && context.shared.ledger_link.try_admit_copy(context.now_us, rank) {
             submission.first_sent_us.get_or_insert(context.now_us);
+            submission.send_count += 1;
             context.report_event(Event::Sent);
             context.host.submit_transaction(transaction);
-        } else if kind == CopyKind::First {
+        } else if rank == 0 {
             context.poll_timer(context.now_us + HELD_COPY_RETRY_US);
         }
     }
@@ -176,7 +178,7 @@ impl Voting {
             }
         }
         if earlier_count == 0 {
-            return SendPlan { kind: CopyKind::First, earliest_us: now_us, latest_us: now_us, review_us };
+            return SendPlan { rank: 0, earliest_us: now_us, latest_us: now_us, review_us };
         }
         let earliest_us = receipt_us + earlier_count * context.shared.ledger_link.get_stagger_us();
         // A quorum of earlier submitters includes a healthy one, so this executor need not send on speculation.
@@ -185,7 +187,7 @@ impl Voting {
         } else {
             context.to_monotonic_us(deadline_ms).saturating_sub(ledger_delays_us[own_index] + LAST_SEND_MARGIN_US)
         };
-        SendPlan { kind: CopyKind::Repeat, earliest_us, latest_us, review_us }
+        SendPlan { rank: earlier_count, earliest_us, latest_us, review_us }
     }
 
     /// Returns when each executor sent, or is expected to send, its vote for the certified version, and when the first
