@@ -57,6 +57,9 @@ hedge is forwarded to all peers again. Five seconds of the burst phase, unpinned
 | **twice the maximum, at most 100 ms; two copies a second** | 0.04 | 658 | 2 | 130 / 95 / 140 |
 | the same, with one gateway thread | 0.03 | 649 | 0 | 99 / 94 / 134 |
 
+The whole burst phase (20 s, 800,674 intents) then missed none, with a p99 of 143 / 116 / 158 ms. That run also had the
+executors' and the emulator's later changes.
+
 The cap of 20 ms failed because a slow client cannot tell a busy executor from a stalled one: its only intent is overdue, so
 it declares a failure and spends the larger budget. The cost of the choice is that for 1 to 2 s after a delay of d, a stall
 of the same executor costs 2d instead of 3 ms.

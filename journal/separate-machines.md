@@ -29,6 +29,7 @@ a third of its copies could not be matched to a history.
 - **Congestion without loss of both copies** was not tested, and overload still inflates peer traffic (31).
 - **A slow executor costs its own region's bots.** With 3.5 of its 8 cores stolen by the host, ap-northeast-1 stayed
   in use, and up to a quarter of that region's triggers missed although four executors were healthy (32, 33, 35).
+  The SDK now avoids such an executor ([hedging.md](hedging.md)); that was tested on one machine only.
 
 ## Every run
 
