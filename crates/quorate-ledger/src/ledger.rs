@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, anyhow};
 use quorate_ledger_client::{DatagramSocket, LedgerAddresses};
 use quorate_market::Market;
-use quorate_scheduling::{Placement, place_thread};
+use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -125,8 +125,10 @@ impl Ledger {
         let verified_digests = Arc::new(VerifiedDigests::default());
         for (index, queue) in verifier_queues.into_iter().enumerate() {
             let verified_digests = verified_digests.clone();
-            ledger
-                .spawn_thread("ledger-verify", Placement::Cpu(index), move || run_verifier(queue, &verified_digests))?;
+            // A spare verifier gets a batch only while all earlier ones are busy.
+            let is_spare = get_process_cpu_count().is_some_and(|cpu_count| index >= cpu_count);
+            let placement = if is_spare { Placement::Idle } else { Placement::Cpu(index) };
+            ledger.spawn_thread("ledger-verify", placement, move || run_verifier(queue, &verified_digests))?;
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {

@@ -1,4 +1,4 @@
-//! Decides whether a run pins its threads. `journal/scheduling.md` has the measurements.
+//! Decides whether a run pins its threads. `journal/scheduling.md` and `journal/cpu-plan.md` have the measurements.
 
 use std::time::Duration;
 
@@ -8,8 +8,10 @@ use quorate_load::workload::Workload;
 use quorate_scheduling::CpuList;
 use quorate_testbed::CpuPlan;
 
-/// Above this rate per shard, the shards need the time that pinning reserves for other threads.
-const MAX_PINNED_SHARD_RATE: f64 = 22_000.0;
+/// Above this rate per shard, the shards need the CPUs that the plan for latency gives to other processes.
+const MAX_LATENCY_PLAN_SHARD_RATE: f64 = 22_000.0;
+/// Above this rate per shard, the emulator's share of the plan for throughput limits a run.
+const MAX_THROUGHPUT_PLAN_SHARD_RATE: f64 = 27_000.0;
 /// A pinned thread cannot move away from other programs, so pinning needs a machine that is this idle.
 const MIN_IDLE_FRACTION: f64 = 0.9;
 const IDLE_SAMPLE_TIME: Duration = Duration::from_millis(200);
@@ -17,8 +19,14 @@ const IDLE_SAMPLE_TIME: Duration = Duration::from_millis(200);
 /// Returns a division of `cpus` if they are idle and suffice for `workload`.
 pub fn choose_cpu_plan(workload: &Workload, slot_ms: u64, cpus: &CpuList) -> anyhow::Result<Option<CpuPlan>> {
     let burst_rate = compute_burst_rate(workload, slot_ms as i64 * 1000);
-    let plan = CpuPlan::new(cpus, workload.topology.get_executor_count())
-        .filter(|plan| burst_rate <= MAX_PINNED_SHARD_RATE * plan.get_shard_count() as f64);
+    let executor_count = workload.topology.get_executor_count();
+    let candidates = [
+        (CpuPlan::for_latency(cpus, executor_count), MAX_LATENCY_PLAN_SHARD_RATE),
+        (CpuPlan::for_throughput(cpus, executor_count), MAX_THROUGHPUT_PLAN_SHARD_RATE),
+    ];
+    let plan = candidates
+        .into_iter()
+        .find_map(|(plan, shard_rate)| plan.filter(|plan| burst_rate <= shard_rate * plan.get_shard_count() as f64));
     Ok(if plan.is_some() && measure_idle_fraction()? >= MIN_IDLE_FRACTION { plan } else { None })
 }
 

@@ -143,7 +143,13 @@ impl Supervisor {
             command.arg(format!("--seed={}", self.options.seed));
             command.arg(format!("--account-count={}", self.options.account_count));
         }
-        command.args(self.options.cpu_plan.as_ref().map(|plan| format!("--cpus={}", plan.ledger)));
+        if let Some(plan) = &self.options.cpu_plan {
+            command.args([
+                format!("--cpus={}", plan.ledger),
+                format!("--background-cpus={}", plan.get_background_cpus()),
+                format!("--verifier-count={}", plan.verifier_count),
+            ]);
+        }
         command.args(&self.options.ledger_arguments).stdout(self.ledger.open_log()?);
         self.ledger.start(&self.launcher, command, &mut self.timeline)?;
         let deadline = Instant::now() + LEDGER_START_TIMEOUT;

@@ -39,8 +39,8 @@ pub struct Arguments {
     /// The least time between two syncs. More delays receipts and loads the disk less.
     #[arg(long, default_value_t = settings::DEFAULT_SYNC_INTERVAL_US)]
     sync_interval_us: u64,
-    /// The number of signature verification threads [default: half of the cores, at most 12]
-    #[arg(long)]
+    /// The number of signature verification threads [default: one per CPU of --cpus, or half of the cores; at most 12]
+    #[arg(long, overrides_with = "verifier_count")]
     verifier_count: Option<usize>,
 }
 
