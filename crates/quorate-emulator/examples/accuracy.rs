@@ -133,7 +133,7 @@ fn compute_error_us(message: &[u8], arrived_ns: u64) -> u64 {
     arrived_ns.checked_sub(due_ns).expect("a message arrived before its delay had passed") / 1000
 }
 
-/// Returns the CPU time of the relay threads of each class, by thread name.
+/// Returns the CPU time of all threads, summed by thread name.
 fn read_relay_cpu_s() -> Result<BTreeMap<String, f64>> {
     let mut totals = BTreeMap::new();
     for task in std::fs::read_dir("/proc/self/task")? {
@@ -304,16 +304,16 @@ fn main() -> Result<()> {
     })?;
 
     let (cpu_s, lateness) = (read_relay_cpu_s()?, emulator.take_lateness());
-    println!("class        sent   arrived | error us: p50    p99  p99.9    max | own lateness us: p50    p99 | cores");
+    println!("class        sent   arrived | error us: p50    p99  p99.9    max | own lateness us: p50    p99");
     for (class, (sent_count, errors_us)) in run.results.lock().iter() {
         let name = format!("{class:?}").to_lowercase();
-        let thread_name = format!("relay-{name}");
-        let core_count = (cpu_s[&thread_name] - initial_cpu_s[&thread_name]) / duration.as_secs_f64();
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| errors_us.value_at_quantile(quantile));
         let (arrived_count, own_p50, own_p99) = (errors_us.len(), lateness[class].p50_us, lateness[class].p99_us);
         print!("{name:<7} {sent_count:>9} {arrived_count:>9} | {p50:>13} {p99:>6} {p999:>6} {max:>6} ");
-        println!("| {own_p50:>20} {own_p99:>6} | {core_count:>5.2}");
+        println!("| {own_p50:>20} {own_p99:>6}");
     }
+    let relay_cpu_s = cpu_s["relay-worker"] - initial_cpu_s["relay-worker"];
+    println!("cores of the relay threads: {:.2}", relay_cpu_s / duration.as_secs_f64());
     println!(
         "overflowed packets: {}",
         emulator.get_counters().iter().map(|path| path.overflow_packet_count).sum::<u64>()
