@@ -51,3 +51,10 @@ constants and flags; the interval and the body limit are settings.
 The committer extends the log itself, about 20 times per second at peak. Such a sync took 1.1 ms instead of 0.4 ms at
 p50, and up to 13 ms. Prewriting separate files on another thread would remove that; it delays only receipts, not
 arrivals, so it was not built. One thread compresses and writes bodies, and it falls behind near 300,000 landings/s.
+
+## Interference in a full run
+
+On `peak.toml`, an executor's sync took 415 us at p50 and 791 us at p99 with bodies, and 426 and 737 us without (the
+quietest of three runs each). In three earlier pairs the p99 was 837 to 1,406 us with bodies and 1,019 to 1,140 us without,
+and a sync interval of 10 ms did not lower it. The ledger's writes are thus not the interference. Its CPU use was: see
+[cpu-plan.md](cpu-plan.md).

@@ -36,3 +36,22 @@ distinct, and 3.9 when a third were duplicates.
 no sync above 14 ms; the long waits were before the committer, in the first commits of a run. On this machine the first
 access to a transparent huge page takes 8 to 10 ms in more than a tenth of the faults, and the allocator asks for such
 pages, which fits. The benchmark now has a warm-up of one second.
+
+## Larger batches
+
+Microseconds per signature with ed25519-zebra, fastest of 20 batches on an idle machine:
+
+| batch size | 1 | 8 | 16 | 32 | 64 | 128 | 256 | 512 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| AVX2 (the default) | 46.6 | 13.9 | 11.3 | 10.2 | 10.0 | 10.5 | 8.4 | 8.0 |
+| `--cfg curve25519_dalek_backend="avx512"` | 29.3 | 10.3 | 8.9 | 8.4 | 8.8 | 8.9 | 7.0 | 7.0 |
+
+The receiver now passes on one batch per millisecond, which grows to 256 while all verifiers are busy. On `peak.toml` the
+ledger's CPU went from 37 or 38 to 31 us per intent (three runs each, four CPUs). The effect on a receipt's delay was not
+measured by itself.
+
+The AVX-512 backend was not kept. In full runs the ledger took 34 to 35 us with it and 32 to 36 without: point
+decompression and SHA-512, two fifths of a verifier's time, do not use it. It also needs a compiler flag.
+
+A single verifier on the CPU of the disk's interrupts fell behind at 40,000/s, and the backups' copies then collapsed the
+run. Every CPU of the ledger now has a verifier.

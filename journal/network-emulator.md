@@ -57,3 +57,34 @@ The p99 stays at two to three times the control's. It did not change with the al
 at half the load, which points to the host's scheduling of virtual CPUs. In the quietest run (control: 95 us) the relays'
 own lateness had a p99 of 142 us for peers, 151 us for the ledger and 327 us for clients. In a real cluster offered
 40,000 intents/s it was 0.29, 0.35 and 0.20 ms.
+
+## One loop for every class
+
+Threads per class cost 73 us per intent at 40,000/s on five pinned CPUs. A fifth of that was going to sleep and waking,
+and the unpinned feed threads could preempt the pinned ones in every slot. Now each thread serves links of every class in
+bounded steps, and spins through waits of up to 200 us when it has a CPU of its own.
+
+Lateness p99 in us on `peak.toml`, runs of 4 to 8 s on 32-core virtual machines. The executors changed between the rows,
+and the host's other tenants move every figure to between 400 and 1,000 us in a bad minute.
+
+| variant | peer | ledger | client | runs |
+| --- | --- | --- | --- | --- |
+| Threads per class, 5 CPUs | 174 to 331 | 203 to 767 | 161 to 218 | 4 |
+| **One loop, 4 CPUs** | 66 to 86 | 70 to 103 | 140 to 205 | the best 3 of 9; the others 389 to 955 |
+| 3 CPUs | 89 to 169 | 82 to 101 | 241 to 337 | the best 3 of 6 |
+| 2 CPUs | 607 to 647 | 193 to 475 | 687 to 735 | 3 |
+| 2 CPUs, no pass interval (instead of 50 us) | 655 to 775 | 361 to 731 | 747 to 995 | 3 |
+| 2 CPUs, no spinning | 591 to 679 | 253 to 311 | 691 to 779 | 3 |
+
+- **Wrong guess: two CPUs suffice.** One early run showed 80 and 241 us. With three shards and polling executors the work
+  is 1.9 cores: 113,000 peer datagrams/s at about 7 us, 69,000 TCP writes/s at 11 us with the read and the receiver's
+  wake-up, and 34,000 ledger deliveries/s. The profile is flat across the kernel's loopback path. Segmentation offload
+  cannot merge peer datagrams, whose lengths differ. Only fewer packets from the senders would lower it much.
+- **A failure.** Reading one batch per pass from the long peer links starved them under load: they were 0.5 s late at
+  80,000/s. A pass now drains a port, up to 256 messages.
+- Connected peer sockets remove route look-ups that took 7% of a core in the profile. Reno on the emulator's TCP sockets
+  removes BBR's pacing. Neither was timed by itself.
+- **Costs.** At 100/s the pinned emulator uses 0.9 cores instead of 0.4; spinning is the suspect. A bulk stream moves
+  32 KiB per pass, so beside the 4,500 connections of `examples/accuracy.rs` a catch-up stream reached 37 and 60 MB/s
+  instead of 275 MB/s. That load saturates the four threads (4.1 cores, against 7.5 before), and the clients' error was
+  0.6 ms at p50 instead of 0.1 ms. On two cores shared with the whole cluster, 500/s ran without a miss.
