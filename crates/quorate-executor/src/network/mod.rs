@@ -20,6 +20,7 @@ use quorate_transport::PeerNetwork;
 
 use self::monitor::Monitor;
 use self::packets::{Packet, PacketChannel};
+use crate::admission::PeerDelays;
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
 use crate::polling::PollPolicy;
 use crate::shards::{ShardBatches, ShardInput};
@@ -225,8 +226,12 @@ impl Network {
         self.coordinator.advance(self.advanced_us, &local);
         self.shared.view.store(Arc::new(self.coordinator.get_view()));
         self.apply_effects();
-        let quorum_delay_us = self.coordinator.compute_quorum_build_delay_us();
-        self.shared.admission.record_delays(self.advanced_us - previous_us, build_delay_us, quorum_delay_us);
+        let quorum_size = self.shared.cluster.get_quorum_size();
+        let peer_delays = PeerDelays {
+            with_own_us: self.coordinator.find_peer_build_delay_us(quorum_size - 1).unwrap_or(0),
+            without_own_us: self.coordinator.find_peer_build_delay_us(quorum_size).unwrap_or(u64::MAX),
+        };
+        self.shared.admission.record_delays(self.advanced_us - previous_us, build_delay_us, peer_delays);
         self.publish_engine_state(local.newest_slot.unwrap_or(0));
         let peers = self.shared.cluster.peers.iter();
         let lost_count = peers.map(|peer| self.channel.transport.get_statistics(peer).lost_datagram_count).sum();

@@ -190,7 +190,7 @@ impl Coordinator {
         if heartbeat.phase == Phase::Starting {
             peer.heartbeat.phase = Phase::Starting;
         } else if heartbeat.clock.sent_us > peer.heartbeat.clock.sent_us {
-            peer.heartbeat = *heartbeat;
+            (peer.heartbeat, peer.heartbeat_us) = (*heartbeat, now_us);
             // Until the peer knows this incarnation, it echoes the monotonic clock of an earlier process.
             let echo = heartbeat.clock.echo.filter(|_| peer.knows_own_incarnation);
             peer.clock.add_sample(now_us, &ClockSample { echo, ..heartbeat.clock });
@@ -337,15 +337,24 @@ impl Coordinator {
     pub fn choose_pin_slot(&self) -> Slot {
         let mut newest_slots = self.peers.each_ref().map(|peer| peer.heartbeat.newest_slot);
         newest_slots[self.cluster.get_own_index()] = self.local.newest_slot.unwrap_or(0);
-        view::choose_pin_slot(&self.cluster, &self.view, &newest_slots)
+        let has_old_heartbeat = |index: ExecutorIndex| {
+            let peer = &self.peers[index];
+            peer.heard_us
+                .is_none_or(|heard_us| heard_us > peer.heartbeat_us + self.cluster.settings.suspicion_timeout_us)
+        };
+        view::choose_pin_slot(
+            &self.cluster,
+            self.view.inactive | self.cluster.peers.filter(has_old_heartbeat),
+            &newest_slots,
+        )
     }
 
-    /// Returns the build delay at the slowest of the least loaded peers that complete a quorum.
-    pub fn compute_quorum_build_delay_us(&self) -> u64 {
+    /// Returns the build delay at the slowest of the `peer_count` least loaded peers, if that many are active.
+    pub fn find_peer_build_delay_us(&self, peer_count: usize) -> Option<u64> {
         let active = self.cluster.peers - self.view.inactive;
         let mut delays_us: Vec<u64> = active.iter().map(|peer| self.peers[peer].heartbeat.build_delay_us).collect();
         delays_us.sort_unstable();
-        delays_us.get(self.cluster.get_quorum_size() - 2).copied().unwrap_or(0)
+        delays_us.get(peer_count - 1).copied()
     }
 
     pub fn get_peer_status(&self, index: ExecutorIndex) -> PeerStatus {

@@ -42,6 +42,8 @@ pub(super) struct Peer {
     /// Whether that packet carried this process's incarnation.
     pub knows_own_incarnation: bool,
     pub heartbeat: Heartbeat,
+    /// When `heartbeat` arrived. After a partition, other packets arrive before the first new heartbeat.
+    pub heartbeat_us: u64,
     pub clock: PeerClock,
     /// A position in the peer's outcome store that becomes the copy position once the follower passes the slot.
     pub next_copy_position: Option<(StorePosition, Slot)>,
@@ -58,10 +60,15 @@ impl Peer {
 }
 
 /// Returns the newest slot that every executor of the nearest quorum's radius holds, so that no vote waits for a feed.
-pub(super) fn choose_pin_slot(cluster: &Cluster, view: &View, newest_slots: &[Slot; MAX_EXECUTOR_COUNT]) -> Slot {
+/// The peers in `ignored` do not count.
+pub(super) fn choose_pin_slot(
+    cluster: &Cluster,
+    ignored: ExecutorSet,
+    newest_slots: &[Slot; MAX_EXECUTOR_COUNT],
+) -> Slot {
     let own_index = cluster.get_own_index();
-    let Some(radius_us) = cluster.find_quorum_delay_us(view.inactive) else { return newest_slots[own_index] };
-    let active = cluster.members - view.inactive;
+    let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else { return newest_slots[own_index] };
+    let active = cluster.members - ignored;
     let is_held_by_quorum =
         |&slot: &Slot| active.filter(|index| newest_slots[index] >= slot).len() >= cluster.get_quorum_size();
     let quorum_slot = active.iter().map(|index| newest_slots[index]).filter(is_held_by_quorum).max().unwrap_or(0);
