@@ -9,8 +9,10 @@ use crate::{ExecutorIndex, ExecutorSet, KeyPrefix};
 
 /// How long a vote may precede its request before the receiver asks for the request.
 pub(super) const REQUEST_GRACE_US: u64 = 3_000;
-/// Past this many prefixes, further early messages count as lost.
-const MAX_EARLY_PREFIX_COUNT: usize = 100_000;
+/// How long such a vote is kept. The request is usually only late, and arrives long before the reply to that question.
+const EARLY_RETENTION_US: u64 = 50_000;
+/// Past this many, further early messages count as lost.
+const MAX_EARLY_MESSAGE_COUNT: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CompactContent {
@@ -32,13 +34,15 @@ pub(super) type CompactMessages = SmallVec<[CompactMessage; 2]>;
 #[derive(Default)]
 pub(super) struct EarlyMessages {
     by_prefix: BTreeMap<KeyPrefix, CompactMessages>,
-    expiries: VecDeque<(u64, KeyPrefix)>,
+    /// The arrival time, the prefix and the sender of each message whose grace period has not ended.
+    arrivals: VecDeque<(u64, KeyPrefix, ExecutorIndex)>,
+    removals: VecDeque<(u64, KeyPrefix)>,
 }
 
 impl EarlyMessages {
     pub fn insert(&mut self, prefix: KeyPrefix, message: CompactMessage) {
-        if self.expiries.len() < MAX_EARLY_PREFIX_COUNT {
-            self.expiries.push_back((message.received_us + REQUEST_GRACE_US, prefix));
+        if self.arrivals.len() + self.removals.len() < MAX_EARLY_MESSAGE_COUNT {
+            self.arrivals.push_back((message.received_us, prefix, message.sender));
             self.by_prefix.entry(prefix).or_default().push(message);
         }
     }
@@ -52,16 +56,49 @@ impl EarlyMessages {
     }
 
     pub fn find_next_time_us(&self) -> Option<u64> {
-        self.expiries.front().map(|expiry| expiry.0)
+        self.arrivals.front().map(|arrival| arrival.0 + REQUEST_GRACE_US)
     }
 
-    /// Removes the messages whose grace period has ended, and passes their prefix and senders to `on_expiry`.
-    pub fn expire(&mut self, now_us: u64, mut on_expiry: impl FnMut(KeyPrefix, ExecutorSet)) {
-        while let Some((_, prefix)) = self.expiries.pop_front_if(|expiry| expiry.0 <= now_us) {
-            let senders: ExecutorSet = self.take(prefix).iter().map(|message| message.sender).collect();
-            if !senders.is_empty() {
-                on_expiry(prefix, senders);
+    /// Passes the prefix and the sender of each message whose grace period has ended to `on_overdue`, and removes the
+    /// messages whose retention has ended.
+    pub fn expire(&mut self, now_us: u64, mut on_overdue: impl FnMut(KeyPrefix, ExecutorSet)) {
+        while let Some((_, prefix)) = self.removals.pop_front_if(|removal| removal.0 <= now_us) {
+            self.by_prefix.remove(&prefix);
+        }
+        while let Some((received_us, prefix, sender)) =
+            self.arrivals.pop_front_if(|arrival| arrival.0 + REQUEST_GRACE_US <= now_us)
+        {
+            if self.by_prefix.contains_key(&prefix) {
+                self.removals.push_back((received_us + EARLY_RETENTION_US, prefix));
+                on_overdue(prefix, ExecutorSet::from_index(sender));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Digest, RequestHash, Version};
+
+    #[test]
+    fn early_vote_is_reported_once_and_still_serves_a_late_request() {
+        let version = Version {
+            request_hash: RequestHash(1),
+            digest: Digest([1; 16]),
+            expiry_slot: 1,
+            fingerprint: Default::default(),
+        };
+        let content = CompactContent::Vote { excluded: ExecutorSet::EMPTY };
+        let vote = CompactMessage { sender: 2, check: VoteCheck::new(&version, 0), content, received_us: 0 };
+        let (mut messages, mut overdue) = (EarlyMessages::default(), Vec::new());
+        [1, 2].into_iter().for_each(|prefix| messages.insert(KeyPrefix(prefix), vote));
+        for now_us in [REQUEST_GRACE_US, EARLY_RETENTION_US - 1] {
+            messages.expire(now_us, |prefix, _| overdue.push(prefix.0));
+        }
+        assert_eq!(overdue, [1, 2]);
+        assert_eq!(messages.take(KeyPrefix(1))[..], [vote]);
+        messages.expire(EARLY_RETENTION_US, |_, _| panic!("reported twice"));
+        assert!(messages.take(KeyPrefix(2)).is_empty());
     }
 }
