@@ -2,6 +2,7 @@
 
 mod golden_vectors;
 mod packet;
+mod pin;
 mod strategies;
 mod tally;
 mod wire;
