@@ -1,7 +1,8 @@
 # Runs on separate machines
 
 [docs/separate-machines.md](../docs/separate-machines.md) has the method and the current figures. The emulator's links
-have no bandwidth limit by default. These carry about 1.1 Gbit/s per machine, which showed three bugs.
+have no bandwidth limit by default. These carry about 1.1 Gbit/s per machine, which showed three bugs in
+runs 1 to 36. [Runs 37 to 98](#the-last-send-time-the-budget-and-the-cold-start) address what those left open.
 
 ## Bugs
 
@@ -22,7 +23,7 @@ was not traced. Other runs have only indirect evidence, such as a longest ping t
 lateness: 598 against 569 ms in run 8, and 487 against 343 ms in run 19. The capture of run 15 is no evidence, because
 a third of its copies could not be matched to a history.
 
-## Not fixed
+## Left open after run 36
 
 - **Copies to the ledger have no budget.** When its link saturates, receipts are late, and every executor sends and
   repeats: 6.8 copies per intent in run 28, of which 2.5 arrived. A budget must still repair a lossy ledger link.
@@ -31,7 +32,7 @@ a third of its copies could not be matched to a history.
   in use, and up to a quarter of that region's triggers missed although four executors were healthy (32, 33, 35).
   The SDK now avoids such an executor ([hedging.md](hedging.md)); that was tested on one machine only.
 
-## Every run
+## Runs 1 to 36
 
 `+` marks a commit plus changes that landed later: 57f7775 and 3df5ad0 on 8685df0, and 3df64a4 on 08c7755. "Pinned" is
 `--cpus 0-7`. "Steal" means that the host took 2.6 to 3.7 cores from ap-northeast-1. Misses include the triggers of bots
@@ -79,3 +80,116 @@ without a quorum. No run had a violation other than `late_send`.
 Two more runs gave no report, through errors in the test scripts. One at 100,000/s was still draining when the next
 began, so it may have disturbed run 14. In the other, freshly formatted executors met running ones of the same cluster
 id, and never left recovery.
+
+## The last send time, the budget and the cold start
+
+[docs/ledger.md](../docs/ledger.md#the-last-send-time) has the resulting rules. Most comparisons are of single, noisy runs.
+
+| Problem | Change | Result |
+| --- | --- | --- |
+| Copies went out until 1 ms before the deadline, whatever the queue, and repeats had no limit | Pings every 4 ms set a margin and postpone backups; repeats have a budget while pings show a queue; the send buffer is fixed (0d9fb63) | 159 late copies to 0 at 40,000/s (37, 38). At 70,000/s, 1.6 copies per intent (41) against 6.8 (28), but still 28,684 late. The parts were not measured separately. |
+| By calculation, a stall of 0.5 s took the copies of its first 160 ms, because the margin grows only with the stall | All copies are held while a ping is 25 ms overdue and no pong arrives (59bf7b0) | Not measured by itself; 45 also has pinning and pacing |
+| Each slot's block, 1.8 MB for each of five subscribers, delayed receipts | The ledger paces a new block (c98e6ed) | 1.50 to 1.40 copies per intent, and no gain in latency (47, 46) |
+| Pings do not wait for the ledger's verifiers | 32 slow receipts in a row also count as congestion (9e80ba8) | 2.0 copies per intent with one verifier at 70,000/s (56); no run without the change |
+| Nearly all late copies were duplicates, presumably last resends and the most remote backup | The margin grows with the number of earlier copies, times the peak delay (0b53870) | 192 to 0 late at 80,000/s (52, 54); 5, 0 and 31 in later runs |
+| After a power loss of all, an executor that was just behind the first three fell back to the normal rule, and copied three peers again under load | A cold start goes on after a quorum is active (e8dbf30), and TCP buffers may reach 32 MiB | The last executor is ready after 21 s (39), then after 7.2, 5.6 and 7.1 s (40, 50, 73) |
+| The outage's backlog and live triggers together saturated every link at 1 Gbit/s for 6 s (40) | The SDK paces the backlog (a539799) | 76,826 to 2,840 misses with a quorum (40, 50); 563 with later changes of pinning and admission (73) |
+| Six unpinned shards waited for a CPU 240% of the time beside the tunnel | `--cpus` | 88%, and 478 misses to 0 at 70,000/s (43, 45) |
+
+On one machine, 20% loss of copies with 50% loss of receipts, a ledger delay of 25 ms and a kill caused no miss before or
+after 0d9fb63, on `global` and `global-single-ledger` at 20,000/s.
+
+**Two errors that a review found afterwards.** Both are fixed and have unit tests, but no run on separate machines.
+
+- e8dbf30 let two replies suffice once a cold start had begun, and a stall of 50 ms, in which all peers look silent, begins
+  one. An executor with an old disk could then forget a refusal while four peers were reachable. While a quorum is
+  active, it now needs three replies, of any phase.
+- The round trip with empty queues was the minimum of 30 to 60 s. A route that became 90 ms longer each way counted as a
+  queue for that long, and every intent would have been refused. The period is now 2 to 4 s. In return, a queue that
+  never drains in that time is taken for distance, of which only half is charged to the way there.
+
+**Rejected.**
+
+- Margins from receipts: a lost receipt or a `ledger_delay` would withhold copies that arrive in time. Not built.
+- A budget at all times: under 50% loss, two copies miss a quarter of the intents. Not built.
+- Scaling the time after which a vote is overdue with the stagger (V below): 1.56, 1.50 and 1.63 copies against 1.65,
+  1.48 and 1.32, with a higher p99 in ap-northeast each time. Scaling the tolerances for yielding too (Y) gained nothing.
+- `mtu_bytes = 9000` between peers: 90,000/s still missed (55), at the ledger's link.
+- Several copies in one large datagram to the ledger: not built. It needs a new format and a setting, helps only on a
+  network with a large MTU, and the executors' CPU would be the next limit, far below the target.
+
+**Still open.** Copies that are in flight when a link stalls arrive late. Jitter costs 0.3 to 1 copy per intent before
+the budget applies. When receipts come after the deadline, peer traffic more than triples (56). A cold start copies the last
+seconds' outcomes from every peer, which takes up to 5 s over these paths.
+
+### Runs 37 to 98
+
+P is `--cpus 0-7`, and P6 `--cpus 0-6`. F is a partition of eu-central both ways, one one way, and a power loss of all. S is a
+power loss, a pause, clock steps, a disk cap and 1% loss. Misses with a quorum are in parentheses. Commits before run 70 can
+differ from main by a rebase. No run had a violation other than `late_send`.
+
+| run | commit | intents/s; conditions | intents | missed | p99 in ms: us / eu / ap | copies | `late_send` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 37 | bd7131d | 40,000 | 601,189 | 0 | 108 / 117 / 148 | 1.37 | 159 |
+| 38 | margins and budget | 40,000 | 601,189 | 0 | 62 / 60 / 98 | 1.24 | 0 |
+| 39 | the same | 40,000; F | 2,602,557 | 370,002 (7,203) | ∞ | 1.11 | 412 |
+| 40 | 0d9fb63, cold start | 40,000; F | 2,202,687 | 505,869 (76,826) | ∞ | 1.26 | 911 |
+| 41 | the same | 70,000 | 839,729 | 8,697 | 167 / ∞ / ∞ | 1.61 | 28,684 |
+| 42 | the same | 90,000; `mtu_bytes = 9000`; steal | 1,080,036 | 122,014 | ∞ | 1.58 | 16,062 |
+| 43 | the same | 70,000; profiled | 839,729 | 478 | 91 / 83 / 175 | 1.51 | 14 |
+| 44 | the same, hold, pacing | 40,000 | 601,189 | 0 | 61 / 64 / 144 | 1.29 | 0 |
+| 45 | the same | 70,000; P6 | 839,729 | 0 | 87 / 83 / 151 | 1.36 | 2 |
+| 46 | the same on dfe5662 | 40,000; P6 | 480,928 | 0 | 66 / 59 / 101 | 1.40 | 0 |
+| 47 | the same | 40,000; P6; the ledger of bd7131d | 480,928 | 0 | 63 / 60 / 98 | 1.50 | 0 |
+| 48 | the same | 40,000; P6; `local_rtt_ms = 2` | 480,928 | 0 | 57 / 61 / 110 | 1.34 | 0 |
+| 49 | the same | 90,000; P6 | 1,080,036 | 37,926 | ∞ | 1.96 | 2,343 |
+| 50 | e8dbf30 | 40,000; P6; F | 2,202,687 | 367,554 (2,840) | ∞ | 1.36 | 362 |
+| 51 | 9e80ba8 | 80,000; P6 | 959,771 | 612 | 166 / 148 / 182 | 1.76 | 418 |
+| 52 | 9e80ba8 | 80,000; P | 959,771 | 0 | 91 / 142 / 169 | 1.71 | 192 |
+| 54 | 0b53870 | 80,000; P | 959,771 | 0 | 81 / 81 / 129 | 1.63 | 0 |
+| 55 | 0b53870 | 90,000; P; `mtu_bytes = 9000` | 1,080,036 | 9,637 | 290 / 231 / ∞ | 1.84 | 16,300 |
+| 56 | 0b53870 | 70,000; P; one verifier | 560,028 | 121,223 | ∞ | 1.97 | 17,480 |
+| 57 | 0b53870 | 90,000; P | 899,447 | 5,252 | 240 / 219 / 250 | 2.05 | 4,740 |
+| 58 | 0b53870, V | 90,000; P | 899,447 | 63 | 141 / 152 / 175 | 1.88 | 311 |
+| 59 | 0b53870, V, Y | 90,000; P | 899,447 | 9,684 | 255 / ∞ / ∞ | 1.85 | 9,886 |
+| 60 | 0b53870 | 40,000; P; S | 2,803,099 | 0 | 65 / 64 / 124 | 1.41 | 0 |
+| 61 | 0b53870 | 50,000; 4 cores | 500,395 | 0 | 109 / not kept / 147 | 1.58 | 205 |
+| 62 | 0b53870 | 25,000; 2 cores | 250,819 | 389 | 110 / not kept / 163 | 2.02 | 0 |
+| 63 | 0b53870 | 12,000; 1 core | 120,330 | 9,075 | ∞ / not kept / 168 | 2.30 | 0 |
+| 64 | 0b53870 | 80,000; P | 799,299 | 0 | 75 / 81 / 127 | 1.56 | 5 |
+| 65 | 0b53870, V | 80,000; P | 799,299 | 0 | 83 / 94 / 145 | 1.65 | 0 |
+| 66 | 0b53870 | 80,000; P | 799,299 | 0 | 73 / 70 / 115 | 1.50 | 0 |
+| 67 | 0b53870, V | 80,000; P | 799,299 | 0 | 85 / 86 / 132 | 1.48 | 0 |
+| 68 | 0b53870 | 80,000; P | 799,299 | 26 | 94 / 103 / 136 | 1.63 | 31 |
+| 69 | 0b53870, V | 80,000; P | 799,299 | 0 | 95 / 90 / 146 | 1.32 | 0 |
+| 70 | c423a78 | 600; P; power loss of one, partition, power loss of all | 27,076 | 4,600 (0) | ∞ | 1.07 | 0 |
+| 71 | c423a78 | 40,000; P | 1,202,440 | 0 | 61 / 63 / 108 | 1.44 | 0 |
+| 72 | c423a78 | 40,000; P; S | 2,803,099 | 0 | 63 / 60 / 128 | 1.26 | 75 |
+| 73 | c423a78 | 40,000; P; F | 2,202,687 | 361,831 (563) | ∞ | 1.23 | 274 |
+| 74 | c423a78 | 40,000; P; a machine replaced | 4,401,708 | 0 | 67 / 66 / 132 | 1.34 | 0 |
+| 75 | c423a78 | 70,000; P | 1,049,248 | 0 | 86 / 87 / 135 | 1.59 | 70 |
+| 76 | c423a78 | 80,000; P | 1,199,843 | 2,330 | 195 / 194 / 212 | 1.90 | 10,453 |
+| 77 | c423a78 | 90,000; P | 1,349,562 | 9,298 | 252 / 228 / 290 | 2.00 | 18,258 |
+| 78 | c423a78 | 50,000; 4 cores | 750,301 | 3,349 | 132 / 152 / 173 | 2.18 | 0 |
+| 79 | c423a78 | 60,000; 4 cores | 899,199 | 40,495 | ∞ | 2.03 | 0 |
+| 80 | c423a78 | 20,000; 2 cores | 300,671 | 0 | 72 / 60 / 125 | 1.57 | 0 |
+| 81 | c423a78 | 25,000; 2 cores | 375,304 | 0 | 88 / 87 / 135 | 1.92 | 0 |
+| 82 | c423a78 | 8,000; 1 core | 120,344 | 0 | 56 / 55 / 124 | 1.34 | 0 |
+| 83 | c423a78 | 10,000; 1 core | 150,192 | 0 | 62 / 62 / 115 | 1.49 | 0 |
+| 84 | c423a78 | 70,000; P | 1,049,248 | 0 | 73 / 72 / 117 | 1.43 | 14 |
+| 85 | c423a78 | 80,000; P | 1,199,843 | 1,199 | 95 / 184 / 185 | 1.57 | 4,479 |
+| 86 | c423a78 | 70,000; P; steal on the ledger | 1,049,248 | 2,264 | 132 / 175 / 196 | 1.66 | 1,545 |
+| 87 | c423a78 | 80,000; P | 1,199,843 | 0 | 108 / 120 / 150 | 1.66 | 320 |
+| 88 | c423a78 | 40,000; 4 cores | 599,759 | 0 | 65 / 63 / 112 | 1.53 | 0 |
+| 89 | c423a78 | 30,000; 2 cores | 449,511 | 29,456 | ∞ | 2.12 | 0 |
+| 90 | c423a78 | 12,000; 1 core | 180,293 | 2,332 | ∞ / ∞ / 210 | 1.73 | 0 |
+| 91 | c423a78 | 40,000; P; MTU 1,500 | 801,599 | 0 | 71 / 64 / 113 | 1.42 | 0 |
+| 92 | c423a78 | 50,000; P; MTU 1,500 | 1,001,187 | 0 | 74 / 80 / 130 | 1.46 | 0 |
+| 93 | c423a78 | 60,000; P; MTU 1,500 | 1,200,903 | 0 | 126 / 76 / 114 | 1.54 | 0 |
+| 94 | c423a78 | 70,000; P; MTU 1,500 | 1,401,099 | 5 | 143 / 101 / 151 | 1.50 | 2,842 |
+| 95 | c423a78 | 40,000; P; MTU 1,500; 1% loss | 801,599 | 0 | 59 / 58 / 101 | 1.41 | 0 |
+| 96 | c423a78 | 50,000; P; MTU 1,500; 1% loss | 1,001,187 | 0 | 64 / 65 / 110 | 1.43 | 0 |
+| 97 | c423a78 | 60,000; P; MTU 1,500; 1% loss | 1,200,903 | 69 | 144 / 99 / 147 | 1.64 | 607 |
+| 98 | c423a78 | 70,000; P; MTU 1,500; 1% loss | 1,401,099 | 0 | 110 / 85 / 127 | 1.51 | 12 |
+
+Run 53 (80,000/s, `mtu_bytes = 9000`) and the first attempts at 46 and 47 gave no report, through races in the test scripts.
