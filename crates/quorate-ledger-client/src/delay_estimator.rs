@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use quorate_protocol::LedgerDelay;
 
-/// The round trip with empty queues is the minimum over the present period and the one before.
-const BASE_PERIOD_US: u64 = 30_000_000;
+/// The round trip with empty queues is the minimum over the present period and the one before. A route that has
+/// become longer counts as a queue for up to two periods, in which it can withhold every copy.
+const BASE_PERIOD_US: u64 = 2_000_000;
 const PEAK_HALF_LIFE_US: f64 = 100_000.0;
 /// A longer queue delay counts as this in the peak, so that the peak of an outage decays within a second.
 const MAX_PEAK_US: u64 = 200_000;
@@ -109,6 +110,15 @@ mod tests {
         estimator.record_pong(10_000, 90_000);
         let delay = estimator.update_estimate(102_000);
         assert_eq!((delay.queue_us, delay.is_stalled), (88_000, false));
+    }
+
+    #[test]
+    fn route_that_has_become_longer_stops_counting_as_a_queue_within_four_seconds() {
+        let mut estimator = DelayEstimator::new(2_000);
+        exchange_ping(&mut estimator, 0, 2_000);
+        let delays: Vec<_> = (1..=20).map(|index| exchange_ping(&mut estimator, index * 200_000, 182_000)).collect();
+        assert_eq!(delays[0].queue_us, 180_000);
+        assert_eq!((delays[19].round_trip_us, delays[19].queue_us), (182_000, 0));
     }
 
     #[test]

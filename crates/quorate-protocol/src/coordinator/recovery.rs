@@ -160,7 +160,12 @@ impl Coordinator {
             let has_waited = self.local.followed_slot >= incarnation.slot + self.cluster.settings.lifetime_slots;
             // An unknown landing calls for every reply that can be had. A rebuilding peer has none to give.
             let rebuilding = reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Rebuilding);
-            if has_waited && (!self.progress.has_unknown_landing || replied | rebuilding == self.cluster.peers) {
+            // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
+            let has_replies = active.len() < quorum_size || replied.len() >= quorum_size;
+            if has_waited
+                && has_replies
+                && (!self.progress.has_unknown_landing || replied | rebuilding == self.cluster.peers)
+            {
                 self.complete_recovery(incarnation);
             }
         }

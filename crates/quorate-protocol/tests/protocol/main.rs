@@ -3,6 +3,7 @@
 mod golden_vectors;
 mod packet;
 mod pin;
+mod recovery;
 mod strategies;
 mod tally;
 mod wire;

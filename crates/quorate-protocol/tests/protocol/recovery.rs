@@ -1,0 +1,83 @@
+//! The number of replies with which a recovery ends.
+
+use std::sync::Arc;
+
+use quorate_protocol::{
+    CatchUpReply, Cluster, ClusterSettings, CollisionPolicy, Coordinator, Effect, ExecutorIndex, Heartbeat,
+    Incarnations, LocalStatus, LogPosition, Phase, Progress,
+};
+
+/// A recovering executor of five that has followed the ledger beyond the wait of a cold start.
+struct Fixture {
+    coordinator: Coordinator,
+    now_us: u64,
+}
+
+impl Fixture {
+    /// Returns an executor that found too few active peers, and has the replies of two.
+    fn from_cold_start() -> Self {
+        let cluster = Cluster::new(ClusterSettings {
+            own_index: 0,
+            regions: vec![0, 1, 2, 3, 4],
+            peer_delays_us: vec![vec![40_000; 5]; 5],
+            ledger_delays_us: vec![1_000; 5],
+            lifetime_slots: 8,
+            collision_policy: CollisionPolicy::Adaptive,
+            vote_timeout_us: 15_000,
+            suspicion_timeout_us: 50_000,
+        });
+        let mut fixture =
+            Self { coordinator: Coordinator::new(Arc::new(cluster), Progress::from_init(), 0, 1), now_us: 0 };
+        fixture.run_for_one_second(Phase::Recovering);
+        fixture.receive_reply(1);
+        fixture.receive_reply(2);
+        fixture
+    }
+
+    fn run_for_one_second(&mut self, peer_phase: Phase) {
+        let local = LocalStatus { newest_slot: Some(100), followed_slot: 200, ..LocalStatus::default() };
+        for _ in 0..100 {
+            self.now_us += 10_000;
+            for peer in 1..5 {
+                assert!(self.coordinator.handle_packet(self.now_us, peer, &Incarnations::default()));
+                let mut heartbeat = Heartbeat { phase: peer_phase, ..Heartbeat::default() };
+                heartbeat.clock.sent_us = self.now_us;
+                self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
+            }
+            self.coordinator.advance(self.now_us, &local);
+            while let Some(effect) = self.coordinator.poll_effect() {
+                if let Effect::AppendProgress { sequence, .. } = effect {
+                    self.coordinator.handle_synced(sequence);
+                }
+            }
+        }
+    }
+
+    fn receive_reply(&mut self, peer: ExecutorIndex) {
+        let reply = CatchUpReply {
+            incarnations: self.coordinator.get_progress().incarnations,
+            phase: Phase::Recovering,
+            seen_position: LogPosition::default(),
+            followed_slot: 0,
+            retention_floor: 0,
+        };
+        self.coordinator.handle_catch_up_result(self.now_us, peer, Some(reply));
+    }
+}
+
+#[test]
+fn cold_start_ends_with_two_replies_while_no_quorum_is_active() {
+    let mut fixture = Fixture::from_cold_start();
+    fixture.run_for_one_second(Phase::Recovering);
+    assert_eq!(fixture.coordinator.get_phase(), Phase::Active);
+}
+
+#[test]
+fn cold_start_needs_a_third_reply_but_no_new_copies_once_a_quorum_is_active() {
+    let mut fixture = Fixture::from_cold_start();
+    fixture.run_for_one_second(Phase::Active);
+    assert_eq!(fixture.coordinator.get_phase(), Phase::Recovering);
+    fixture.receive_reply(3);
+    fixture.run_for_one_second(Phase::Active);
+    assert_eq!(fixture.coordinator.get_phase(), Phase::Active);
+}
