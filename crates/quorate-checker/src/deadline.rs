@@ -33,7 +33,7 @@ pub(crate) fn classify_send(index: &FaultIndex, arrival: &Arrival, link_delay_us
     let is_in_time = |time_us: i64| time_us - deadline_us <= LATE_SEND_MARGIN_US;
     // A stall can move an arrival past the end of the fault that delayed it, so the stall is subtracted first.
     let compute_injected_us = |stall_us: i64| {
-        compute_injected_delay_us(index, Interval { start_us: sent_at_us - stall_us, end_us: arrival.time_us })
+        compute_injected_delay_us(index, Interval { start_us: sent_at_us - stall_us, end_us: sent_at_us })
     };
     if is_in_time(sent_at_us) {
         return Timeliness::InTime;
