@@ -11,8 +11,11 @@ use quorate_protocol::IntentKey;
 const SUSTAINED_DELAYS_US: Range<u64> = 25_000..75_000;
 /// The same for a burst, whose queue drains by itself. A request that waits this long still lands in its window.
 const BURST_DELAYS_US: Range<u64> = 100_000..150_000;
-/// Overload is sustained once builds have been delayed for this much longer than they have not.
-const SUSTAINED_US: u64 = 250_000;
+/// Overload is sustained once builds have been delayed for this much longer than they have not. The backlog of a healed
+/// partition can take half of it to drain.
+const SUSTAINED_US: u64 = 1_000_000;
+/// Time counts this many times while the delay is too long even for a burst.
+const LONG_DELAY_WEIGHT: u64 = 4;
 
 /// The build delays of the least loaded peers that form a quorum with this executor, and without it.
 #[derive(Clone, Copy, Default)]
@@ -42,8 +45,10 @@ impl Admission {
     pub fn record_delays(&self, elapsed_us: u64, own_delay_us: u64, peer_delays: PeerDelays) {
         let state = &mut *self.0.write();
         state.peer_delays = peer_delays;
-        state.overloaded_us = if peer_delays.compute_quorum_delay_us(own_delay_us) > SUSTAINED_DELAYS_US.start {
-            (state.overloaded_us + elapsed_us).min(2 * SUSTAINED_US)
+        let delay_us = peer_delays.compute_quorum_delay_us(own_delay_us);
+        state.overloaded_us = if delay_us > SUSTAINED_DELAYS_US.start {
+            let weight = if delay_us > BURST_DELAYS_US.start { LONG_DELAY_WEIGHT } else { 1 };
+            (state.overloaded_us + weight * elapsed_us).min(SUSTAINED_US + SUSTAINED_US / 4)
         } else {
             state.overloaded_us.saturating_sub(elapsed_us)
         };
@@ -84,6 +89,15 @@ mod tests {
             admission.record_delays(1_000, 151_000, create_delays(151_000));
             assert_eq!(count_admitted_keys(&admission, 151_000), 0);
             admission.record_delays(249_000, 0, create_delays(0));
+        }
+    }
+
+    #[test]
+    fn longer_delay_counts_as_sustained_sooner() {
+        for (delay_us, expected_count) in [(90_000, 256), (110_000, 0)] {
+            let admission = Admission::default();
+            admission.record_delays(SUSTAINED_US / 2, delay_us, create_delays(delay_us));
+            assert_eq!(count_admitted_keys(&admission, 80_000), expected_count, "delay_us={delay_us}");
         }
     }
 
