@@ -149,6 +149,7 @@ impl Client {
         check_intent_size(bytes.len())?;
         let call = NewCall {
             operation: Operation::Submit(bytes.into()),
+            is_paced: bound_slot.is_none(),
             wait_ms: None,
             timeout: self.timeout,
             window: Duration::from_millis(intent.window_ms.into()),
@@ -166,6 +167,7 @@ impl Client {
         let (completion, receiver) = oneshot::channel();
         let call = NewCall {
             operation: Operation::GetIntentId(intent_id.to_owned()),
+            is_paced: false,
             wait_ms: Some(wait.as_millis() as u32),
             timeout: wait + READ_MARGIN,
             window: wait + READ_MARGIN,

@@ -98,6 +98,7 @@ export class Client {
       const encoded = encodeCall(tag);
       const windowEndsAt = now + (intent ? (intent.windowMs ?? DEFAULT_WINDOW_MS) : timeoutMs);
       const call = new Call(tag, encoded, intent !== undefined, now + timeoutMs, windowEndsAt, onFinish, fixedIndex);
+      call.isSlotBound = intent?.intentId.startsWith("@") ?? false;
       this.#driver.startCall(call, now);
     });
   }

@@ -34,6 +34,8 @@ pub(crate) type Completion = oneshot::Sender<Result<FinalAnswer, ClientError>>;
 
 pub(crate) struct NewCall {
     pub operation: Operation,
+    /// Whether an outage may keep the call in the client. A minority can answer a slot-bound intent, so that is sent.
+    pub is_paced: bool,
     pub wait_ms: Option<u32>,
     pub timeout: Duration,
     /// After this time the call joins the [`Backlog`].
@@ -161,7 +163,7 @@ impl Router {
             }
             (Some(index), Operation::GetIntentId(_)) => Some(index),
             (Some(index), _) if self.get_health(index, now) == Some(Health::Healthy) => Some(index),
-            (_, operation) => self.select_first_endpoint(matches!(operation, Operation::Submit(_)), now),
+            _ => self.select_first_endpoint(call.is_paced, now),
         };
         self.last_tag += 1;
         self.unfinished_count += 1;

@@ -93,7 +93,7 @@ impl Router {
                 None
             }
             Step::Resend => self
-                .select_first_endpoint(call.is_intent(), now)
+                .select_first_endpoint(call.call.is_paced, now)
                 .inspect(|_| self.statistics.resend_count += u64::from(!is_first_copy)),
             Step::Hedge { burst } if self.hedge_budget.try_spend(burst, now) => {
                 self.select_endpoint(healthy - tried, now).inspect(|_| self.statistics.hedge_count += 1)

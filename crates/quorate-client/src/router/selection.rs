@@ -59,10 +59,10 @@ impl Router {
     ///
     /// An executor that is unresponsive or has no quorum gets only a share of the intents. The others would pile up in
     /// its socket or its memory, and after the outage they would all be ahead of the new ones.
-    pub(super) fn select_first_endpoint(&mut self, is_intent: bool, now: Instant) -> Option<usize> {
+    pub(super) fn select_first_endpoint(&mut self, is_paced: bool, now: Instant) -> Option<usize> {
         let index = self.select_endpoint(self.list_endpoints(), now)?;
         let is_outage = matches!(self.get_health(index, now), Some(Health::Unresponsive | Health::NoQuorum));
-        (!is_intent || !is_outage || self.outage_budget.try_spend(OUTAGE_BURST, now)).then_some(index)
+        (!is_paced || !is_outage || self.outage_budget.try_spend(OUTAGE_BURST, now)).then_some(index)
     }
 
     /// The nearest executors know the quorum that is fastest for this client. One that resumes after a pause

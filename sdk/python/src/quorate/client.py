@@ -102,6 +102,7 @@ class Client:
             encoded, on_finish = encode_call(tag), partial(resolve_future, future)
             window_ms = timeout_ms if intent is None else intent.window_ms or DEFAULT_WINDOW_MS
             call = Call(tag, encoded, intent is not None, now + timeout_ms, now + window_ms, on_finish, fixed_index)
+            call.is_slot_bound = intent is not None and intent.intent_id.startswith("@")
             self._driver.start_call(call, now)
         except RejectedError as error:
             future.set_exception(error)

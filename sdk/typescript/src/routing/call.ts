@@ -24,6 +24,8 @@ export class Call {
   readonly waiting = new Map<Link, Copy>();
   /** The endpoints that got a copy since the last backoff. */
   triedIndexes: number[] = [];
+  /** A minority can answer such an intent, so an outage does not keep it in the client. */
+  isSlotBound = false;
   resendAt = 0;
   backoffCount = 0;
   /** The last pending reason or error of an intent that an executor may have taken. */

@@ -177,7 +177,8 @@ export class Router {
     const link = this.table.selectLink(this.table.listReady(now), now);
     const health = link?.getHealth(now);
     const isOutage = health === Health.Unresponsive || health === Health.NoQuorum;
-    return !call.isIntent || !isOutage || this.#outageBudget.spendCopy(OUTAGE_BURST_MS, now) ? link : undefined;
+    const isPaced = call.isIntent && !call.isSlotBound;
+    return !isPaced || !isOutage || this.#outageBudget.spendCopy(OUTAGE_BURST_MS, now) ? link : undefined;
   }
 
   #queueCopy(call: Call, link: Link, now: number): void {

@@ -69,8 +69,13 @@ impl Harness {
     }
 
     pub fn fire(&mut self) -> Option<usize> {
+        self.fire_intent(true)
+    }
+
+    pub fn fire_intent(&mut self, is_paced: bool) -> Option<usize> {
         let call = NewCall {
             operation: Operation::Submit(self.router.last_tag.to_le_bytes().to_vec().into()),
+            is_paced,
             wait_ms: None,
             timeout: Duration::from_secs(5),
             window: Duration::from_millis(300),

@@ -271,3 +271,11 @@ fn outage_keeps_most_intents_in_the_client_and_new_intents_go_first_after_it() {
     assert_eq!(harness.results.len(), 2_000);
     assert!(harness.router.calls.is_empty());
 }
+
+#[test]
+fn minority_gets_every_slot_bound_intent() {
+    let mut harness = Harness::new(ROUND_TRIPS_FROM_US);
+    (0..5).for_each(|index| harness.set_state(index, ServerState { has_quorum: false, ..READY }));
+    assert!((0..1_000).all(|_| harness.fire_intent(false).is_some()));
+    assert!((0..1_000).any(|_| harness.fire_intent(true).is_none()));
+}

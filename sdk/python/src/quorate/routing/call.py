@@ -36,6 +36,8 @@ class Call:
     on_finish: Callable[[Answer | QuorateError], None]
     fixed_index: int | None = None
     """The only endpoint that a read may go to."""
+    is_slot_bound: bool = False
+    """A minority can answer such an intent, so an outage does not keep it in the client."""
     waiting: dict[Link, Copy] = field(default_factory=dict)
     """The copies without a reply."""
     tried_indexes: set[int] = field(default_factory=set)

@@ -160,7 +160,8 @@ class Router:
         its socket or its memory, and after the outage they would all be ahead of the new ones.
         """
         link = self.table.select_link(self.table.list_ready(now), now)
-        if link is not None and call.is_intent and link.get_health(now) in (Health.UNRESPONSIVE, Health.NO_QUORUM):
+        is_paced = call.is_intent and not call.is_slot_bound
+        if link is not None and is_paced and link.get_health(now) in (Health.UNRESPONSIVE, Health.NO_QUORUM):
             return link if self._outage_budget.spend_copy(OUTAGE_BURST_MS, now) else None
         return link
 
