@@ -29,7 +29,8 @@ went through the short run once:
 
 ## Runs
 
-Each long run has every scenario twice, in shuffled order, on a debug build beside other load tests.
+Each long run has every scenario twice, in shuffled order, beside other tests. Seeds 2 to 4 had a debug build, and the
+others a release build.
 
 | Seed | Code | Ids | Calls | Landings | Violations |
 | --- | --- | --- | --- | --- | --- |
@@ -37,6 +38,9 @@ Each long run has every scenario twice, in shuffled order, on a debug build besi
 | 2 | With the first five fixes | 7,497 | 122,560 | 3,233 | 0 |
 | 3 | With all fixes and the address dictionary | 5,833 | 94,744 | 2,636 | 0 |
 | 4 | `d6cfba7` | 5,837 | 95,150 | 2,757 | 0 |
+| 5 | `c423a78` | 7,465 | 121,908 | 3,240 | 0 |
+| 6 | `2e3be47` | 7,210 | 117,972 | 3,182 | 0 |
+| 7 | `63b8770` | 7,116 | 115,931 | 3,146 | 0 |
 
 Over half of the ids are refused: a ninth expire on purpose, and many go to an executor that is down.
 
@@ -74,8 +78,77 @@ versions are known only from this file and from a comment.
 | The SDKs' ingress test accepts a hedge or a resend | The assertions that every intent is submitted and lands once are unchanged. For a kill, the new form alone would pass without any resend, since an overdue answer is hedged too. It is as strict together with `disconnect_count` and the routing scenario `acknowledged_intents_move_at_once_when_the_stream_ends`. For a pause there was no reason to accept a resend, so a hedge is required again. |
 | The gateway's fixture reserves its port | As strict. No assertion changed. The reservation never listens, so a connection to a stopped gateway is still refused, and a listener that a stop leaked would still fail the next bind. |
 
+## Review of `bd7131d..63b8770`
+
+A model that had written none of these changes read them against the design and the promises. Seed 5 above passed with all
+three defects below in place: the audit has no schedule for the first, no fault that delays pings, and no SDK.
+
+| Defect | Schedule | Evidence | Fix |
+| --- | --- | --- | --- |
+| A recovery could end on two replies while a quorum was active, so an old disk could forget a refusal. | D and E are cut off, and A, B and C refuse x. A crashes, and its disk loses less than the 100 ms between two progress records, so no peer proves it old. After the heal, one stall of 50 ms in A's recovery makes all peers look silent, which begins a cold start. D's and E's copies end, and B's outlasts the wait. A re-pin lands x with A, D and E. | Read, not run | `2e3be47` requires three replies once a quorum is active. |
+| A longer route to the ledger counted as a queue for 30 to 60 s, at three times its one-way delay. | A relay before the ledger steps from 1 to 110 ms each way. Every copy would still arrive in time. | One intent per second: 52 refused as `ledger_timeout`, and 2 after the fix | `2e3be47` shortens that time to at most 4 s. |
+| The SDKs kept nine in ten slot-bound intents from a minority, which can answer those alone. | 500 slot-bound intents at 100/s through the Python SDK, to two partitioned executors | `bd7131d`: 500 refused within 3.5 s. `c423a78`: 171 refused, and 329 `Rejected` after 30 s. After the fix: as at `bd7131d`. | `63b8770` exempts them. The Rust SDK has a unit test, and the TypeScript change was only read. |
+
+Nothing was found in the exclusions, the retention of early votes, the flush schedule, the mailbox, admission, or the
+ledger's sync before a receipt. No SDK reports `Rejected` after a copy that an executor may have taken. No stored or wire
+format changed. The source of `quinn-udp` 0.6.3 confirms that the submission socket is non-blocking and has kernel
+timestamps, which the smaller send buffer and the measured round trip assume.
+
+| Test change | Verdict |
+| --- | --- |
+| The checker subtracts an emulator stall before it looks for an injected delay | Right, and tested on both sides of each limit. It also excused a `ledger_delay` that began up to one link delay after the send; `c0fb98d` removed that. A pause's excuse now reaches back by the measured stall, like every other. |
+| The study's client hedges to the nearest executor | Less strict, because fewer requests collide, so the study's figures need `--hedging all` to compare with earlier ones. Every seed and test still hedges to all, and no assertion changed. |
+| `check_minority_answers` ignores rejected requests | Stricter. |
+| The SDKs' pause test requires a hedge | Stricter; the case of a kill is unchanged. |
+| The workload errors read `key = value` | As strict: each still names the key and the value. |
+| At most 400 copies in the 100 ms after an outage | New, and it can fail: the earlier cap of 128 old calls per sweep permits about 900. It counts copies and does not identify them, so it does not show that the new intents went first. The Python and TypeScript form has only an upper bound. |
+| The simulator's driver sends until the last send time; `overload.toml` has 160,000/s; the moved router tests; the quorum mutation | As strict or stricter. The `Deadline` checker is unchanged. |
+
+### Promises without a check in the audit
+
+`promises.py` covers promises 1, 2, 4 and 5 and the deadline of promise 3, within the limits that `docs/guarantees.md` states.
+
+| Promise | Checked instead by |
+| --- | --- |
+| p99 under 150 ms; no second version is even sent | The benchmark, and `check_recorded_run.py` |
+| An SDK's `Rejected` had no effect | The same. The recorded run below has no such call. |
+| A dry run is never sent; the emergency stop; rolling upgrades; key and token rotation | `crates/quorate/tests` |
+| Spending limits; the outcome stream | No independent check |
+
+## A run on separate machines
+
+`check_recorded_run.py` reads the generators' histories, the ledger's arrival log and the timeline with its own decoders.
+It does not rebuild bytes: it compares the pin, and the arrival with the earliest possible certificate. It assumes a
+constant clock offset, and allows for no injected delay or pause.
+
+```sh
+.venv/bin/python tests/audit/check_recorded_run.py *.history --ledger-dir ledger --timeline timeline.json
+```
+
+The run had `c423a78` on nine machines at 600 intents/s for 48 s, with a power loss of one executor, a partition of
+eu-central for 5 s, and a power loss of all five. It has 28,883 intents, 58,596 calls, 30,958 arrivals and 24,291 landings.
+
+| Promise | Result |
+| --- | --- |
+| 1 | No second landing or version. The 4,600 misses equal the history checker's count in each region. All are eu-central's triggers during its partition, or triggers between the power loss of all and a ready quorum. |
+| 2 | Every arrival has a request's pin, and none precedes the earliest certificate. |
+| 3 | Every copy arrived at least 5 ms before its deadline. Outside those two periods, p99 was 89, 53 and 124 ms for us-east, eu-central and ap-northeast. Every intent has a final answer. |
+| 4 | No answer changed or contradicts the ledger. All 19,521 ids with an answer before the power loss of all had it again afterwards. |
+| 5 | The minority sent nothing, and gave no final answer for a new id. |
+
+The check can fail on these files: a partition that is declared 5 s early gives 1,870 `silent_minority` and 849
+`minority_is_pending`, and an omitted history gives 9,028 `requested_bytes`. No run on separate machines has the three fixes.
+
 ## Not fixed
 
+- The simulator excuses a lost refusal whenever a rolled-back disk recovered from fewer than three intact sources,
+  whoever was reachable. It therefore cannot find the first defect above, which only a unit test guards.
+- A stall that coincides with the end of a cold start's wait still lets two replies suffice, as at `bd7131d`. The limit's
+  "unreachable" means silent for 50 ms at the recovering executor.
+- Pings pass `ledger_delay` and `ledger_loss`, and the simulator never sets a ledger delay. Only unit tests and real
+  networks exercise the margins for a queue.
+- A queue that stands for 4 s now counts as the route, and half of it as the way to the ledger. If all of it is on that
+  way, a copy that is sent in time can arrive late. This was read, not measured.
 - About 3% of the landed ids in a long run lose their action hash for good, when all voters restart between the send and
   the outcome. Keeping it needs the action hash, the pin and part of the signature in every vote's log record. gRPC's
   `conflict` is still a plain boolean, and is false in that case.
