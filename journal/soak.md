@@ -24,3 +24,19 @@ same evidence as stalled sends. A copy that is late without both, or whose stall
 last release, is still a violation. The run's other 202 reports were not kept, so their cause is inferred.
 
 The generator's lag had a cause of its own, fixed since (`baseline.md`).
+
+## The second run
+
+At `c423a78`, with the same seed, pinned, on an otherwise idle machine whose host took 0.5 vCPUs on average:
+
+| Figure | Value |
+| --- | --- |
+| Intents | 71,998,165: 61,780,932 submitted, 10,217,233 refused, none pending |
+| Violations | 0. The emulator's measured stalls held 1,355 sends past their deadline. |
+| Missed | 13,699,557, of which 84,969 were contested and 931,439 had three executors that the checker counts as healthy |
+| Executor memory by five minutes, median (largest), MiB | 754 (1,010), 620 (1,069), 571 (779), 846 (1,149), 987 (1,268), 650 (1,143) |
+| Restarts | 164; the slowest took 21 s |
+
+The 931,439 fall in 187 of the 1,800 seconds and were not traced. Three of the largest follow the end of a `feed_lag`
+beside two other faults, when the target may still be behind. The checker of this run excused a send that preceded a
+`ledger_delay` by up to 1 ms; that was tightened afterwards. 93 requests were reported as invalid, for an unknown reason.
