@@ -42,3 +42,17 @@ the traffic between regions, and the behaviour under faults (`overload.md`).
 - The preferred pair against excluding only the suspected, at 40,000/s without collisions (one run each): p50 in us-east
   44.95 against 43.97 ms, equal elsewhere; 1,678 against 658 bytes per intent. The p99 differed by less than the noise.
   `collision-policy.md` has the misses.
+
+## After polling and the generator's fix
+
+`c423a78` against the tag: whole runs of `peak.toml`, alternating, none with a miss or a violation. Steal is in vCPUs.
+
+| Seed | The tag: steal, p50 and p99 in ms | `c423a78`: steal, p50 and p99 in ms |
+| --- | --- | --- |
+| 4100 | 0.21; 44.0 / 44.0 / 79.2; 47.6 / 47.6 / 83.6 | 0.40; 43.0 / 43.0 / 78.1; 46.0 / 46.0 / 82.1 |
+| 4101 | 0.04; 44.0 / 43.9 / 79.1; 53.8 / 53.8 / 89.3 | 0.04; 42.7 / 42.7 / 77.8; 43.6 / 43.6 / 79.1 |
+| 4102 | 0.07; 43.9 / 43.9 / 79.1; 52.5 / 52.4 / 87.9 | 0.16; 42.8 / 42.8 / 77.9; 44.5 / 44.5 / 80.3 |
+| 4103 | 0.45; 44.1 / 44.1 / 79.3; 47.9 / 47.7 / 83.7 | 1.25; 43.8 / 43.8 / 79.2; 48.6 / 48.5 / 85.1 |
+
+The median p99 in us-east fell from 50.2 to 45.3 ms. Most of that is the harness: the generator's lag at p99 was 2.5 to
+10 ms and is 0.2 to 0.7 ms. The p50 fell by 1.1 ms. The machine used 15% more CPU time, for polling.

@@ -15,3 +15,21 @@ Admission control rejects a share of the new requests that grows with the build 
 threshold was not tried: most of an executor's load comes from other ingresses and arrives 40 to 115 ms after they
 admitted it, so an on-off rule should oscillate. The intent key decides which requests are rejected, so that hedged copies
 do not get more chances.
+
+## The misses of two-executors-fail
+
+They began at 29,000 to 51,000 with a reachable quorum. Each row is the next cause that a trace of the missed intents
+showed. The figures are single runs, of that workload or of its partition and cold start alone, and are noisy.
+
+| Cause | Change | Missed afterwards |
+| --- | --- | --- |
+| The generator's lag, and shards that slept between batches | `scheduling.md`, `load-generator.md` | 2,896 |
+| The SDK resent an outage's backlog ahead of new triggers | `hedging.md` | 127 in the short form |
+| The backlog after a heal delayed builds by more than 25 ms, so new requests were rejected | A burst is admitted up to 100 ms | 0 in the short form; 1,299 in full on a slower machine |
+| After a heal, a peer's packets made it active before a heartbeat replaced its old slot, so the default pin was stale | Only a current heartbeat counts for the pin | 0 and 29 in the short form; 1,268 in full |
+| The backlog took longer to drain than the 250 ms after which an overload counted as sustained | 1 s, unless the delay exceeds 100 ms | 0 in three full runs |
+
+A `ledger_partition` of two executors showed two more. When their feed returned they had 300 ms of builds to do, and
+rejected 100 to 230 requests that the other three could have served; an ingress now admits while any quorum has time. And
+a request that reached the remote executor 3 ms after its votes lost those votes, which cost a round trip and 18 misses;
+such votes are now kept for 50 ms. A 45 s sweep of fifteen faults and pairs of faults then missed none in three runs.
