@@ -60,3 +60,14 @@ and fails there.
   liveness bug. The probe now waits for one slot.
 - Under the "no incarnations" mutation the model panicked instead of reporting, because it read an executor's own record
   from the mutated tally. The mutation script counts only a violated property, which exposed that.
+
+## Seed 691354: a copied disk that recovers twice
+
+In a cluster of three, A and a copy A' of its disk each reach one peer, B and C, and B and C cannot reach each other. A and
+C refuse an intent. A' restarts, recovers from B alone, and lands a re-pin with B. That is the stated limit of two
+processes with one identity on both sides of a partition, but here it was avoidable: B had heard of A's newer incarnation.
+Only a log position seen from the executor itself counted as proof of an old disk.
+
+An incarnation is synced before it is announced, so a known incarnation above the disk's last start is proof too. Such a
+disk now needs the normal rule. The change only makes recovery stricter, and the model check does not cover it. The limit
+remains if the peer has not heard of the other process.

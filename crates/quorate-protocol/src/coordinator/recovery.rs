@@ -173,11 +173,15 @@ impl Coordinator {
 
     /// Chooses an incarnation above all that the disk and enough peers know. It is announced only after its sync.
     fn choose_incarnation(&mut self, now_us: u64) {
+        let known = self.progress.incarnations.0[self.cluster.get_own_index()];
+        // An incarnation is synced before it is announced, so a later one than this disk's last start proves it old.
+        if known > self.progress.starts.last().map_or_else(Incarnation::default, |start| start.incarnation) {
+            self.progress.is_complete = false;
+        }
         let peer_count = self.cluster.get_quorum_size() - usize::from(self.progress.is_complete);
         let Some(newest_slot) = self.local.newest_slot.filter(|_| self.recovery.heard.len() >= peer_count) else {
             return;
         };
-        let known = self.progress.incarnations.0[self.cluster.get_own_index()];
         let known = self.progress.starts.last().map_or(known, |start| known.max(start.incarnation));
         let incarnation =
             Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce: self.recovery.nonce };

@@ -105,10 +105,11 @@ fn crash_directly_after_activation_leaves_the_disk_complete() {
     }
 }
 
-/// These sent late, because an executor's estimate of cluster time was behind.
+/// The first two sent late, because an executor's estimate of cluster time was behind. In the third, a copy of a disk
+/// recovered from one peer although another copy had started since.
 #[test]
 fn seeds_that_once_failed_keep_every_guarantee() {
-    for seed in [15275, 15894] {
+    for seed in [15275, 15894, 691354] {
         assert_eq!(run_seed(seed).violations, [], "seed={seed}");
     }
 }
