@@ -32,8 +32,8 @@ const COORDINATOR_INTERVAL_US: u64 = 1_000;
 
 /// A polling network thread reads its socket this often.
 const SOCKET_POLL_INTERVAL_US: u64 = 15;
-/// A busy network thread that does not poll starts a pass at most this often. While it sleeps nobody has to wake it, and its packets and
-/// the shards' batches grow. `journal/scheduling.md` has the measurements.
+/// A busy network thread that does not poll starts a pass at most this often. While it sleeps nobody has to wake
+/// it, and its packets and the shards' batches grow. `journal/scheduling.md` has the measurements.
 const PASS_INTERVAL_US: u64 = 200;
 /// A pass that handles this many frames and inputs counts as busy.
 const BUSY_ITEM_COUNT: usize = 4;

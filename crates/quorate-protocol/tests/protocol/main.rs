@@ -1,5 +1,6 @@
 //! Tests of the rules and the codecs. `quorate-simulator` tests the shard and the coordinator.
 
+mod coordinators;
 mod golden_vectors;
 mod packet;
 mod pin;

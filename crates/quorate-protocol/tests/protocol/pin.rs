@@ -1,10 +1,8 @@
 //! The coordinator's default pin.
 
-use std::sync::Arc;
+use quorate_protocol::{Coordinator, Heartbeat, Incarnations, LocalStatus, Phase};
 
-use quorate_protocol::{
-    Cluster, ClusterSettings, CollisionPolicy, Coordinator, Heartbeat, Incarnations, LocalStatus, Phase, Progress,
-};
+use crate::coordinators::create_coordinator;
 
 fn receive_packet(coordinator: &mut Coordinator, now_us: u64, peer_slot: Option<u64>) {
     assert!(coordinator.handle_packet(now_us, 1, &Incarnations::default()));
@@ -17,17 +15,7 @@ fn receive_packet(coordinator: &mut Coordinator, now_us: u64, peer_slot: Option<
 
 #[test]
 fn slot_that_a_peer_reported_before_a_partition_does_not_lower_the_pin() {
-    let cluster = Cluster::new(ClusterSettings {
-        own_index: 0,
-        regions: vec![0, 1, 2],
-        peer_delays_us: vec![vec![40_000; 3]; 3],
-        ledger_delays_us: vec![1_000; 3],
-        lifetime_slots: 8,
-        collision_policy: CollisionPolicy::Adaptive,
-        vote_timeout_us: 15_000,
-        suspicion_timeout_us: 50_000,
-    });
-    let mut coordinator = Coordinator::new(Arc::new(cluster), Progress::from_init(), 0, 1);
+    let mut coordinator = create_coordinator(3);
     // The time, the own slot, the slot of the packet's heartbeat if it has one, and the expected pin.
     let steps = [(1_000, 101, Some(100), 100), (5_000_000, 113, None, 113), (5_005_000, 113, Some(112), 112)];
     for (now_us, own_slot, peer_slot, expected_slot) in steps {

@@ -1,11 +1,10 @@
 //! The number of replies with which a recovery ends.
 
-use std::sync::Arc;
-
 use quorate_protocol::{
-    CatchUpReply, Cluster, ClusterSettings, CollisionPolicy, Coordinator, Effect, ExecutorIndex, Heartbeat,
-    Incarnations, LocalStatus, LogPosition, Phase, Progress,
+    CatchUpReply, Coordinator, Effect, ExecutorIndex, Heartbeat, Incarnations, LocalStatus, LogPosition, Phase,
 };
+
+use crate::coordinators::create_coordinator;
 
 /// A recovering executor of five that has followed the ledger beyond the wait of a cold start.
 struct Fixture {
@@ -16,18 +15,7 @@ struct Fixture {
 impl Fixture {
     /// Returns an executor that found too few active peers, and has the replies of two.
     fn from_cold_start() -> Self {
-        let cluster = Cluster::new(ClusterSettings {
-            own_index: 0,
-            regions: vec![0, 1, 2, 3, 4],
-            peer_delays_us: vec![vec![40_000; 5]; 5],
-            ledger_delays_us: vec![1_000; 5],
-            lifetime_slots: 8,
-            collision_policy: CollisionPolicy::Adaptive,
-            vote_timeout_us: 15_000,
-            suspicion_timeout_us: 50_000,
-        });
-        let mut fixture =
-            Self { coordinator: Coordinator::new(Arc::new(cluster), Progress::from_init(), 0, 1), now_us: 0 };
+        let mut fixture = Self { coordinator: create_coordinator(5), now_us: 0 };
         fixture.run_for_one_second(Phase::Recovering);
         fixture.receive_reply(1);
         fixture.receive_reply(2);
