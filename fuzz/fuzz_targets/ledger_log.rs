@@ -1,7 +1,7 @@
 //! A frame of the ledger's arrival log. The input follows a valid frame's prefix, under a correct checksum.
 #![no_main]
 
-use quorate_ledger::store::LogFrame;
+use quorate_simulated_ledger::store::LogFrame;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = LogFrame::decode(data, 0);

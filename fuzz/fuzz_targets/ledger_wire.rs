@@ -1,7 +1,7 @@
 //! The ledger's datagrams and feed frames.
 #![no_main]
 
-use quorate_ledger_client::wire::{Datagram, FRAME_HEADER_BYTES, FeedFrame, read_frame};
+use quorate_ledger::wire::{Datagram, FRAME_HEADER_BYTES, FeedFrame, read_frame};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = Datagram::decode(data);

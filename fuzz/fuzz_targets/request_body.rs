@@ -3,8 +3,8 @@
 
 use std::sync::LazyLock;
 
-use quorate_market::{Market, get_testbed_limits};
 use quorate_protocol::{IntentKey, Request, Slot};
+use quorate_simulated_ledger::market::{Market, get_testbed_limits};
 use quorate_transaction::{
     FeePayer, MessageBuilder, SlotState, StrategyRegistry, decode_body, encode_body, parse_transaction,
 };

@@ -1,6 +1,6 @@
 //! The syntax of intent ids.
 
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_INTENT_ID_BYTES;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use quorate_protocol::{Answer, ExecutorSet, Outcome, OutcomeStatus, Signature, Slot};
+use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, Signature, Slot};
 use serde_json::{Value, json};
 
 use crate::error::{ApiError, ErrorCode};

@@ -7,8 +7,8 @@ use prost::Message;
 use quorate_api::{
     Call, Intent, IntentStatus, Operation, format_intent_json, parse_intent_id, parse_intent_json, proto,
 };
-use quorate_protocol::{ExecutorSet, Signature};
 use quorate_transaction::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
+use quorate_types::{ExecutorSet, Signature};
 
 const ADDRESS: &str = "11111111111111111111111111111111";
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use prost::Message;
 use quorate_api::limits::MAX_WAIT_MS;
 use quorate_api::{ApiError, Intent, Operation, check_intent_size, parse_intent_id};
-use quorate_protocol::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 

@@ -11,7 +11,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use quorate_api::proto::CallBatch;
 use quorate_api::{ApiError, ErrorCode};
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 use tokio::sync::{Notify, watch};
 
 use crate::executor_client::{ExecutorClient, wait_before_reconnect};

@@ -8,8 +8,8 @@ use common::{CLUSTER_FILE, assert_error, create_cluster};
 use quorate_config::{
     ClientConfig, ClusterDirectory, ExecutorConfig, KeyAlgorithm, Keypair, Machine, Scope, TokenGrant,
 };
-use quorate_market::{ActionKind, Market};
 use quorate_protocol::{IntentKey, Request};
+use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_transaction::{SlotWindow, StrategyRegistry, parse_transaction};
 
 #[test]

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::EngineState;
-use quorate_ledger_client::LedgerConnection;
+use quorate_ledger::LedgerConnection;
 use quorate_protocol::{Cluster, View};
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::TransactionBuilder;

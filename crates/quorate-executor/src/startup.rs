@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{EngineState, GatewaySettings};
-use quorate_ledger_client::{LedgerAddresses, RemoteLedger};
+use quorate_ledger::{LedgerAddresses, RemoteLedger};
 use quorate_protocol::{Coordinator, View};
 use quorate_scheduling::{Placement, get_process_cpu_count, start_threads};
 use quorate_transaction::StrategyRegistry;

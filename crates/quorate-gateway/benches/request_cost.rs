@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use quorate_client::{Client, ClientError, ClientOptions, Endpoint, FinalAnswer, FireOptions, Intent, Observer};
 use quorate_config::{Scope, TokenGrant, TokenSet};
 use quorate_gateway::{Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Reply, Waiter, serve};
-use quorate_market::{ActionKind, Market, get_testbed_limits};
 use quorate_protocol::{Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Request, Signature, Slot};
+use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
 use quorate_transaction::{FeePayer, StrategyRegistry, TransactionBuilder};
 use tokio::sync::watch;
 

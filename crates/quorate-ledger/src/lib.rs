@@ -1,14 +1,17 @@
-//! The simulated ledger. `docs/ledger.md` describes its rules, ports and files.
+//! The simulated ledger's wire formats, and an executor's connection to it.
+//!
+//! Submissions, receipts and pings are UDP datagrams. State updates and blocks are two TCP subscriptions.
 
-mod admission;
-mod feed;
-mod ledger;
-mod pipeline;
-mod recovery;
-mod rpc;
-pub mod settings;
-pub mod store;
+mod connection;
+mod deadline_send;
+mod delay_estimator;
+mod remote_ledger;
+mod socket;
+mod subscription;
+pub mod wire;
 
-pub use ledger::Ledger;
-pub use settings::LedgerSettings;
-pub use store::{Arrival, ArrivalReader, Genesis, LedgerRecords, RPC_SENDER_INDEX};
+pub use connection::{LedgerConnection, LedgerReply, SendReport, Submission, Subscription};
+pub use delay_estimator::DelayEstimator;
+pub use remote_ledger::{LedgerAddresses, RemoteLedger};
+pub use socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
+pub use wire::{Block, BlockEntry, Receipt, RejectionCause, StateMessage, Verdict};

@@ -13,7 +13,6 @@ mod coordinator;
 mod incarnation;
 mod rules;
 mod shard;
-mod types;
 pub mod wire;
 
 pub use cluster::{Cluster, ClusterSettings, CollisionPolicy};
@@ -22,6 +21,7 @@ pub use coordinator::{
     PeerStatus, Phase, Progress, StorePosition, View,
 };
 pub use incarnation::{Incarnation, Incarnations};
+pub use quorate_types::*;
 pub use rules::{
     Certificate, Close, MAX_ROUND_COUNT, Quorums, Record, Tally, UnsyncedRecord, Version, Viability, Vote,
 };
@@ -29,4 +29,3 @@ pub use shard::{
     CertifiedTransaction, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, OutcomeSource, PREFETCH_BATCH_COUNT,
     Shard, UnfinishedIntent,
 };
-pub use types::*;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorate_protocol::ExecutorIndex;
+use quorate_types::ExecutorIndex;
 
 use crate::control::ControlFile;
 use crate::error::{DecodeError, IoContext, Result, StorageError};

@@ -6,8 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::*;
-use quorate_protocol::Outcome;
 use quorate_storage::{OutcomeStore, Probe, StorageError, StoreOptions, create_preloaded_outcome, preload};
+use quorate_types::Outcome;
 
 fn wait_until_indexed(store: &OutcomeStore) {
     wait_until(|| {

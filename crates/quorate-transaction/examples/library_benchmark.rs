@@ -6,12 +6,12 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ed25519_dalek::Signer;
-use quorate_protocol::{IntentKey, Request, RequestFlags};
 use quorate_transaction::builtin::EXCHANGE_PROGRAM;
 use quorate_transaction::{
     AccountMeta, Action, FeePayer, Hash, Instruction, Limits, MessageBuilder, SlotState, Snapshot, StrategyRegistry,
     TransactionOptions,
 };
+use quorate_types::{IntentKey, Request, RequestFlags};
 
 const ROUND_COUNT: usize = 51;
 const BATCH_SIZE: usize = 256;

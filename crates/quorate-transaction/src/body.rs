@@ -10,7 +10,7 @@
 //! | parameters | the remaining bytes |
 
 use bytes::Bytes;
-use quorate_protocol::Request;
+use quorate_types::Request;
 use solana_address::Address;
 
 use crate::builtin::{instructions, liquidation, rebalance};

@@ -1,6 +1,6 @@
 //! The errors of request validation and of builder settings.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 
 /// The kind of a [`ValidationError`], one per HTTP status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

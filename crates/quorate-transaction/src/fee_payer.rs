@@ -4,7 +4,7 @@ use std::time::Instant;
 use std::{fmt, hint};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use quorate_protocol::Signature;
+use quorate_types::Signature;
 use solana_address::Address;
 
 /// An Ed25519 key that pays for and signs transactions. `journal/signing-library.md` explains the choice of aws-lc-rs.

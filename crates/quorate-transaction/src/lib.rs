@@ -30,7 +30,7 @@ pub use message::{
     MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MessageBuilder, MessageVersion, ParseError,
     ParsedInstruction, ParsedLookup, ParsedTransaction, UnsignedTransaction, parse_transaction,
 };
-pub use quorate_protocol::RefusalReason;
+pub use quorate_types::RefusalReason;
 pub use solana_address::Address;
 pub use solana_hash::Hash;
 pub use solana_instruction::{AccountMeta, Instruction};

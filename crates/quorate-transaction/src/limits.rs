@@ -1,6 +1,6 @@
 //! What an executor refuses to sign, whatever a bot or a strategy asks for.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use serde::{Deserialize, Serialize};
 use solana_address::Address;
 use solana_instruction::Instruction;

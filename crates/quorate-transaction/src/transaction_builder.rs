@@ -1,7 +1,7 @@
 //! Builds and signs the transaction of a request.
 
 use bytes::Bytes;
-use quorate_protocol::{BuildError, BuiltTransaction, Request, Slot};
+use quorate_types::{BuildError, BuiltTransaction, Request, Slot};
 use solana_address::Address;
 
 use crate::{

@@ -10,7 +10,7 @@ const RESERVED_COUNT: u64 = 16_384;
 /// Raises the limit on open files, and grows the descriptor table while the process has one thread. Later, each growth
 /// would block the thread that opens a connection for an RCU grace period.
 pub fn reserve_descriptors() -> io::Result<()> {
-    quorate_testbed::raise_open_file_limit()?;
+    quorate_cluster::raise_open_file_limit()?;
     let count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(RESERVED_COUNT);
     drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), count as i32 - 1)?);
     Ok(())

@@ -7,8 +7,8 @@ use std::process::{Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use quorate_cluster::{ClusterOptions, LocalCluster};
 use quorate_config::Topology;
-use quorate_testbed::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 

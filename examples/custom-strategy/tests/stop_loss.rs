@@ -1,8 +1,8 @@
 //! The tests that every custom strategy should have: determinism, frozen versions and its own decisions.
 
 use custom_strategy::{StopLoss, create_registry};
-use quorate_market::{AccountClass, Market};
 use quorate_protocol::{BuildError, IntentKey, Request, RequestFlags};
+use quorate_simulated_ledger::market::{AccountClass, Market};
 use quorate_transaction::builtin::Portfolio;
 use quorate_transaction::{
     Action, Address, FeePayer, Limits, PinnedState, RefusalReason, SlotState, SlotWindow, Snapshot, Strategy,

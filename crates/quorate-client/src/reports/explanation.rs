@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 use quorate_api::proto::{ExplainedRequest, ExplainedVote, Explanation, Mismatch, StoredOutcome, TimelineEvent};
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};

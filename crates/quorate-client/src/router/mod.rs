@@ -18,7 +18,7 @@ use hashbrown::HashMap;
 use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_INTENT_BYTES, MAX_MESSAGE_BYTES};
 use quorate_api::proto::ServerState;
 use quorate_api::{ApiError, Call, ErrorCode, IntentStatus, Operation};
-use quorate_protocol::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 
 use self::backlog::Backlog;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use quorate_api::ErrorCode;
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 
 use super::delay::MIN_HEDGE_DELAY;
 use super::link::Progress;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 
 use super::Router;
 use super::link::{Health, Link};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_ledger_client::Block;
+use quorate_ledger::Block;
 use quorate_protocol::{Landing, Slot};
 use quorate_scheduling::Placement;
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, ArcSwapOption};
 pub use follower::start_follower;
 use parking_lot::Mutex;
-use quorate_ledger_client::Subscription;
+use quorate_ledger::Subscription;
 use quorate_protocol::{LedgerDelay, Slot};
 use quorate_scheduling::Placement;
 use quorate_transaction::SlotWindow;

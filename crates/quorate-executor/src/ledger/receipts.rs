@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use quorate_ledger_client::{DelayEstimator, LedgerReply};
+use quorate_ledger::{DelayEstimator, LedgerReply};
 
 use super::Pong;
 use crate::clock::get_monotonic_us;

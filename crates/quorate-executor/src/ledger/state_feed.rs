@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use quorate_ledger_client::StateMessage;
+use quorate_ledger::StateMessage;
 use quorate_transaction::SlotWindow;
 
 use super::{Feed, run_subscription};

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quorate_gateway::Reply;
-use quorate_ledger_client::Submission;
+use quorate_ledger::Submission;
 use quorate_protocol::wire::Message;
 use quorate_protocol::{LogSequence, PREFETCH_BATCH_COUNT, Shard, View};
 use quorate_storage::Ticket;

@@ -3,8 +3,8 @@
 use quorate_api::{Intent, format_intent_json};
 use quorate_config::{Scope, Token, TokenGrant};
 use quorate_gateway::{Engine, EngineState, GatewayError, Rejection, Reply};
-use quorate_market::{ActionKind, Market};
 use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason};
+use quorate_simulated_ledger::market::{ActionKind, Market};
 use reqwest::Method;
 use serde_json::{Value, json};
 

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::Result;
-use quorate_protocol::{IntentKey, Outcome};
 use quorate_storage::{DataDirectory, OutcomeStore, Probe, StoreOptions};
+use quorate_types::{IntentKey, Outcome};
 
 pub trait Engine: Sync {
     fn get_count(&self) -> Result<u64>;

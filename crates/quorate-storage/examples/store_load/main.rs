@@ -15,8 +15,8 @@ use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use engine::{Engine, open_store};
 use hdrhistogram::Histogram;
-use quorate_protocol::{ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
 use quorate_storage::{DataDirectory, OutcomeStore, StoreOptions};
+use quorate_types::{ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -55,7 +55,7 @@ fn create_outcome(index: u64) -> Outcome {
         key: IntentKey(words[0]),
         status: OutcomeStatus::Submitted { signature, slot: index / 16_000 },
         pinned_slot: Some(index / 16_000),
-        action_hash: Some(quorate_protocol::ActionHash(xxh3_64(&words[0]) | 1)),
+        action_hash: Some(quorate_types::ActionHash(xxh3_64(&words[0]) | 1)),
         voters: ExecutorSet::from_count(3),
         is_slot_bound: false,
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use quorate_protocol::{IntentKey, Outcome};
+use quorate_types::{IntentKey, Outcome};
 
 use super::segment::SegmentReader;
 use super::shared::Shared;

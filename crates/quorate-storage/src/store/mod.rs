@@ -28,7 +28,7 @@ use std::thread::JoinHandle;
 pub(crate) use appender::format_directory;
 use import::Importer;
 pub use preload::{create_preloaded_outcome, preload, to_preloaded_intent_id};
-use quorate_protocol::{IntentKey, Outcome, Slot};
+use quorate_types::{IntentKey, Outcome, Slot};
 use recovery::mark_damaged_segment;
 use segment::SegmentReader;
 use shared::Shared;

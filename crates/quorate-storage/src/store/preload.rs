@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quorate_protocol::{ActionHash, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
+use quorate_types::{ActionHash, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreOptions;

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use quorate_protocol::Outcome;
+use quorate_types::Outcome;
 
 use super::appender::Checkpoint;
 use super::output::Pace;

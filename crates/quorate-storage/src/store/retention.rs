@@ -1,6 +1,6 @@
 //! Drops slot-bound outcomes that are past their retention, one segment at a time and oldest first.
 
-use quorate_protocol::{Outcome, Slot};
+use quorate_types::{Outcome, Slot};
 
 use super::output::{FileOutput, Pace};
 use super::segment::{Layout, SegmentReader, encode_record, encode_segment_header};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorate_protocol::{Outcome, OutcomeStatus};
+use quorate_types::{Outcome, OutcomeStatus};
 
 use super::filter::{self, WORDS_PER_BLOCK};
 use super::output::{FileOutput, Pace};

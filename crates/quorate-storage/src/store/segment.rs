@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::{Buf, BufMut};
-use quorate_protocol::Outcome;
+use quorate_types::Outcome;
 
 use super::table::OutcomeBytes;
 use crate::control::{verify_checksum, write_checksum};

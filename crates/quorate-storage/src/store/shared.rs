@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use quorate_protocol::{IntentKey, Outcome};
+use quorate_types::{IntentKey, Outcome};
 
 use super::appender::{Appender, Checkpoint};
 use super::index::{self, Index};

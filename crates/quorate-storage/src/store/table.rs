@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
-use quorate_protocol::{IntentKey, Outcome};
+use quorate_types::{IntentKey, Outcome};
 
 use super::memory::allocate_array;
 

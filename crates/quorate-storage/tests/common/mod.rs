@@ -8,8 +8,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Outcome, OutcomeStatus, RefusalReason};
 use quorate_storage::{DataDirectory, OutcomeStore, StorageError, StoreOptions, create_preloaded_outcome};
+use quorate_types::{Outcome, OutcomeStatus, RefusalReason};
 
 pub const SEGMENT_CAPACITY: u64 = 256;
 

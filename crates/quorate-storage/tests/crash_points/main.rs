@@ -7,8 +7,8 @@ mod disk;
 use common::log::*;
 use common::*;
 use disk::Disk;
-use quorate_protocol::Outcome;
 use quorate_storage::{LogOptions, OutcomeStore, StorageError, StoreOptions};
+use quorate_types::Outcome;
 use tempfile::TempDir;
 
 fn create_root() -> TempDir {

@@ -1,6 +1,6 @@
 //! The swap instruction of the simulated exchange program.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 

@@ -4,7 +4,7 @@
 //! count (`u8`), the instruction count (`u8`), and per instruction: the program's key index (`u8`), the
 //! length-prefixed accounts (one byte each: signer flag, writable flag, 6-bit key index) and the length-prefixed data.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 

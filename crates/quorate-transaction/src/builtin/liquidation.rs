@@ -1,6 +1,6 @@
 //! The `liquidation` strategy.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 

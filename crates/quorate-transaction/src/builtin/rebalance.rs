@@ -1,6 +1,6 @@
 //! The `rebalance` strategy.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use smallvec::SmallVec;
 use solana_address::Address;
 use solana_instruction::AccountMeta;

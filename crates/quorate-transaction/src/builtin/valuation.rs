@@ -1,6 +1,6 @@
 //! Integer conversions between token amounts and micro-dollars. Every division rounds down.
 
-use quorate_protocol::RefusalReason::{self, InvalidAccount};
+use quorate_types::RefusalReason::{self, InvalidAccount};
 use solana_address::Address;
 
 use super::{ASSET_REGISTRY, Asset, AssetRegistry, OraclePrice};

@@ -1,7 +1,7 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_protocol::{BuildError, Fingerprint, IntentKey, RefusalReason, Request, Slot};
+use quorate_types::{BuildError, Fingerprint, IntentKey, RefusalReason, Request, Slot};
 use smallvec::SmallVec;
 use solana_address::Address;
 use solana_hash::Hash;

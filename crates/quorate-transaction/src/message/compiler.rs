@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use quorate_protocol::{IntentKey, RefusalReason};
+use quorate_types::{IntentKey, RefusalReason};
 use smallvec::SmallVec;
 use solana_address::Address;
 use solana_hash::Hash;

@@ -1,6 +1,6 @@
 //! Assigns indexes to a transaction's distinct account keys without allocating.
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use smallvec::SmallVec;
 use solana_address::Address;
 

@@ -1,6 +1,6 @@
 //! A zero-copy parser of signed transactions that applies Solana's sanitization rules.
 
-use quorate_protocol::{IntentKey, Signature};
+use quorate_types::{IntentKey, Signature};
 use solana_address::Address;
 use solana_hash::Hash;
 

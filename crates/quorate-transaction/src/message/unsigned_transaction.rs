@@ -1,6 +1,6 @@
 //! A built message that awaits its signature.
 
-use quorate_protocol::{BuiltTransaction, Digest, Fingerprint, Signature, Slot};
+use quorate_types::{BuiltTransaction, Digest, Fingerprint, Signature, Slot};
 
 use super::MESSAGE_OFFSET;
 

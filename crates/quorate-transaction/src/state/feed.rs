@@ -1,7 +1,7 @@
 //! The values that a ledger's state feed delivers.
 
 use bytes::Bytes;
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 use solana_address::Address;
 use solana_hash::Hash;
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 use solana_address::Address;
 use solana_hash::Hash;
 

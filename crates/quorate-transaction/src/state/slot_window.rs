@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::{BuildError, RefusalReason, Slot};
+use quorate_types::{BuildError, RefusalReason, Slot};
 
 use super::{SlotGapError, SlotState, SlotUpdate, Snapshot};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{iter, thread};
 
-use quorate_protocol::{Digest, RefusalReason};
+use quorate_types::{Digest, RefusalReason};
 use solana_address::Address;
 
 use super::{PinnedState, Plan, Strategy, StrategyInput};

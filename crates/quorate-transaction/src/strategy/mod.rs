@@ -9,7 +9,7 @@ pub use pinned_state::PinnedState;
 pub use registry::StrategyRegistry;
 pub(crate) use registry::check_strategy_name;
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 use solana_address::Address;
 use solana_instruction::Instruction;
 

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use quorate_protocol::{RefusalReason, Slot};
+use quorate_types::{RefusalReason, Slot};
 use solana_address::Address;
 
 use crate::state::{LookupTable, parse_lookup_table};

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 
 use super::Strategy;
 use crate::builtin::{InstructionsStrategy, LiquidationStrategy, RebalanceStrategy};

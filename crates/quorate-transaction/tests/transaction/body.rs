@@ -3,8 +3,8 @@
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
-use quorate_protocol::Request;
 use quorate_transaction::{Action, Limits, TargetWeight, TransactionOptions, decode_body, encode_body};
+use quorate_types::Request;
 
 use crate::fixture::*;
 use crate::golden_vectors::list_golden_requests;

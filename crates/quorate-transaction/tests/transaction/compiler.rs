@@ -2,11 +2,11 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_protocol::{BuildError, IntentKey};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
 use quorate_transaction::{
     AccountMeta, Action, Address, Instruction, Limits, MAX_TRANSACTION_BYTES, RefusalReason, TransactionOptions,
 };
+use quorate_types::{BuildError, IntentKey};
 use solana_message::{AddressLookupTableAccount, Message, VersionedMessage, v0};
 
 use crate::fixture::*;

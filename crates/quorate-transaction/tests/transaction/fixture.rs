@@ -3,7 +3,6 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
-use quorate_protocol::{BuildError, BuiltTransaction, IntentKey, Request, RequestFlags, Slot};
 use quorate_transaction::builtin::{
     ASSET_REGISTRY, Asset, AssetRegistry, Balance, Balances, OraclePrice, Portfolio, Position,
 };
@@ -13,6 +12,7 @@ use quorate_transaction::{
     StrategyRegistry, TargetWeight, TransactionBuilder, TransactionOptions, encode_body, encode_lookup_table,
     parse_transaction,
 };
+use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request, RequestFlags, Slot};
 
 pub const SLOT: Slot = 1_000;
 pub const FEE_ESTIMATE: u64 = 1_234;

@@ -1,12 +1,12 @@
 //! Each limit holds both at the ingress and in a build, which is all that a forwarded request passes through.
 
-use quorate_protocol::{BuildError, IntentKey};
 use quorate_transaction::RefusalReason::{FeeLimitExceeded, ProgramNotAllowed, ReservedMemo, TransferLimitExceeded};
 use quorate_transaction::builtin::LENDING_PROGRAM;
 use quorate_transaction::programs::{
     COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM, MEMO_PROGRAMS, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM, build_transfer_instruction,
 };
 use quorate_transaction::{Action, Address, ErrorClass, Instruction, Limits, RefusalReason, TransactionOptions};
+use quorate_types::{BuildError, IntentKey};
 
 use crate::fixture::*;
 

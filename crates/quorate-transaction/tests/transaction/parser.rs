@@ -2,9 +2,9 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_protocol::IntentKey;
 use quorate_transaction::programs::MEMO_PROGRAM;
 use quorate_transaction::{Instruction, Limits, MAX_ACCOUNT_COUNT, MessageVersion, ParseError, parse_transaction};
+use quorate_types::IntentKey;
 use solana_message::VersionedMessage;
 use solana_transaction::versioned::VersionedTransaction;
 

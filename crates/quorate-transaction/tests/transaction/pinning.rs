@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_protocol::{BuildError, IntentKey, Request, Slot};
 use quorate_transaction::builtin::OraclePrice;
 use quorate_transaction::{
     Account, Address, Hash, Limits, RefusalReason, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
     StrategyRegistry, TransactionBuilder, parse_transaction,
 };
+use quorate_types::{BuildError, IntentKey, Request, Slot};
 
 use crate::fixture::*;
 

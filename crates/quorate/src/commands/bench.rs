@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use quorate_bench::load::workload::{Workload, WorkloadOverrides};
 use quorate_bench::{BenchOptions, run_bench};
-use quorate_load::workload::{Workload, WorkloadOverrides};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use quorate_client::{ClientOptions, ExecutorClient};
-use quorate_testbed::ClusterDescription;
+use quorate_cluster::ClusterDescription;
 
 #[derive(clap::Args)]
 pub struct ClientArguments {

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use quorate_cluster::{ClusterDescription, ClusterOptions, dev};
 use quorate_config::Topology;
-use quorate_testbed::{ClusterDescription, ClusterOptions, dev};
 
 const DEFAULT_TOPOLOGY: &str = "global";
 

@@ -3,6 +3,6 @@
 use std::process::ExitCode;
 
 pub fn run() -> anyhow::Result<ExitCode> {
-    quorate_emulator::serve_control(std::io::stdin().lock(), std::io::stdout().lock())?;
+    quorate_cluster::emulator::serve_control(std::io::stdin().lock(), std::io::stdout().lock())?;
     Ok(ExitCode::SUCCESS)
 }

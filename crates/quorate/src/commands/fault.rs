@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::builder::PossibleValuesParser;
-use quorate_testbed::dev::{ControlRequest, send_request};
-use quorate_testbed::{Fault, FaultKind};
+use quorate_cluster::dev::{ControlRequest, send_request};
+use quorate_cluster::{Fault, FaultKind};
 use serde_json::{Map, Value};
 
 const SNAPSHOT: &str = "snapshot";

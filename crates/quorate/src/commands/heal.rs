@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quorate_testbed::dev::{ControlRequest, send_request};
+use quorate_cluster::dev::{ControlRequest, send_request};
 
 #[derive(clap::Args)]
 pub struct Arguments {

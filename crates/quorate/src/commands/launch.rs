@@ -13,5 +13,5 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    match quorate_testbed::launch_program(arguments.parent_pid, &arguments.program, &arguments.arguments)? {}
+    match quorate_cluster::launch_program(arguments.parent_pid, &arguments.program, &arguments.arguments)? {}
 }

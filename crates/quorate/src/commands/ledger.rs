@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use quorate_ledger::{Ledger, LedgerSettings, settings};
+use quorate_simulated_ledger::{Ledger, LedgerSettings, settings};
 
 #[derive(clap::Args)]
 pub struct Arguments {

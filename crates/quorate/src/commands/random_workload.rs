@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use quorate_load::workload::generate_random_workload;
+use quorate_bench::load::workload::generate_random_workload;
 
 #[derive(clap::Args)]
 pub struct Arguments {

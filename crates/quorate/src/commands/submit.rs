@@ -8,7 +8,7 @@ use anyhow::Context;
 use quorate_api::limits::DEFAULT_WINDOW_MS;
 use quorate_api::{list_names, parse_action_json, parse_intent_json};
 use quorate_client::{Client, ClientError, ClientOptions, Intent, IntentStatus, format_signature};
-use quorate_market::{ActionKind, Market};
+use quorate_simulated_ledger::market::{ActionKind, Market};
 
 use super::client_arguments::ClientArguments;
 

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
 use quorate_client::{Client, ClientOptions};
+use quorate_cluster::{ClusterDescription, ClusterOptions, Fault, FaultId, FaultKind, LocalCluster};
 use quorate_config::Topology;
-use quorate_ledger::LedgerRecords;
-use quorate_market::{ActionKind, Market};
 use quorate_protocol::IntentKey;
-use quorate_testbed::{ClusterDescription, ClusterOptions, Fault, FaultId, FaultKind, LocalCluster};
+use quorate_simulated_ledger::LedgerRecords;
+use quorate_simulated_ledger::market::{ActionKind, Market};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};

@@ -1,6 +1,6 @@
 //! `submit`, `status`, `explain`, `stop` and `resume`.
 
-use quorate_testbed::FaultKind;
+use quorate_cluster::FaultKind;
 use serde_json::{Value, json};
 
 use crate::cluster::{TIMEOUT, TestCluster, WINDOW_MS, wait_until};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use quorate_api::{Intent, IntentStatus, format_signature};
-use quorate_market::AccountClass;
+use quorate_cluster::FaultKind;
 use quorate_protocol::IntentKey;
-use quorate_testbed::FaultKind;
+use quorate_simulated_ledger::market::AccountClass;
 use quorate_transaction::Action;
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 
 use quorate_api::proto::{Reply, ReplyBatch, reply};
 use quorate_config::{Endpoint, Token};
-use quorate_protocol::Signature;
+use quorate_types::Signature;
 
 use crate::router::*;
 

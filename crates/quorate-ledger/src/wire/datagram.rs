@@ -1,0 +1,120 @@
+//! The datagrams of the submission port. Each starts with the version and a kind byte.
+//!
+//! | kind | fields after the kind (bytes) |
+//! | --- | --- |
+//! | 1 submission | sender index (1), tag (16), length (2), transaction, zeros up to [`SUBMISSION_BYTES`] |
+//! | 2 receipts | count (1), then per receipt: tag (16), verdict (7) |
+//! | 3 ping | nonce (8), sender's time (8), zeros (16), so that the pong is no larger |
+//! | 4 pong | the ping's nonce and time (16), newest slot (8), ledger's Unix time in nanoseconds (8) |
+
+use std::borrow::Cow;
+
+use bytes::{Buf, BufMut};
+use quorate_transaction::MAX_TRANSACTION_BYTES;
+use quorate_types::{IntentKey, Slot};
+
+use super::{DecodeError, Verdict, WIRE_VERSION, take_array, take_kind, take_slice};
+
+/// The size of a submission datagram. Segmentation offload requires equal sizes.
+pub const SUBMISSION_BYTES: usize = 21 + MAX_TRANSACTION_BYTES;
+/// The most receipts in one datagram, which is then no larger than a submission.
+pub const MAX_RECEIPT_COUNT: usize = (SUBMISSION_BYTES - 3) / (16 + Verdict::ENCODED_BYTES);
+
+const SUBMISSION_KIND: u8 = 1;
+const RECEIPTS_KIND: u8 = 2;
+const PING_KIND: u8 = 3;
+const PONG_KIND: u8 = 4;
+const PING_PADDING_BYTES: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub tag: IntentKey,
+    pub verdict: Verdict,
+}
+
+/// Values that the ledger echoes without interpreting them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ping {
+    pub nonce: u64,
+    pub sent_at_ns: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Datagram<'a> {
+    Submission { sender_index: u8, tag: IntentKey, bytes: &'a [u8] },
+    Receipts(Cow<'a, [Receipt]>),
+    Ping(Ping),
+    Pong { ping: Ping, newest_slot: Slot, ledger_time_ns: u64 },
+}
+
+impl<'a> Datagram<'a> {
+    /// Appends the datagram to `output`. Panics on more than [`MAX_RECEIPT_COUNT`] receipts or 65,535 bytes.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Submission { sender_index, tag, bytes } => {
+                output.put_slice(&[WIRE_VERSION, SUBMISSION_KIND, *sender_index]);
+                output.put_slice(&tag.0);
+                output.put_u16_le(bytes.len().try_into().expect("a submission has at most 65,535 bytes"));
+                output.put_slice(bytes);
+                output.put_bytes(0, MAX_TRANSACTION_BYTES.saturating_sub(bytes.len()));
+            }
+            Self::Receipts(receipts) => {
+                assert!(receipts.len() <= MAX_RECEIPT_COUNT, "receipt_count={} exceeds the limit", receipts.len());
+                output.put_slice(&[WIRE_VERSION, RECEIPTS_KIND, receipts.len() as u8]);
+                for receipt in receipts.iter() {
+                    output.put_slice(&receipt.tag.0);
+                    receipt.verdict.encode(output);
+                }
+            }
+            Self::Ping(ping) => {
+                output.put_slice(&[WIRE_VERSION, PING_KIND]);
+                ping.encode(output);
+                output.put_bytes(0, PING_PADDING_BYTES);
+            }
+            Self::Pong { ping, newest_slot, ledger_time_ns } => {
+                output.put_slice(&[WIRE_VERSION, PONG_KIND]);
+                ping.encode(output);
+                output.put_u64_le(*newest_slot);
+                output.put_u64_le(*ledger_time_ns);
+            }
+        }
+    }
+
+    /// Decodes one datagram. An oversized submission is returned, so that the ledger can record and reject it.
+    pub fn decode(mut input: &'a [u8]) -> Result<Self, DecodeError> {
+        let input = &mut input;
+        match take_kind(input)? {
+            SUBMISSION_KIND => {
+                let (sender_index, tag) = (input.try_get_u8()?, IntentKey(take_array(input)?));
+                let length = input.try_get_u16_le()?;
+                Ok(Self::Submission { sender_index, tag, bytes: take_slice(input, length.into())? })
+            }
+            RECEIPTS_KIND => (0..input.try_get_u8()?)
+                .map(|_| Ok(Receipt { tag: IntentKey(take_array(input)?), verdict: Verdict::decode(input)? }))
+                .collect::<Result<_, _>>()
+                .map(Self::Receipts),
+            PING_KIND => {
+                let ping = Ping::decode(input)?;
+                take_slice(input, PING_PADDING_BYTES)?;
+                Ok(Self::Ping(ping))
+            }
+            PONG_KIND => Ok(Self::Pong {
+                ping: Ping::decode(input)?,
+                newest_slot: input.try_get_u64_le()?,
+                ledger_time_ns: input.try_get_u64_le()?,
+            }),
+            kind => Err(DecodeError::InvalidField { name: "kind", value: kind.into() }),
+        }
+    }
+}
+
+impl Ping {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.put_u64_le(self.nonce);
+        output.put_u64_le(self.sent_at_ns);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        Ok(Self { nonce: input.try_get_u64_le()?, sent_at_ns: input.try_get_u64_le()? })
+    }
+}

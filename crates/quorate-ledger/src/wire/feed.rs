@@ -1,0 +1,214 @@
+//! The frames of the feed. A frame is its length (4 bytes, not counting themselves), the version and a kind byte.
+//!
+//! | kind | fields after the kind (bytes) |
+//! | --- | --- |
+//! | 1 subscribe to state | |
+//! | 2 subscribe to blocks | first slot (8) |
+//! | 3 snapshot | slot (8), fee estimate (8), blockhash count (4), blockhashes (32 each, oldest first), accounts |
+//! | 4 update | slot (8), fee estimate (8), blockhash (32), accounts |
+//! | 5 block | slot (8), count (4), then per transaction: flags (1), signature (64), fee payer (32), memo key (16) |
+//!
+//! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
+//! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks a memo key.
+
+use std::io::{self, Read};
+
+use bytes::{Buf, BufMut, Bytes};
+use quorate_transaction::{Account, Address, Hash, SlotUpdate, Snapshot};
+use quorate_types::{IntentKey, Signature, Slot};
+
+use super::{DecodeError, WIRE_VERSION, take_array, take_kind, take_slice};
+
+pub const FRAME_HEADER_BYTES: usize = 4;
+pub const MAX_FRAME_BYTES: usize = 1 << 30;
+
+const SUBSCRIBE_STATE_KIND: u8 = 1;
+const SUBSCRIBE_BLOCKS_KIND: u8 = 2;
+const SNAPSHOT_KIND: u8 = 3;
+const UPDATE_KIND: u8 = 4;
+const BLOCK_KIND: u8 = 5;
+const FEE_PAYER_FLAG: u8 = 1;
+const MEMO_KEY_FLAG: u8 = 2;
+
+/// The transactions that landed in one slot, in the order of acceptance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub slot: Slot,
+    pub transactions: Vec<BlockEntry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockEntry {
+    pub signature: Signature,
+    pub fee_payer: Address,
+    /// The memo, if it is an intent key.
+    pub memo_key: Option<IntentKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StateMessage {
+    Snapshot(Snapshot),
+    Update(SlotUpdate),
+}
+
+/// A subscriber sends one of the first two frames; the ledger sends the others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FeedFrame {
+    SubscribeState,
+    SubscribeBlocks { from_slot: Slot },
+    Snapshot(Snapshot),
+    Update(SlotUpdate),
+    Block(Block),
+}
+
+impl FeedFrame {
+    /// Returns the whole frame, length included.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = vec![0; FRAME_HEADER_BYTES];
+        output.put_u8(WIRE_VERSION);
+        match self {
+            Self::SubscribeState => output.put_u8(SUBSCRIBE_STATE_KIND),
+            Self::SubscribeBlocks { from_slot } => {
+                output.put_u8(SUBSCRIBE_BLOCKS_KIND);
+                output.put_u64_le(*from_slot);
+            }
+            Self::Snapshot(snapshot) => {
+                output.put_u8(SNAPSHOT_KIND);
+                output.put_u64_le(snapshot.slot);
+                output.put_u64_le(snapshot.fee_estimate);
+                output.put_u32_le(snapshot.blockhashes.len() as u32);
+                snapshot.blockhashes.iter().for_each(|blockhash| output.put_slice(blockhash.as_ref()));
+                encode_accounts(&snapshot.accounts, &mut output);
+            }
+            Self::Update(update) => {
+                output.put_u8(UPDATE_KIND);
+                output.put_u64_le(update.slot);
+                output.put_u64_le(update.fee_estimate);
+                output.put_slice(update.blockhash.as_ref());
+                encode_accounts(&update.accounts, &mut output);
+            }
+            Self::Block(block) => {
+                output.put_u8(BLOCK_KIND);
+                encode_block(block, &mut output);
+            }
+        }
+        let length = (output.len() - FRAME_HEADER_BYTES) as u32;
+        output[..FRAME_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+        output
+    }
+
+    /// Decodes a whole frame, length included.
+    pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
+        let length = input.try_get_u32_le()?;
+        let input = &mut take_slice(&mut input, length as usize)?;
+        let frame = match take_kind(input)? {
+            SUBSCRIBE_STATE_KIND => Self::SubscribeState,
+            SUBSCRIBE_BLOCKS_KIND => Self::SubscribeBlocks { from_slot: input.try_get_u64_le()? },
+            SNAPSHOT_KIND => Self::Snapshot(Snapshot {
+                slot: input.try_get_u64_le()?,
+                fee_estimate: input.try_get_u64_le()?,
+                blockhashes: decode_list(input, 32, |input| take_array(input).map(Hash::new_from_array))?,
+                accounts: decode_accounts(input)?,
+            }),
+            UPDATE_KIND => Self::Update(SlotUpdate {
+                slot: input.try_get_u64_le()?,
+                fee_estimate: input.try_get_u64_le()?,
+                blockhash: Hash::new_from_array(take_array(input)?),
+                accounts: decode_accounts(input)?,
+            }),
+            BLOCK_KIND => Self::Block(decode_block(input)?),
+            kind => return Err(DecodeError::InvalidField { name: "kind", value: kind.into() }),
+        };
+        match input.len() {
+            0 => Ok(frame),
+            byte_count => Err(DecodeError::InvalidField { name: "trailing_byte_count", value: byte_count as u64 }),
+        }
+    }
+}
+
+/// Returns the size, header included, of the frame that starts `bytes`, or `None` if the header is incomplete.
+pub fn get_frame_length(bytes: &[u8]) -> Option<usize> {
+    Some(FRAME_HEADER_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
+}
+
+/// Reads and decodes one frame of at most `max_frame_bytes`.
+pub fn read_frame(reader: &mut impl Read, max_frame_bytes: usize) -> io::Result<FeedFrame> {
+    let mut bytes = vec![0; FRAME_HEADER_BYTES];
+    reader.read_exact(&mut bytes)?;
+    let length = get_frame_length(&bytes).expect("the header is complete");
+    if length > max_frame_bytes {
+        return Err(DecodeError::InvalidField { name: "frame_length", value: length as u64 }.into());
+    }
+    bytes.reserve_exact(length - FRAME_HEADER_BYTES);
+    reader.take((length - FRAME_HEADER_BYTES) as u64).read_to_end(&mut bytes)?;
+    Ok(FeedFrame::decode(&bytes)?)
+}
+
+/// Decodes a count and that many items, each of at least `min_item_bytes`, which bounds the allocation.
+fn decode_list<T>(
+    input: &mut &[u8],
+    min_item_bytes: usize,
+    mut decode_item: impl FnMut(&mut &[u8]) -> Result<T, DecodeError>,
+) -> Result<Vec<T>, DecodeError> {
+    let item_count = input.try_get_u32_le()? as usize;
+    let mut items = Vec::with_capacity(item_count.min(input.len() / min_item_bytes));
+    for _ in 0..item_count {
+        items.push(decode_item(input)?);
+    }
+    Ok(items)
+}
+
+fn encode_accounts(accounts: &[(Address, Account)], output: &mut Vec<u8>) {
+    output.put_u32_le(accounts.len() as u32);
+    for (address, account) in accounts {
+        output.put_slice(address.as_ref());
+        output.put_u64_le(account.lamports);
+        output.put_slice(account.owner.as_ref());
+        output.put_u32_le(account.data.len() as u32);
+        output.put_slice(&account.data);
+    }
+}
+
+fn decode_accounts(input: &mut &[u8]) -> Result<Vec<(Address, Account)>, DecodeError> {
+    decode_list(input, 76, |input| {
+        let address = Address::new_from_array(take_array(input)?);
+        let (lamports, owner) = (input.try_get_u64_le()?, Address::new_from_array(take_array(input)?));
+        let length = input.try_get_u32_le()?;
+        // A copy, because a slice would keep the whole frame allocated for as long as this account is unchanged.
+        let data = Bytes::copy_from_slice(take_slice(input, length as usize)?);
+        Ok((address, Account { lamports, owner, data }))
+    })
+}
+
+fn encode_block(block: &Block, output: &mut Vec<u8>) {
+    output.reserve(block.transactions.len() * 82);
+    output.put_u64_le(block.slot);
+    output.put_u32_le(block.transactions.len() as u32);
+    let mut previous_fee_payer = &Address::default();
+    for entry in &block.transactions {
+        let has_fee_payer = entry.fee_payer != *previous_fee_payer;
+        output.put_u8(u8::from(has_fee_payer) * FEE_PAYER_FLAG + u8::from(entry.memo_key.is_some()) * MEMO_KEY_FLAG);
+        output.put_slice(&entry.signature.0);
+        if has_fee_payer {
+            output.put_slice(entry.fee_payer.as_ref());
+        }
+        if let Some(key) = entry.memo_key {
+            output.put_slice(&key.0);
+        }
+        previous_fee_payer = &entry.fee_payer;
+    }
+}
+
+fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
+    let slot = input.try_get_u64_le()?;
+    let mut fee_payer = Address::default();
+    let transactions = decode_list(input, 65, |input| {
+        let (flags, signature) = (input.try_get_u8()?, Signature(take_array(input)?));
+        if flags & FEE_PAYER_FLAG != 0 {
+            fee_payer = Address::new_from_array(take_array(input)?);
+        }
+        let memo_key = (flags & MEMO_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?;
+        Ok(BlockEntry { signature, fee_payer, memo_key })
+    })?;
+    Ok(Block { slot, transactions })
+}

@@ -1,0 +1,95 @@
+//! `RemoteLedger` against mock sockets.
+
+use std::cell::Cell;
+use std::io::Write;
+use std::net::{TcpListener, UdpSocket};
+use std::time::Duration;
+
+use quorate_ledger::wire::{Datagram, FeedFrame, Ping, SUBMISSION_BYTES, read_frame};
+use quorate_ledger::*;
+use quorate_types::IntentKey;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+fn connect_to_mock() -> (RemoteLedger, UdpSocket, TcpListener) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = LedgerAddresses { submission: socket.local_addr().unwrap(), feed: listener.local_addr().unwrap() };
+    (RemoteLedger::connect(addresses, 2).unwrap(), socket, listener)
+}
+
+fn receive_tag(socket: &UdpSocket) -> u8 {
+    let mut buffer = [0; 2048];
+    let length = socket.recv(&mut buffer).unwrap();
+    assert_eq!(length, SUBMISSION_BYTES);
+    match Datagram::decode(&buffer[..length]) {
+        Ok(Datagram::Submission { sender_index: 2, tag, bytes: b"bytes" }) => tag.0[0],
+        other => panic!("unexpected datagram: {other:?}"),
+    }
+}
+
+fn create_submission(tag: u8, deadline_us: u64) -> Submission<'static> {
+    Submission { tag: IntentKey([tag; 16]), bytes: b"bytes", deadline_us }
+}
+
+#[test]
+fn deadline_that_passes_during_encoding_withholds_only_that_submission() {
+    let (ledger, socket, _) = connect_to_mock();
+    let oversized = Submission { bytes: &[0; 1233], ..create_submission(4, 1000) };
+    let submissions = [create_submission(1, 99), create_submission(2, 150), create_submission(3, 200), oversized];
+    let now_us = Cell::new(100);
+    let report = ledger.send_transactions(&submissions, &|| now_us.replace(200));
+    assert_eq!(report, SendReport { sent_count: 1, expired_count: 2, failed_count: 1, overrun_us: 0 });
+    assert_eq!(receive_tag(&socket), 3);
+}
+
+#[test]
+fn system_call_that_returns_after_the_deadline_is_reported() {
+    let (ledger, socket, _) = connect_to_mock();
+    socket.set_nonblocking(true).unwrap();
+    let get_time_us = || if socket.peek(&mut [0]).is_ok() { 5_100 } else { 0 };
+    let report = ledger.send_transactions(&[create_submission(1, 100)], &get_time_us);
+    assert_eq!((report.sent_count, report.overrun_us), (1, 5_000));
+}
+
+#[test]
+fn batch_larger_than_one_system_call_arrives_as_single_datagrams() {
+    let (ledger, socket, _) = connect_to_mock();
+    let submissions: Vec<_> = (0..60).map(|tag| create_submission(tag, 1)).collect();
+    assert_eq!(ledger.send_transactions(&submissions, &|| 0).sent_count, 60);
+    assert!((0..60).all(|tag| receive_tag(&socket) == tag));
+}
+
+#[test]
+fn pong_for_another_connection_is_ignored() {
+    let (ledger, socket, _) = connect_to_mock();
+    ledger.send_ping();
+    let mut buffer = [0; 64];
+    let (length, source) = socket.recv_from(&mut buffer).unwrap();
+    let Ok(Datagram::Ping(ping)) = Datagram::decode(&buffer[..length]) else { panic!("expected a ping") };
+    for (ping, newest_slot) in [(Ping { nonce: !ping.nonce, ..ping }, 1), (ping, 2)] {
+        let mut bytes = Vec::new();
+        Datagram::Pong { ping, newest_slot, ledger_time_ns: 0 }.encode(&mut bytes);
+        socket.send_to(&bytes, source).unwrap();
+    }
+    let mut replies = Vec::new();
+    while replies.is_empty() {
+        ledger.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply)).unwrap();
+    }
+    assert!(matches!(replies[..], [LedgerReply::Pong { newest_slot: 2, .. }]), "replies={replies:?}");
+}
+
+#[test]
+fn gap_in_the_blocks_ends_the_subscription_with_an_error() {
+    let (ledger, _, listener) = connect_to_mock();
+    let mut blocks = ledger.subscribe_blocks(5, TIMEOUT).unwrap();
+    let (mut stream, _) = listener.accept().unwrap();
+    assert_eq!(read_frame(&mut stream, 64).unwrap(), FeedFrame::SubscribeBlocks { from_slot: 5 });
+    for slot in [5, 7, 8] {
+        stream.write_all(&FeedFrame::Block(Block { slot, transactions: Vec::new() }).encode()).unwrap();
+    }
+    assert_eq!(blocks.next().unwrap().unwrap().slot, 5);
+    assert!(blocks.next().unwrap().unwrap_err().to_string().contains("expected_slot=6, actual_slot=7"));
+    assert!(blocks.next().is_none());
+}

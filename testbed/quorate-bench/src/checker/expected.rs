@@ -1,0 +1,100 @@
+//! Rebuilds transactions from the ledger's true state.
+//!
+//! The market is a pure function of the seed and the slot. Only the accounts that all actions read are kept per slot;
+//! the one position or portfolio of an action is computed when it is needed. `journal/history-checker.md` says why.
+
+use std::collections::HashSet;
+use std::sync::OnceLock;
+
+use crate::load::history::RequestContent;
+use quorate_protocol::{Request, RequestFlags, Slot};
+use quorate_simulated_ledger::market::{AccountClass, Market, SAMPLE_POSITION_COUNT, corrupt_prices};
+use quorate_transaction::{Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body};
+
+use crate::checker::evidence::Arrival;
+
+/// The ledger's slots, and what an executor must build from each.
+pub struct ExpectedTransactions {
+    market: Market,
+    /// `market` without its positions and portfolios, apart from `sample_addresses`.
+    shared_market: Market,
+    sample_addresses: HashSet<Address>,
+    builder: MessageBuilder,
+    max_blockhash_age: usize,
+    slot_end_times_us: Vec<i64>,
+    /// By slot, with true and with corrupt prices.
+    base_states: Vec<[OnceLock<SlotState>; 2]>,
+}
+
+impl ExpectedTransactions {
+    /// `slot_end_times_us` is indexed by slot.
+    pub fn new(market: Market, builder: MessageBuilder, max_blockhash_age: usize, slot_end_times_us: Vec<i64>) -> Self {
+        let list_samples =
+            |class: AccountClass| (0..SAMPLE_POSITION_COUNT).map(move |index| class.derive_address(index));
+        Self {
+            shared_market: Market::new(market.get_seed(), 0),
+            market,
+            sample_addresses: AccountClass::ALL.into_iter().flat_map(list_samples).collect(),
+            builder,
+            max_blockhash_age,
+            base_states: slot_end_times_us.iter().map(|_| Default::default()).collect(),
+            slot_end_times_us,
+        }
+    }
+
+    pub(crate) fn get_market(&self) -> &Market {
+        &self.market
+    }
+
+    /// `slot` must be one for which [`Self::matches`] has held.
+    pub(crate) fn get_published_at_us(&self, slot: Slot) -> i64 {
+        self.slot_end_times_us[slot as usize]
+    }
+
+    pub(crate) fn find_newest_slot(&self, time_us: i64) -> Slot {
+        self.slot_end_times_us.partition_point(|&end_us| end_us <= time_us).saturating_sub(1) as Slot
+    }
+
+    /// Returns whether `content` builds to the arrival's bytes. The ledger has verified the arrival's signature, so the
+    /// checker needs no key.
+    pub(crate) fn matches(&self, content: &RequestContent, arrival: &Arrival, has_corrupt_prices: bool) -> bool {
+        let (action, slot) = (content.to_action(&self.market), content.pinned_slot);
+        let Some(base_states) = self.base_states.get(slot as usize).filter(|_| slot > 0) else { return false };
+        let base_state = base_states[usize::from(has_corrupt_prices)]
+            .get_or_init(|| self.build_base_state(slot, has_corrupt_prices));
+        let address = match action {
+            Action::Liquidation { position: address, .. } | Action::Rebalance { portfolio: address, .. } => {
+                Some(address)
+            }
+            _ => None,
+        };
+        let update = SlotUpdate {
+            slot,
+            blockhash: self.market.get_blockhash(slot),
+            fee_estimate: self.market.get_fee_estimate(slot),
+            accounts: address
+                .and_then(|address| Some((address, self.market.get_account(&address, slot)?)))
+                .into_iter()
+                .collect(),
+        };
+        let state = base_state.derive_next(&update).expect("a base state precedes its slot");
+        let body = encode_body(&action, &TransactionOptions::default()).expect("generated actions are valid");
+        let request =
+            Request { key: arrival.key, pinned_slot: slot, deadline_ms: 0, flags: RequestFlags::default(), body };
+        let message = self.builder.build_message(&request, &state);
+        message.is_ok_and(|message| message.attach_signature(arrival.signature).digest == arrival.digest)
+    }
+
+    /// Returns the shared accounts of `slot`, numbered as the slot before it so that one update completes the state.
+    fn build_base_state(&self, slot: Slot, has_corrupt_prices: bool) -> SlotState {
+        let mut snapshot = self.shared_market.get_snapshot(slot);
+        snapshot.accounts.retain(|(address, _)| !self.sample_addresses.contains(address));
+        if has_corrupt_prices {
+            corrupt_prices(&mut snapshot.accounts);
+        }
+        snapshot.slot -= 1;
+        snapshot.blockhashes.pop();
+        snapshot.blockhashes.drain(..snapshot.blockhashes.len().saturating_sub(self.max_blockhash_age));
+        SlotState::from_snapshot(&snapshot)
+    }
+}

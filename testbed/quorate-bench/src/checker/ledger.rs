@@ -1,0 +1,62 @@
+//! Reads the evidence in a ledger's data directory.
+
+use std::path::Path;
+
+use quorate_config::ExecutorConfig;
+use quorate_ledger::{RejectionCause, Verdict as LedgerVerdict};
+use quorate_protocol::IntentKey;
+use quorate_simulated_ledger::market::Market;
+use quorate_simulated_ledger::{LedgerRecords, RPC_SENDER_INDEX};
+use quorate_transaction::{MessageBuilder, StrategyRegistry};
+
+use crate::checker::evidence::{Arrival, Verdict};
+use crate::checker::expected::ExpectedTransactions;
+use crate::checker::report::CheckReport;
+use crate::checker::run::{CheckOptions, check_arrivals};
+
+/// Checks the histories against a ledger's records. `config` is any executor's; only its public settings are read.
+pub fn check_ledger(
+    options: &CheckOptions,
+    ledger_directory: &Path,
+    config: &ExecutorConfig,
+) -> anyhow::Result<CheckReport> {
+    let records = LedgerRecords::open(ledger_directory)?;
+    let settings = &config.settings;
+    let builder = MessageBuilder::new(
+        config.fee_payers.iter().map(|entry| entry.address.0.into()).collect(),
+        settings.lifetime_slots,
+        settings.max_blockhash_age,
+        config.limits.clone(),
+        StrategyRegistry::new(),
+    )?;
+    let schedule =
+        config.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
+    let builder = builder.with_default_schedule(schedule.collect())?;
+    let market = Market::new(records.genesis.seed, records.genesis.account_count as usize);
+    let slot_end_times_us =
+        records.read_slot_end_times_ns()?.into_iter().map(|time_ns| (time_ns / 1000) as i64).collect();
+    let expected = ExpectedTransactions::new(market, builder, settings.max_blockhash_age as usize, slot_end_times_us);
+    let arrivals = records.read_arrivals()?.filter_map(|arrival| arrival.map(convert_arrival).transpose());
+    check_arrivals(options, &expected, arrivals)
+}
+
+/// Returns `None` for a transaction that came through JSON-RPC, which executors do not use.
+fn convert_arrival(arrival: quorate_simulated_ledger::Arrival) -> Option<Arrival> {
+    (arrival.sender_index != RPC_SENDER_INDEX).then(|| Arrival {
+        // Bytes without a memo belong to no intent, which makes them an unrequested submission.
+        key: arrival.memo_key.unwrap_or(IntentKey(arrival.digest.0)),
+        time_us: (arrival.arrived_at_ns / 1000) as i64,
+        sender: arrival.sender_index,
+        verdict: match arrival.verdict {
+            LedgerVerdict::Accepted { .. } => Verdict::Accepted,
+            LedgerVerdict::AlreadyProcessed { .. } | LedgerVerdict::Rejected(RejectionCause::BlockhashNotFound) => {
+                Verdict::Declined
+            }
+            LedgerVerdict::Rejected(_) => Verdict::Invalid,
+        },
+        slot: arrival.verdict.get_landing_slot().unwrap_or(0),
+        size_bytes: arrival.size_bytes,
+        signature: arrival.signature,
+        digest: arrival.digest,
+    })
+}

@@ -1,0 +1,201 @@
+//! The faults of a run as they were applied.
+
+use std::path::Path;
+
+use crate::load::clock::convert_ms_to_us;
+use anyhow::{Context, ensure};
+use quorate_cluster::{Fault, FaultKind};
+use quorate_config::Topology;
+use quorate_protocol::ExecutorSet;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+const BUCKET_US: i64 = 1_000_000;
+/// A bucket lists the faults of this span, so that one bucket answers a query of up to the span less one bucket.
+const BUCKET_SPAN_US: i64 = 8 * BUCKET_US;
+
+/// What happened to the cluster during a run. Times are Unix milliseconds on the ledger's clock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timeline {
+    pub version: u32,
+    #[serde(default)]
+    pub faults: Vec<AppliedFault>,
+    #[serde(default)]
+    pub restarts: Vec<Restart>,
+    #[serde(default)]
+    pub emulator_stalls: Vec<EmulatorStall>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AppliedFault {
+    pub fault: Fault,
+    /// The earliest and the latest time at which the fault can have taken effect.
+    pub start_ms: [f64; 2],
+    /// The earliest and the latest time at which it can have ended.
+    pub end_ms: [f64; 2],
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restart {
+    pub executor: String,
+    pub started_at_ms: f64,
+    /// The first success of `/readyz`, or else the end of the process or of the run.
+    pub ended_at_ms: f64,
+    pub is_ready: bool,
+}
+
+/// An interval in which the emulator held some submission for up to `delay_ms` beyond its configured delay.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EmulatorStall {
+    pub start_ms: f64,
+    pub end_ms: f64,
+    pub delay_ms: f64,
+}
+
+impl Default for Timeline {
+    fn default() -> Self {
+        Self { version: FORMAT_VERSION, faults: Vec::new(), restarts: Vec::new(), emulator_stalls: Vec::new() }
+    }
+}
+
+impl Timeline {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        Self::parse(&quorate_config::read_text(path)?).with_context(|| format!("invalid timeline {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        let timeline: Self = serde_json::from_str(text)?;
+        ensure!(timeline.version == FORMAT_VERSION, "version={}: expected {FORMAT_VERSION}", timeline.version);
+        for (index, AppliedFault { start_ms, end_ms, .. }) in timeline.faults.iter().enumerate() {
+            ensure!(
+                0.0 <= start_ms[0]
+                    && start_ms.is_sorted()
+                    && end_ms.is_sorted()
+                    && start_ms[0] <= end_ms[1]
+                    && end_ms[1] < 1e13,
+                "faults[{index}]: start_ms={start_ms:?}, end_ms={end_ms:?}: expected ascending Unix milliseconds"
+            );
+        }
+        Ok(timeline)
+    }
+}
+
+/// A closed interval of Unix microseconds. It is empty if `start_us` exceeds `end_us`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Interval {
+    pub start_us: i64,
+    pub end_us: i64,
+}
+
+impl Interval {
+    fn from_ms(start_ms: f64, end_ms: f64) -> Self {
+        Self { start_us: convert_ms_to_us(start_ms), end_us: convert_ms_to_us(end_ms) }
+    }
+
+    pub fn contains(self, time_us: i64) -> bool {
+        self.start_us <= time_us && time_us <= self.end_us
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start_us <= other.end_us && other.start_us <= self.end_us
+    }
+}
+
+/// A fault with its names resolved. An accusation rests on `certain`, and an excuse on `possible`.
+#[derive(Clone, Debug)]
+pub(crate) struct ResolvedFault {
+    pub index: usize,
+    pub kind: FaultKind,
+    pub targets: ExecutorSet,
+    pub peers: ExecutorSet,
+    pub certain: Interval,
+    pub possible: Interval,
+}
+
+/// A timeline indexed by time.
+pub(crate) struct FaultIndex {
+    pub faults: Vec<ResolvedFault>,
+    restarts: Vec<(ExecutorSet, Interval)>,
+    stalls: Vec<(Interval, i64)>,
+    buckets_start_us: i64,
+    buckets: Vec<Vec<ResolvedFault>>,
+}
+
+impl FaultIndex {
+    /// `run` is the interval in which lookups must be fast.
+    pub fn new(timeline: &Timeline, topology: &Topology, run: Interval) -> anyhow::Result<Self> {
+        let resolve_names = |names: &[String]| {
+            names.iter().try_fold(ExecutorSet::EMPTY, |executors, name| {
+                let found = topology.find_executors(name);
+                anyhow::Ok(
+                    executors | found.with_context(|| format!("the timeline names an unknown executor {name:?}"))?,
+                )
+            })
+        };
+        let mut faults = Vec::new();
+        for (index, AppliedFault { fault, start_ms, end_ms }) in timeline.faults.iter().enumerate() {
+            faults.push(ResolvedFault {
+                index,
+                kind: fault.kind.clone(),
+                targets: resolve_names(&fault.targets)?,
+                peers: resolve_names(if let FaultKind::LinkPartition { peers } = &fault.kind { peers } else { &[] })?,
+                certain: Interval::from_ms(start_ms[1], end_ms[0]),
+                possible: Interval::from_ms(start_ms[0], end_ms[1]),
+            });
+        }
+        let mut restarts = Vec::new();
+        for Restart { executor, started_at_ms, ended_at_ms, .. } in &timeline.restarts {
+            restarts.push((
+                resolve_names(std::slice::from_ref(executor))?,
+                Interval::from_ms(*started_at_ms, *ended_at_ms),
+            ));
+        }
+        let convert_stall =
+            |stall: &EmulatorStall| (Interval::from_ms(stall.start_ms, stall.end_ms), convert_ms_to_us(stall.delay_ms));
+        let build_bucket = |start_us| {
+            let span = Interval { start_us, end_us: start_us + BUCKET_SPAN_US };
+            faults.iter().filter(|fault| fault.possible.overlaps(span)).cloned().collect()
+        };
+        let buckets = (run.start_us..run.end_us).step_by(BUCKET_US as usize).map(build_bucket).collect();
+        let stalls = timeline.emulator_stalls.iter().map(convert_stall).collect();
+        Ok(Self { faults, restarts, stalls, buckets_start_us: run.start_us, buckets })
+    }
+
+    /// Returns the faults that may have been in effect at some time in `interval`.
+    pub fn find_faults(&self, interval: Interval) -> impl Iterator<Item = &ResolvedFault> {
+        let bucket_index = usize::try_from((interval.start_us - self.buckets_start_us).div_euclid(BUCKET_US)).ok();
+        let is_short = interval.end_us - interval.start_us <= BUCKET_SPAN_US - BUCKET_US;
+        let bucket = bucket_index.filter(|_| is_short).and_then(|index| self.buckets.get(index));
+        bucket.unwrap_or(&self.faults).iter().filter(move |fault| fault.possible.overlaps(interval))
+    }
+
+    /// Returns the longest time for which the emulator may have stalled a submission that arrived at `time_us`.
+    pub fn find_stall_us(&self, time_us: i64) -> i64 {
+        let stalls = self.stalls.iter().filter(|(interval, _)| interval.contains(time_us));
+        stalls.map(|(_, delay_us)| *delay_us).max().unwrap_or(0)
+    }
+
+    /// Returns the executors that no fault or recovery touched during `interval` and that a bot in the region reached.
+    pub fn find_healthy_executors(&self, topology: &Topology, region_index: usize, interval: Interval) -> ExecutorSet {
+        let mut healthy = topology.get_all_executors();
+        let local_executors = topology.get_region_executors(region_index);
+        for fault in self.find_faults(interval) {
+            healthy = match fault.kind {
+                FaultKind::Partition { .. }
+                    if !local_executors.is_empty() && (local_executors - fault.targets).is_empty() =>
+                {
+                    healthy & fault.targets
+                }
+                FaultKind::PacketLoss { .. } | FaultKind::ClockSkew { .. } | FaultKind::LedgerLoss { .. } => healthy,
+                FaultKind::LedgerDelay { .. } => ExecutorSet::EMPTY,
+                _ => healthy - fault.targets,
+            };
+        }
+        let restarts = self.restarts.iter().filter(|(_, recovery)| recovery.overlaps(interval));
+        restarts.fold(healthy, |healthy, (executor, _)| healthy - *executor)
+    }
+}

@@ -1,0 +1,76 @@
+//! History files: what clients sent and what they got back.
+//!
+//! A file is an 8-byte magic, a `u32` version, a `u32` header length, a JSON [`Header`], and then 64-byte records in
+//! the order of completion. Integers are little-endian.
+
+mod reader;
+mod record;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use reader::HistoryReader;
+pub use record::{Attempt, Purpose, RECORD_BYTES, Record, RequestContent, Response, SignaturePrefix};
+pub use writer::{HistorySender, HistoryWriter};
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::load::workload::{KindShares, Workload};
+
+const MAGIC: &[u8; 8] = b"QRTHISTO";
+const FORMAT_VERSION: u32 = 1;
+
+/// The description of a run. The generators of one run differ only in `region_name`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    /// The prefix of every intent id, which separates runs against one cluster.
+    pub run_id: u64,
+    /// Unix time of the end of the warm-up, on the generator's clock.
+    pub origin_us: i64,
+    /// The ledger's seed, from which the actions derive.
+    pub market_seed: u64,
+    pub workload: Workload,
+    /// The region whose share this file holds, with clock samples. `None` for all regions on the ledger's machine.
+    pub region_name: Option<String>,
+}
+
+impl Header {
+    pub fn to_intent_id(&self, attempt: &Attempt) -> String {
+        match attempt.purpose {
+            Purpose::Preloaded => quorate_storage::to_preloaded_intent_id(attempt.intent_number),
+            _ => format!("load/{:x}/{:016x}", self.run_id, attempt.intent_number),
+        }
+    }
+
+    /// Returns `attempt` as a JSON object, for tools that do not read the binary format.
+    pub fn format_attempt(&self, attempt: &Attempt) -> serde_json::Value {
+        let topology = &self.workload.topology;
+        let mut object = json!({
+            "intent_id": self.to_intent_id(attempt),
+            "purpose": attempt.purpose,
+            "region": topology.get_region_names().nth(attempt.region_index.into()),
+            "scheduled_at_us": attempt.scheduled_at_us,
+            "sent_at_us": attempt.get_sent_at_us(),
+            "answered_at_us": attempt.get_answered_at_us(),
+            "status": attempt.response.to_code(),
+            "executor": attempt.executor_index.and_then(|index| topology.get_executor_names().get(usize::from(index))),
+        });
+        if attempt.has_request() {
+            object["kind"] = KindShares::NAMES[attempt.content.kind as usize].into();
+            object["account_index"] = attempt.content.account_index.into();
+            object["pinned_slot"] = attempt.content.pinned_slot.into();
+            object["deadline_ms"] = attempt.deadline_ms.into();
+        }
+        match attempt.response {
+            Response::Submitted { signature, slot, is_conflict } => {
+                object["signature_prefix"] = signature.to_string().into();
+                object["slot"] = slot.into();
+                object["conflict"] = is_conflict.into();
+            }
+            Response::Refused(reason) => object["reason"] = reason.to_code().into(),
+            _ => {}
+        }
+        object
+    }
+}

@@ -1,0 +1,189 @@
+//! Measures the processes and the emulator from outside, while the load runs.
+
+use std::collections::BTreeMap;
+use std::mem::MaybeUninit;
+use std::sync::atomic::AtomicBool;
+
+use crate::checker::{EmulatorStall, Restart};
+use crate::load::generator::Run;
+use quorate_cluster::{NetworkCounters, ProcessUsage, TimelineEventKind, TrafficClass};
+use serde::Serialize;
+
+use super::Session;
+use super::timeline::convert_ns_to_ms;
+use crate::support::sleep_until;
+
+const READINESS_INTERVAL_US: i64 = 20_000;
+const LATENESS_INTERVAL_US: i64 = 250_000;
+/// Less than this is inside the margin of a late send.
+const MIN_STALL_US: u64 = 500;
+const MAX_SAMPLE_COUNT: f64 = 200.0;
+const MAX_PROGRESS_LINE_COUNT: f64 = 10.0;
+
+/// Totals since the start of the cluster.
+pub(super) struct Totals {
+    pub processes: Vec<ProcessUsage>,
+    pub network: NetworkCounters,
+    pub generator_cpu_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct MemorySample {
+    pub second: f64,
+    /// By process name. Zero while a process is down.
+    pub rss_bytes: BTreeMap<String, u64>,
+}
+
+/// The emulator's error on one class of traffic.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct EmulatorError {
+    /// The median over the run's 250 ms intervals of each interval's p99.
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+pub(super) struct Measurements {
+    /// At the end of the warm-up, at the end of the load, and after the drain.
+    pub totals: [Totals; 3],
+    pub memory_samples: Vec<MemorySample>,
+    pub restarts: Vec<Restart>,
+    pub emulator_stalls: Vec<EmulatorStall>,
+    pub emulator_errors: BTreeMap<TrafficClass, EmulatorError>,
+}
+
+/// Measures until `is_finished` is set. Returns `None` if that happens before the end of the load.
+pub(super) fn measure_run(
+    session: &Session,
+    run: &Run,
+    is_finished: &AtomicBool,
+) -> anyhow::Result<Option<Measurements>> {
+    std::thread::scope(|scope| {
+        let restarts = scope.spawn(|| watch_restarts(session, is_finished));
+        let emulator = scope.spawn(|| session.cancel_on_error(watch_emulator(session, is_finished)));
+        let usage = session.cancel_on_error(sample_usage(session, run));
+        let restarts = restarts.join().expect("the restart watcher does not panic");
+        let (emulator_stalls, emulator_errors) = emulator.join().expect("the emulator watcher does not panic")?;
+        let Some((at_start, at_end, memory_samples)) = usage? else { return Ok(None) };
+        let totals = [at_start, at_end, read_totals(session)?];
+        Ok(Some(Measurements { totals, memory_samples, restarts, emulator_stalls, emulator_errors }))
+    })
+}
+
+fn read_totals(session: &Session) -> anyhow::Result<Totals> {
+    let mut usage = MaybeUninit::<libc::rusage>::zeroed();
+    // SAFETY: `usage` has the size of the structure that the call writes, and zero bytes are a valid value of it.
+    let usage = unsafe {
+        libc::getrusage(libc::RUSAGE_SELF, usage.as_mut_ptr());
+        usage.assume_init()
+    };
+    let generator_cpu_us =
+        [usage.ru_utime, usage.ru_stime].iter().map(|time| (time.tv_sec * 1_000_000 + time.tv_usec) as u64).sum();
+    Ok(Totals {
+        network: session.cluster.get_network_counters()?,
+        processes: session.cluster.get_process_usage()?,
+        generator_cpu_us,
+    })
+}
+
+/// Returns the totals at the start and at the end of the timed load, and the samples between them.
+fn sample_usage(session: &Session, run: &Run) -> anyhow::Result<Option<(Totals, Totals, Vec<MemorySample>)>> {
+    let duration_s = session.workload.duration_s;
+    let sample_interval_s = (duration_s / MAX_SAMPLE_COUNT).ceil();
+    let progress_interval_s = (duration_s / MAX_PROGRESS_LINE_COUNT).min(30.0);
+    let (mut second, mut next_progress_s) = (0.0, progress_interval_s);
+    let (mut at_start, mut samples) = (None, Vec::new());
+    while session.sleep_until(second) {
+        let totals = read_totals(session)?;
+        let rss_bytes = totals.processes.iter().map(|process| (process.name.clone(), process.rss_bytes)).collect();
+        samples.push(MemorySample { second, rss_bytes });
+        if second >= next_progress_s {
+            session.print_progress(run.get_progress());
+            next_progress_s += progress_interval_s;
+        }
+        if second >= duration_s {
+            return Ok(at_start.map(|at_start| (at_start, totals, samples)));
+        }
+        at_start.get_or_insert(totals);
+        second = (second + sample_interval_s).min(duration_s);
+    }
+    Ok(None)
+}
+
+fn watch_emulator(
+    session: &Session,
+    is_finished: &AtomicBool,
+) -> anyhow::Result<(Vec<EmulatorStall>, BTreeMap<TrafficClass, EmulatorError>)> {
+    let (mut stalls, mut samples) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut start_us = session.clock.get_time_us();
+    loop {
+        let is_running = sleep_until(session.clock, start_us + LATENESS_INTERVAL_US, is_finished);
+        session.cluster.check_emulator()?;
+        let next_start_us = session.clock.get_time_us();
+        for (class, lateness) in session.cluster.take_lateness()? {
+            if class == TrafficClass::Ledger && lateness.max_us >= MIN_STALL_US {
+                // A delivery is recorded when its system call returns, which is up to its lateness after the arrival.
+                let (delay_ms, end_ms) = (lateness.max_us as f64 / 1e3, session.clock.get_time_us() as f64 / 1e3);
+                stalls.push(EmulatorStall { start_ms: start_us as f64 / 1e3 - delay_ms, end_ms, delay_ms });
+            }
+            if lateness.delivery_count > 0
+                && (session.origin_us..session.to_unix_us(session.workload.duration_s)).contains(&start_us)
+            {
+                samples.entry(class).or_default().push(lateness);
+            }
+        }
+        start_us = next_start_us;
+        if !is_running {
+            break;
+        }
+    }
+    let errors = samples.into_iter().map(|(class, mut samples)| {
+        samples.sort_by_key(|lateness| lateness.p99_us);
+        let max_us = samples.iter().map(|lateness| lateness.max_us).max().unwrap_or(0);
+        (class, EmulatorError { p99_ms: samples[samples.len() / 2].p99_us as f64 / 1e3, max_ms: max_us as f64 / 1e3 })
+    });
+    Ok((stalls, errors.collect()))
+}
+
+/// Polls `/readyz` of every restarted executor until it succeeds or the process exits.
+fn watch_restarts(session: &Session, is_finished: &AtomicBool) -> Vec<Restart> {
+    let (cluster, topology) = (session.cluster, &session.workload.topology);
+    let mut seen_event_count = cluster.get_timeline().len();
+    let (mut restarts, mut recovering) = (Vec::new(), BTreeMap::new());
+    let get_time_ms = || session.clock.get_time_us() as f64 / 1e3;
+    let mut end_restart = |index: usize, started_at_ms, ended_at_ms, is_ready| {
+        let executor = topology.get_executor_names()[index].clone();
+        restarts.push(Restart { executor, started_at_ms, ended_at_ms, is_ready });
+    };
+    let mut is_running = true;
+    while is_running {
+        is_running = sleep_until(session.clock, session.clock.get_time_us() + READINESS_INTERVAL_US, is_finished);
+        let events = cluster.get_timeline();
+        for event in &events[std::mem::replace(&mut seen_event_count, events.len())..] {
+            let (TimelineEventKind::Started { process, .. } | TimelineEventKind::Exited { process, .. }) = &event.kind
+            else {
+                continue;
+            };
+            if let TimelineEventKind::Exited { status, is_expected: false, .. } = &event.kind {
+                session.print_progress(format_args!("{process} exited unexpectedly: {status}"));
+            }
+            let Some(index) = topology.find_executor(process) else { continue };
+            let time_ms = convert_ns_to_ms(event.started_at_ns);
+            if let Some(started_at_ms) = recovering.remove(&index) {
+                end_restart(index, started_at_ms, time_ms, false);
+            }
+            if matches!(event.kind, TimelineEventKind::Started { .. }) {
+                recovering.insert(index, time_ms);
+            }
+        }
+        for (index, started_at_ms) in recovering.extract_if(.., |index, _| cluster.is_executor_ready(*index)) {
+            let (name, ready_at_ms) = (&topology.get_executor_names()[index], get_time_ms());
+            session.print_progress(format_args!(
+                "{name} is ready {:.2} s after its restart",
+                (ready_at_ms - started_at_ms) / 1e3
+            ));
+            end_restart(index, started_at_ms, ready_at_ms, true);
+        }
+    }
+    recovering.into_iter().for_each(|(index, started_at_ms)| end_restart(index, started_at_ms, get_time_ms(), false));
+    restarts
+}

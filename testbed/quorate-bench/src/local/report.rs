@@ -1,0 +1,192 @@
+//! The report of a local run: the checker's, plus what the operating system and the emulator measured.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use crate::checker::{CheckReport, Restart, Summary, compute_mean};
+use crate::load::generator::Protocol;
+use indexmap::IndexMap;
+use quorate_cluster::{NetworkCounters, ProcessRole, TimelineEvent, TimelineEventKind, TrafficClass};
+use serde::Serialize;
+
+use super::monitor::{EmulatorError, Measurements, MemorySample};
+use crate::support::publish_report;
+
+const FORMAT_VERSION: u32 = 1;
+const BYTES_PER_MIB: f64 = (1 << 20) as f64;
+
+pub(super) struct RunFacts {
+    pub protocol: Protocol,
+    pub sign_us: f64,
+    pub check_duration: Duration,
+    pub origin_us: i64,
+}
+
+/// `docs/benchmarking.md` describes every key.
+#[derive(Debug, Serialize)]
+pub struct BenchReport {
+    version: u32,
+    protocol: Protocol,
+    inter_region_bytes_per_intent: f64,
+    inter_region_peer_bytes_per_intent: f64,
+    inter_region_client_bytes_per_intent: f64,
+    inter_region_catch_up_bytes_per_intent: f64,
+    dropped_packet_count: u64,
+    overflow_packet_count: u64,
+    emulator_error_ms: BTreeMap<TrafficClass, EmulatorError>,
+    sign_us: f64,
+    executor_cpu_us_per_intent: f64,
+    ledger_cpu_us_per_intent: f64,
+    emulator_cpu_us_per_intent: f64,
+    generator_cpu_us_per_intent: f64,
+    executor_max_rss_bytes: u64,
+    executor_disk_bytes: u64,
+    processes: IndexMap<String, ProcessReport>,
+    restarts: Vec<RestartReport>,
+    unexpected_exits: Vec<String>,
+    check_duration_s: f64,
+    #[serde(flatten)]
+    pub check: CheckReport,
+    memory_samples: Vec<MemorySample>,
+}
+
+#[derive(Debug, Serialize)]
+struct ProcessReport {
+    role: ProcessRole,
+    cpu_us_per_intent: f64,
+    cpu_cores: f64,
+    max_rss_bytes: u64,
+    disk_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct RestartReport {
+    executor: String,
+    at_s: f64,
+    /// `None` if the process or the run ended first.
+    ready_after_s: Option<f64>,
+}
+
+impl BenchReport {
+    pub(super) fn new(
+        check: CheckReport,
+        measurements: Measurements,
+        events: &[TimelineEvent],
+        facts: RunFacts,
+    ) -> Self {
+        let [at_start, at_end, at_exit] = &measurements.totals;
+        let divide_by_intents = |amount: u64| compute_mean(amount as f64, check.intent_count);
+        let compute_bytes_per_intent = |get_bytes: fn(&NetworkCounters) -> u64| {
+            divide_by_intents(get_bytes(&at_end.network) - get_bytes(&at_start.network))
+        };
+        let build_process = |index: usize| {
+            let cpu_us = at_end.processes[index].cpu_us.saturating_sub(at_start.processes[index].cpu_us);
+            let usage = &at_exit.processes[index];
+            let process = ProcessReport {
+                role: usage.role,
+                cpu_us_per_intent: divide_by_intents(cpu_us),
+                cpu_cores: cpu_us as f64 / 1e6 / check.duration_s,
+                max_rss_bytes: usage.max_rss_bytes,
+                disk_bytes: usage.disk_bytes,
+            };
+            (usage.name.clone(), process)
+        };
+        let processes: IndexMap<_, _> = (0..at_exit.processes.len()).map(build_process).collect();
+        let select_role = |role| processes.values().filter(move |process| process.role == role);
+        let find_cpu_us = |role| select_role(role).map(|process| process.cpu_us_per_intent).fold(0.0, f64::max);
+        let convert_restart = |restart: Restart| RestartReport {
+            at_s: restart.started_at_ms / 1e3 - facts.origin_us as f64 / 1e6,
+            ready_after_s: restart.is_ready.then_some((restart.ended_at_ms - restart.started_at_ms) / 1e3),
+            executor: restart.executor,
+        };
+        let describe_exit = |event: &TimelineEvent| match &event.kind {
+            TimelineEventKind::Exited { process, status, is_expected: false } => Some(format!("{process}: {status}")),
+            _ => None,
+        };
+        Self {
+            version: FORMAT_VERSION,
+            protocol: facts.protocol,
+            inter_region_bytes_per_intent: compute_bytes_per_intent(|counters| counters.inter_region_bytes),
+            inter_region_peer_bytes_per_intent: compute_bytes_per_intent(|counters| counters.inter_region_peer_bytes),
+            inter_region_client_bytes_per_intent: compute_bytes_per_intent(|counters| {
+                counters.inter_region_client_bytes
+            }),
+            inter_region_catch_up_bytes_per_intent: compute_bytes_per_intent(|counters| {
+                counters.inter_region_catch_up_bytes
+            }),
+            dropped_packet_count: at_end.network.dropped_packet_count - at_start.network.dropped_packet_count,
+            overflow_packet_count: at_end.network.overflow_packet_count - at_start.network.overflow_packet_count,
+            emulator_error_ms: measurements.emulator_errors,
+            sign_us: facts.sign_us,
+            executor_cpu_us_per_intent: find_cpu_us(ProcessRole::Executor),
+            ledger_cpu_us_per_intent: find_cpu_us(ProcessRole::Ledger),
+            emulator_cpu_us_per_intent: find_cpu_us(ProcessRole::Emulator),
+            generator_cpu_us_per_intent: divide_by_intents(at_end.generator_cpu_us - at_start.generator_cpu_us),
+            executor_max_rss_bytes: select_role(ProcessRole::Executor)
+                .map(|process| process.max_rss_bytes)
+                .max()
+                .unwrap_or(0),
+            executor_disk_bytes: select_role(ProcessRole::Executor)
+                .map(|process| process.disk_bytes)
+                .max()
+                .unwrap_or(0),
+            processes,
+            restarts: measurements.restarts.into_iter().map(convert_restart).collect(),
+            unexpected_exits: events.iter().filter_map(describe_exit).collect(),
+            check_duration_s: facts.check_duration.as_secs_f64(),
+            check,
+            memory_samples: measurements.memory_samples,
+        }
+    }
+
+    fn list_summary_lines(&self) -> Vec<String> {
+        let errors = self.emulator_error_ms.iter().map(|(class, error)| {
+            format!("{} {:.2} ({:.1})", format!("{class:?}").to_lowercase(), error.p99_ms, error.max_ms)
+        });
+        let mut lines = vec![
+            format!(
+                "between regions: {:.0} bytes per intent (peers {:.0}, clients {:.0}, catch-up {:.0}), {} packets dropped",
+                self.inter_region_bytes_per_intent,
+                self.inter_region_peer_bytes_per_intent,
+                self.inter_region_client_bytes_per_intent,
+                self.inter_region_catch_up_bytes_per_intent,
+                self.dropped_packet_count
+            ),
+            format!(
+                "CPU per intent, us: executor {:.1} (one signature {:.1}), ledger {:.1}, emulator {:.1}, generator {:.1}",
+                self.executor_cpu_us_per_intent,
+                self.sign_us,
+                self.ledger_cpu_us_per_intent,
+                self.emulator_cpu_us_per_intent,
+                self.generator_cpu_us_per_intent
+            ),
+            format!(
+                "largest executor: {:.0} MiB of memory, {:.0} MiB of disk",
+                self.executor_max_rss_bytes as f64 / BYTES_PER_MIB,
+                self.executor_disk_bytes as f64 / BYTES_PER_MIB
+            ),
+            format!("emulator error, p99 (max) in ms: {}", errors.collect::<Vec<_>>().join(", ")),
+        ];
+        if self.overflow_packet_count > 0 {
+            lines.push(format!("packets lost because the emulator's queues were full: {}", self.overflow_packet_count));
+        }
+        if !self.restarts.is_empty() {
+            let ready_times_s: Vec<_> = self.restarts.iter().filter_map(|restart| restart.ready_after_s).collect();
+            let slowest_s = ready_times_s.iter().copied().fold(0.0, f64::max);
+            lines.push(format!(
+                "restarts: {} of {} became ready, the slowest in {slowest_s:.2} s",
+                ready_times_s.len(),
+                self.restarts.len()
+            ));
+        }
+        lines.extend(self.unexpected_exits.iter().map(|exit| format!("UNEXPECTED EXIT of {exit}")));
+        lines
+    }
+
+    /// Prints the summary, writes the report if `path` is given, and returns success only without violations.
+    pub fn publish(&self, path: Option<&Path>) -> anyhow::Result<ExitCode> {
+        publish_report(&Summary { report: &self.check, extra_lines: &self.list_summary_lines() }, self, path)
+    }
+}

@@ -1,0 +1,253 @@
+//! Each test shows a violation, and beside it the nearest history that is correct.
+
+use quorate_bench::checker::ViolationKind::*;
+use quorate_bench::checker::{Arrival, Verdict};
+use quorate_bench::load::history::{Attempt, Purpose, Response, SignaturePrefix};
+use quorate_cluster::FaultKind;
+use quorate_protocol::RefusalReason;
+
+use crate::scenario::*;
+
+const REFUSED: Response = Response::Refused(RefusalReason::QuorumTimeout);
+
+/// A liquidation fired in us-east at 1,000 ms, whose bytes `sender` lands at `time_ms`.
+fn create_landed_scenario(sender: u8, time_ms: f64) -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.add_landing(create_trigger(0, US_EAST, 1000.0), sender, time_ms);
+    scenario
+}
+
+fn add_reread(scenario: &mut Scenario, time_ms: f64, response: Response) {
+    scenario.attempts.push(Attempt { response, ..Attempt::new(Purpose::Reread, 0, US_EAST, to_unix_us(time_ms)) });
+}
+
+#[test]
+fn every_action_kind_is_rebuilt_and_copies_are_no_violation() {
+    let mut scenario = Scenario::new();
+    for number in 0..3 {
+        let landing = scenario.add_landing(create_trigger(number, US_EAST, 1000.0), EU_CENTRAL_1, 1041.5);
+        scenario.arrivals.push(Arrival {
+            verdict: Verdict::Declined,
+            sender: US_EAST_1,
+            time_us: to_unix_us(1082.0),
+            ..landing
+        });
+    }
+    assert_eq!(scenario.assert_violations(&[]).ledger_copies_per_intent, 2.0);
+}
+
+#[test]
+fn second_landing_and_second_version_are_reported() {
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+    let repin = Attempt {
+        purpose: Purpose::Repin,
+        response: scenario.attempts[0].response,
+        ..create_trigger(0, US_EAST, 2000.0)
+    };
+    scenario.attempts.push(repin);
+    scenario.assert_violations(&[]);
+    scenario.arrivals.push(scenario.build_arrival(&repin, EU_CENTRAL_1, 2042.0, false));
+    let report = scenario.assert_violations(&[SecondLanding]);
+    assert_eq!((report.violations[0].promise, report.violations[0].intent_id.as_str()), (1, "load/1/0000000000000000"));
+    scenario.arrivals[1].verdict = Verdict::Declined;
+    scenario.assert_violations(&[SecondVersion]);
+}
+
+#[test]
+fn late_send_is_reported_beyond_the_link_delay_and_the_margin() {
+    create_landed_scenario(EU_CENTRAL_1, 1302.9).assert_violations(&[]);
+    create_landed_scenario(EU_CENTRAL_1, 1303.1).assert_violations(&[LateSend]);
+
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+    scenario.arrivals.push(Arrival { verdict: Verdict::Declined, time_us: to_unix_us(1310.0), ..scenario.arrivals[0] });
+    scenario.assert_violations(&[LateSend]);
+    // A re-pin's later deadline belongs to other bytes.
+    scenario.attempts.push(Attempt { purpose: Purpose::Repin, ..create_trigger(0, US_EAST, 1250.0) });
+    scenario.assert_violations(&[LateSend]);
+}
+
+#[test]
+fn injected_delay_excuses_only_its_own_length() {
+    for (delay_ms, end_ms, expected) in
+        [(500.0, 1400.0, &[][..]), (400.0, 1400.0, &[LateSend]), (500.0, 1100.0, &[LateSend])]
+    {
+        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1750.0);
+        scenario.add_fault(FaultKind::LedgerDelay { delay_ms }, &[], 500.0, end_ms);
+        scenario.assert_violations(expected);
+    }
+    for (delay_ms, expected) in [(8.0, &[][..]), (5.0, &[LateSend])] {
+        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1310.0);
+        scenario.add_stall(1300.0, 1400.0, delay_ms);
+        assert_eq!(scenario.assert_violations(expected).stalled_send_count, 1 - expected.len() as u64);
+    }
+}
+
+#[test]
+fn stall_at_the_end_of_an_injected_delay_excuses_both_and_no_more() {
+    // The deadline is at 1,300 ms. A delay of 500 ms that ends at `end_ms` releases its last copy 500 ms later.
+    let cases = [
+        ("both explain the arrival", 1200.0, 1750.0, 50.0, &[][..]),
+        ("the stall does not reach back to the last release", 1200.0, 1750.0, 40.0, &[LateSend]),
+        ("the copy is late even without both", 1400.0, 1950.0, 50.0, &[LateSend]),
+    ];
+    for (name, end_ms, arrival_ms, stall_ms, expected) in cases {
+        let mut scenario = create_landed_scenario(EU_CENTRAL_1, arrival_ms);
+        scenario.add_fault(FaultKind::LedgerDelay { delay_ms: 500.0 }, &[], 500.0, end_ms);
+        scenario.add_stall(1700.0, 2000.0, stall_ms);
+        assert_eq!(scenario.assert_violations(expected).stalled_send_count, 1 - expected.len() as u64, "case={name}");
+    }
+}
+
+#[test]
+fn stall_after_a_pause_counts_only_if_it_reaches_back_to_the_resume() {
+    for (stall_ms, expected) in [(200.0, &[][..]), (50.0, &[LateSend])] {
+        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 3202.0);
+        scenario.add_fault(FaultKind::Pause, &["eu-central-1"], 1041.0, 3000.0);
+        scenario.add_stall(3000.0, 3300.0, stall_ms);
+        assert_eq!(scenario.assert_violations(expected).paused_send_count, 1 - expected.len() as u64);
+    }
+}
+
+#[test]
+fn write_in_progress_at_a_pause_is_counted_apart_but_a_queue_is_not() {
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 3002.0);
+    scenario.add_fault(FaultKind::Pause, &["eu-central-1"], 1041.0, 3000.0);
+    assert_eq!(scenario.assert_violations(&[]).paused_send_count, 1);
+    scenario.arrivals.extend([Arrival { verdict: Verdict::Declined, ..scenario.arrivals[0] }; 1100]);
+    assert_eq!(scenario.assert_violations(&[LateSend]).violation_count, 1101);
+
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 3002.0);
+    scenario.add_fault(FaultKind::Pause, &["eu-central-1"], 1400.0, 3000.0);
+    scenario.assert_violations(&[LateSend]);
+}
+
+#[test]
+fn changed_and_forgotten_answers_are_reported() {
+    let mut scenario = Scenario::new();
+    scenario.attempts.push(Attempt { response: REFUSED, ..create_trigger(0, US_EAST, 1000.0) });
+    add_reread(&mut scenario, 1001.0, Response::Unknown);
+    add_reread(&mut scenario, 7000.0, Response::Refused(RefusalReason::WindowPassed));
+    add_reread(&mut scenario, 7000.0, Response::Pending);
+    assert_eq!(scenario.assert_violations(&[]).unconfirmed_reread_count, 2);
+    add_reread(&mut scenario, 8000.0, Response::Unknown);
+    scenario.assert_violations(&[ForgottenAnswer]);
+
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+    add_reread(&mut scenario, 8000.0, REFUSED);
+    scenario.assert_violations(&[ChangedAnswer, RefusedButLanded]);
+}
+
+#[test]
+fn answer_that_contradicts_the_ledger_is_reported() {
+    let landing = create_landed_scenario(EU_CENTRAL_1, 1042.0).arrivals[0];
+    let (signature, slot) = (SignaturePrefix::from_signature(&landing.signature), landing.slot);
+    let cases = [
+        (REFUSED, RefusedButLanded),
+        (Response::Rejected, RejectedButSent),
+        (Response::Submitted { signature: SignaturePrefix(1), slot, is_conflict: false }, SubmittedButNotLanded),
+        (Response::Submitted { signature, slot: slot + 1, is_conflict: false }, WrongAnswerField),
+        (Response::Submitted { signature, slot, is_conflict: true }, WrongAnswerField),
+    ];
+    for (response, expected) in cases {
+        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+        scenario.attempts[0].response = response;
+        scenario.assert_violations(&[expected]);
+    }
+}
+
+#[test]
+fn submitted_without_an_earlier_landing_is_reported() {
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+    scenario.attempts[0].response_delay_us = 41_000;
+    scenario.assert_violations(&[SubmittedButNotLanded]);
+    scenario.attempts[0].response_delay_us = 83_000;
+    scenario.arrivals[0].verdict = Verdict::Declined;
+    scenario.assert_violations(&[SubmittedButNotLanded]);
+    scenario.arrivals.clear();
+    scenario.assert_violations(&[SubmittedButNotLanded]);
+}
+
+#[test]
+fn wrong_price_is_reported_unless_a_quorum_had_it() {
+    for (targets, expected) in [(&["us-east"][..], &[WrongBytes][..]), (&["us-east", "eu-central-1"], &[])] {
+        for number in [0, 1] {
+            let mut scenario = Scenario::new();
+            let trigger = create_trigger(number, US_EAST, 1000.0);
+            scenario.add_arrival(trigger, scenario.build_arrival(&trigger, EU_CENTRAL_1, 1042.0, true));
+            scenario.assert_violations(&[WrongBytes]);
+            scenario.add_fault(FaultKind::CorruptInput, targets, 0.0, 5000.0);
+            assert_eq!(scenario.assert_violations(expected).corrupt_submission_count, 1);
+        }
+    }
+}
+
+#[test]
+fn bytes_of_another_slot_or_of_no_request_are_reported() {
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1042.0);
+    scenario.attempts[0].content.pinned_slot -= 1;
+    scenario.assert_violations(&[WrongBytes]);
+    scenario.attempts.clear();
+    scenario.assert_violations(&[UnrequestedSubmission]);
+}
+
+#[test]
+fn submission_before_a_third_vote_can_arrive_is_reported() {
+    create_landed_scenario(EU_CENTRAL_1, 1041.3).assert_violations(&[]);
+    create_landed_scenario(US_EAST_1, 1081.1).assert_violations(&[]);
+    create_landed_scenario(US_EAST_1, 1042.0).assert_violations(&[MinoritySubmission]);
+}
+
+#[test]
+fn submission_is_reported_when_faults_leave_two_voters() {
+    let others = ["eu-central", "ap-northeast"];
+    let link_partition = FaultKind::LinkPartition { peers: vec!["us-east".into()] };
+    let cases = [
+        (FaultKind::Kill, MinoritySubmission),
+        (FaultKind::Pause, MinoritySubmission),
+        (FaultKind::LedgerPartition, MinoritySubmission),
+        (FaultKind::FeedLag { delay_ms: 600.0 }, MinoritySubmission),
+        (FaultKind::CorruptInput, MinoritySubmission),
+        (FaultKind::DiskFull, MinoritySubmission),
+        (FaultKind::SlowDisk { delay_ms: 200.0 }, MinoritySubmission),
+        (FaultKind::Partition { one_way: false }, PartitionedSubmission),
+        (FaultKind::Partition { one_way: true }, PartitionedSubmission),
+        (link_partition, PartitionedSubmission),
+    ];
+    for (kind, expected) in cases {
+        // The fault hits three executors throughout, then too few, then ends in time, then begins too late.
+        let variants = [
+            (&others[..], 0.0, 5000.0, &[expected][..]),
+            (&others[..1], 0.0, 5000.0, &[]),
+            (&others, 0.0, 1100.0, &[]),
+            (&others, 1090.0, 5000.0, &[]),
+        ];
+        for (targets, start_ms, end_ms, expected) in variants {
+            let mut scenario = create_landed_scenario(US_EAST_1, 1200.0);
+            scenario.add_fault(kind.clone(), targets, start_ms, end_ms);
+            scenario.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn votes_may_be_relayed_and_may_cross_a_one_way_partition() {
+    let mut scenario = create_landed_scenario(US_EAST_1, 1082.0);
+    scenario.add_fault(FaultKind::LinkPartition { peers: vec!["eu-central".into()] }, &["us-east-1"], 0.0, 5000.0);
+    scenario.add_fault(FaultKind::Partition { one_way: true }, &["us-east"], 0.0, 5000.0);
+    scenario.assert_violations(&[]);
+}
+
+#[test]
+fn preloaded_id_must_keep_its_outcome_and_never_land() {
+    let outcome = quorate_storage::create_preloaded_outcome(3);
+    let signature = SignaturePrefix::from_signature(outcome.get_signature().unwrap());
+    let attempt = Attempt { purpose: Purpose::Preloaded, ..create_trigger(3, US_EAST, 1000.0) };
+    let mut scenario = Scenario::new();
+    scenario
+        .attempts
+        .push(Attempt { response: Response::Submitted { signature, slot: 1, is_conflict: true }, ..attempt });
+    let report = scenario.assert_violations(&[]);
+    assert_eq!((report.preloaded_checked_count, report.intent_count), (1, 0));
+    scenario.add_landing(attempt, EU_CENTRAL_1, 1042.0);
+    scenario.assert_violations(&[SecondLanding, ChangedAnswer]);
+}

@@ -1,0 +1,149 @@
+//! The directory of a local cluster: its layout, its creation, and its reuse on other ports.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use quorate_config::{
+    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, Scope, TokenGrant, Topology, initialize_cluster,
+};
+
+use super::ClusterOptions;
+use crate::network::NetworkLayout;
+
+const TOKEN_NAME: &str = "testbed";
+const MAX_TOKEN_RATE_PER_S: u32 = 100_000_000;
+
+/// Extends the layout of `quorate init`.
+#[derive(Clone)]
+pub struct ClusterDirectory {
+    layout: ClusterLayout,
+}
+
+impl ClusterDirectory {
+    pub fn new(root: &Path) -> Result<Self> {
+        Ok(Self { layout: ClusterLayout::new(root)? })
+    }
+
+    pub fn get_root(&self) -> &Path {
+        &self.layout.root
+    }
+
+    pub fn get_description_path(&self) -> PathBuf {
+        self.get_root().join("cluster.json")
+    }
+
+    pub fn get_executor_config_path(&self, name: &str) -> PathBuf {
+        self.layout.get_executor_config_path(name)
+    }
+
+    /// Its endpoints reach the executors directly.
+    pub fn get_client_config_path(&self) -> PathBuf {
+        self.layout.get_client_config_path(TOKEN_NAME)
+    }
+
+    /// Its endpoints pass through the emulator with the delays of `region`.
+    pub fn get_regional_client_config_path(&self, region: &str) -> PathBuf {
+        self.get_client_config_path().with_file_name(format!("client-{region}.toml"))
+    }
+
+    pub fn get_ledger_directory(&self) -> PathBuf {
+        self.get_root().join("ledger")
+    }
+
+    pub fn get_log_path(&self, process_name: &str) -> PathBuf {
+        self.get_root().join("logs").join(format!("{process_name}.log"))
+    }
+
+    pub fn get_shim_directory(&self, name: &str) -> PathBuf {
+        self.get_root().join("shim").join(name)
+    }
+
+    pub fn get_snapshots_directory(&self) -> PathBuf {
+        self.get_root().join("snapshots")
+    }
+
+    /// Creates the directory if it is missing, and keeps other supervisors out until the result is dropped.
+    pub fn lock_exclusively(&self) -> Result<File> {
+        let root = self.get_root();
+        fs::create_dir_all(root.join("logs")).with_context(|| format!("cannot create data_dir={}", root.display()))?;
+        let lock = File::open(root)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another cluster is running in data_dir={}", root.display()),
+            result => Ok(result.map(|()| lock)?),
+        }
+    }
+
+    /// Returns the topology of the cluster in this directory, if there is one.
+    pub fn find_topology(&self) -> Result<Option<Topology>> {
+        if !self.get_client_config_path().exists() {
+            return Ok(None);
+        }
+        let client = ClientConfig::load(&self.get_client_config_path())?;
+        Ok(Some(ExecutorConfig::load(&self.get_executor_config_path(&client.endpoints[0].name))?.topology))
+    }
+
+    /// Creates the cluster unless it exists, and points its configuration at `network`.
+    pub fn provision_cluster(&self, options: &ClusterOptions, network: &NetworkLayout) -> Result<Vec<ExecutorConfig>> {
+        match self.find_topology()? {
+            Some(existing) => ensure!(
+                existing == options.topology,
+                "topology={} differs from the topology {} of the cluster in data_dir={}",
+                options.topology.get_name(),
+                existing.get_name(),
+                self.get_root().display(),
+            ),
+            None => self.create_cluster(options, network)?,
+        }
+        let names = options.topology.get_executor_names();
+        let configs = (0..names.len()).map(|index| self.update_executor_config(&names[index], index, network));
+        let configs = configs.collect::<Result<Vec<_>>>()?;
+        self.update_client_configs(&options.topology, network)?;
+        Ok(configs)
+    }
+
+    fn create_cluster(&self, options: &ClusterOptions, network: &NetworkLayout) -> Result<()> {
+        let mut plan = ClusterPlan::new(options.topology.clone(), network.executors.clone());
+        plan.settings = options.settings.clone();
+        plan.limits = quorate_simulated_ledger::market::get_testbed_limits();
+        let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
+        plan.tokens.push(TokenGrant { name: TOKEN_NAME.into(), scopes: Scope::ALL.into(), max_requests_per_s });
+        let cluster = initialize_cluster(&plan, self.get_root())?;
+        if options.preloaded_intent_count > 0 {
+            super::preload::preload_intents(&cluster.configs, options.preloaded_intent_count)?;
+        }
+        Ok(())
+    }
+
+    fn update_executor_config(&self, name: &str, index: usize, network: &NetworkLayout) -> Result<ExecutorConfig> {
+        let path = self.get_executor_config_path(name);
+        let existing = ExecutorConfig::load(&path)?;
+        let plan = &network.executors[index];
+        let data_dir = self.layout.get_data_directory(name);
+        let mut config = ExecutorConfig { listen: plan.listen, ledger: plan.ledger, data_dir, ..existing.clone() };
+        for ((member, route), peer) in config.executors.iter_mut().zip(&plan.routes).zip(&network.executors) {
+            (member.peer_address, member.catch_up_address) = (route.peer, route.catch_up);
+            member.api_url.clone_from(&peer.api_url);
+        }
+        if config != existing {
+            config.save(&path)?;
+        }
+        Ok(config)
+    }
+
+    fn update_client_configs(&self, topology: &Topology, network: &NetworkLayout) -> Result<()> {
+        let mut config = ClientConfig::load(&self.get_client_config_path())?;
+        for (endpoint, executor) in config.endpoints.iter_mut().zip(&network.executors) {
+            endpoint.url.clone_from(&executor.api_url);
+        }
+        config.save(&self.get_client_config_path())?;
+        for (region, addresses) in topology.get_region_names().zip(&network.client_addresses) {
+            config.region = Some(region.to_owned());
+            for (endpoint, address) in config.endpoints.iter_mut().zip(addresses) {
+                endpoint.url = format!("http://{address}");
+            }
+            config.save(&self.get_regional_client_config_path(region))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! A cluster of processes on this machine: the ledger, the network emulator and the executors.
+
+mod cpu_plan;
+mod description;
+mod directory;
+mod injection;
+mod options;
+mod preload;
+mod readiness;
+mod rollback;
+mod supervisor;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crate::emulator::{Lateness, TrafficClass};
+use anyhow::{Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
+use quorate_config::{ClientConfig, ExecutorConfig, Topology};
+use quorate_protocol::{ExecutorIndex, ExecutorSet};
+use quorate_shim::ignore_missing;
+
+pub use cpu_plan::CpuPlan;
+pub use description::{ClusterDescription, ExecutorDescription, LedgerDescription};
+pub(crate) use directory::ClusterDirectory;
+pub use options::ClusterOptions;
+use supervisor::{Supervisor, resolve_program};
+pub use usage::{ProcessRole, ProcessUsage};
+
+use crate::active_fault::{FaultId, resolve_names};
+use crate::fault::Fault;
+use crate::network::{NetworkCounters, NetworkLayout};
+use crate::timeline::TimelineEvent;
+
+const REAPING_INTERVAL: Duration = Duration::from_millis(25);
+/// The peak memory of a process that exits by itself is as of the last sample.
+const REAPINGS_PER_MEMORY_SAMPLE: u64 = 40;
+
+/// A running cluster. All methods block, and any thread may call them. Dropping it stops every process, and so does
+/// the death of the process that owns it. The directory stays.
+pub struct LocalCluster {
+    supervisor: Arc<Mutex<Supervisor>>,
+    directory: ClusterDirectory,
+    configs: Vec<ExecutorConfig>,
+    snapshot_lock: Mutex<()>,
+    _directory_lock: File,
+}
+
+impl LocalCluster {
+    /// Creates or resumes the cluster and starts its processes. The executors are still recovering when it returns.
+    pub fn start(options: ClusterOptions) -> Result<Self> {
+        let fraction = options.input_skew_fraction;
+        ensure!((0.0..=1.0).contains(&fraction), "invalid input_skew_fraction={fraction}, expected 0 to 1");
+        let directory = ClusterDirectory::new(&options.directory)?;
+        let directory_lock = directory.lock_exclusively()?;
+        ignore_missing(fs::remove_file(directory.get_description_path()))?;
+        let network = NetworkLayout::allocate(&options.topology, directory.get_root(), options.seed)?;
+        let configs = directory.provision_cluster(&options, &network)?;
+        let supervisor = Arc::new(Mutex::new(Supervisor::new(options, directory.clone(), network, &configs)?));
+        let cluster =
+            Self { supervisor, directory, configs, snapshot_lock: Mutex::new(()), _directory_lock: directory_lock };
+        cluster.lock_supervisor().start_processes()?;
+        let supervisor = Arc::downgrade(&cluster.supervisor);
+        std::thread::Builder::new().name("reaper".into()).spawn(move || run_reaper(&supervisor))?;
+        Ok(cluster)
+    }
+
+    fn lock_supervisor(&self) -> MutexGuard<'_, Supervisor> {
+        self.supervisor.lock()
+    }
+
+    pub fn get_topology(&self) -> &Topology {
+        &self.configs[0].topology
+    }
+
+    pub fn get_executor_config(&self, index: ExecutorIndex) -> &ExecutorConfig {
+        &self.configs[index]
+    }
+
+    pub fn get_ledger_directory(&self) -> PathBuf {
+        self.directory.get_ledger_directory()
+    }
+
+    /// Returns the configuration of a client in that region. Its endpoints, in executor order, pass the emulator.
+    pub fn get_client_config(&self, region_index: usize) -> Result<ClientConfig> {
+        let region = self.get_topology().get_region_name(region_index);
+        Ok(ClientConfig::load(&self.directory.get_regional_client_config_path(region))?)
+    }
+
+    pub fn get_description(&self) -> ClusterDescription {
+        self.lock_supervisor().describe_cluster()
+    }
+
+    /// Writes `cluster.json`, and keeps it current until the shutdown removes it.
+    pub fn publish_description(&self) -> Result<()> {
+        let mut supervisor = self.lock_supervisor();
+        supervisor.is_description_published = true;
+        supervisor.update_description()
+    }
+
+    /// Returns once the fault is in effect. A rollback needs an earlier [`Self::take_snapshot`].
+    pub fn apply_fault(&self, fault: &Fault) -> Result<FaultId> {
+        self.lock_supervisor().apply_fault(fault)
+    }
+
+    /// Restarts the executors that the fault took down, without waiting until they are ready. It does nothing if the
+    /// fault is no longer active.
+    pub fn undo_fault(&self, id: FaultId) -> Result<()> {
+        self.lock_supervisor().undo_fault(id)
+    }
+
+    /// Undoes the faults of `targets` and restarts those that are down, whatever the reason. Without targets, it undoes
+    /// every fault and restarts the ledger too. It does not wait until they are ready.
+    pub fn heal(&self, targets: &[String]) -> Result<()> {
+        self.lock_supervisor().heal_executors(self.resolve_targets(targets)?)
+    }
+
+    /// Sets the program with which `targets`, or all executors, start from now on.
+    pub fn set_executor_program(&self, targets: &[String], program: &Path) -> Result<()> {
+        let executors = self.resolve_targets(targets)?.unwrap_or(self.get_topology().get_all_executors());
+        let (program, mut supervisor) = (resolve_program(program)?, self.lock_supervisor());
+        executors.iter().for_each(|index| supervisor.executors[index].program.clone_from(&program));
+        Ok(())
+    }
+
+    fn resolve_targets(&self, targets: &[String]) -> Result<Option<ExecutorSet>> {
+        (!targets.is_empty()).then(|| resolve_names(self.get_topology(), "targets", targets)).transpose()
+    }
+
+    /// Returns the events in the order in which they finished.
+    pub fn get_timeline(&self) -> Vec<TimelineEvent> {
+        self.lock_supervisor().timeline.events.clone()
+    }
+
+    /// Returns an error that quotes the emulator's log if it has exited. Nothing restarts it.
+    pub fn check_emulator(&self) -> Result<()> {
+        let emulator = &self.lock_supervisor().emulator;
+        if emulator.is_running() { Ok(()) } else { Err(emulator.create_error("has exited")) }
+    }
+
+    /// It fails after the shutdown.
+    pub fn get_network_counters(&self) -> Result<NetworkCounters> {
+        let mut supervisor = self.lock_supervisor();
+        let counters = supervisor.get_emulator_control()?.get_counters()?;
+        Ok(NetworkCounters::sum_paths(self.get_topology(), &supervisor.network.roles, &counters))
+    }
+
+    /// Returns how late the emulator's deliveries were since the previous call. It fails after the shutdown.
+    pub fn take_lateness(&self) -> Result<BTreeMap<TrafficClass, Lateness>> {
+        self.lock_supervisor().get_emulator_control()?.take_lateness()
+    }
+
+    /// Stops every process. The ledger's directory is complete afterwards.
+    pub fn shutdown(&self) -> Result<()> {
+        self.lock_supervisor().stop_processes()
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.shutdown() {
+            tracing::error!("cannot shut the cluster down: {error:#}");
+        }
+    }
+}
+
+/// Runs until the cluster is dropped.
+fn run_reaper(supervisor: &Weak<Mutex<Supervisor>>) {
+    for iteration in 0_u64.. {
+        std::thread::sleep(REAPING_INTERVAL);
+        let Some(supervisor) = supervisor.upgrade() else { return };
+        let mut supervisor = supervisor.lock();
+        if let Err(error) = supervisor.reap_processes() {
+            tracing::error!("cannot reap processes: {error:#}");
+        }
+        if iteration.is_multiple_of(REAPINGS_PER_MEMORY_SAMPLE) {
+            supervisor.sample_processes();
+        }
+    }
+}

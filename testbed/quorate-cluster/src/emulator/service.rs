@@ -1,0 +1,176 @@
+//! Binds the ports of a plan and runs the relay threads.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, ensure};
+use mio::Waker;
+use quorate_scheduling::{Placement, disable_timer_slack, get_process_cpu_count, place_thread};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::emulator::datagram::{DatagramRelay, Route};
+use crate::emulator::lateness::{Lateness, LatenessRecorder, take_lateness};
+use crate::emulator::path::{Path, PathCounters};
+use crate::emulator::plan::{Conditions, Plan, TrafficClass};
+use crate::emulator::poller::Poller;
+use crate::emulator::socket::bind_datagram_socket;
+use crate::emulator::stream::{Acceptor, StreamRelay, StreamRelayHandle, StreamRoute};
+use crate::emulator::worker::Worker;
+
+/// A running emulator. Dropping it stops its threads and closes its ports.
+#[derive(Default)]
+pub struct Emulator {
+    paths: Vec<Arc<Path>>,
+    stream_relays: Vec<StreamRelayHandle>,
+    recorders: Vec<LatenessRecorder>,
+    is_stopping: Arc<AtomicBool>,
+    wakers: Vec<Arc<Waker>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// Returns one per CPU of the process, or else an eighth of the machine's CPUs. Fewer threads wake less often in total;
+/// more work off the backlog after a stall sooner.
+fn get_worker_count() -> usize {
+    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) / 8;
+    get_process_cpu_count().unwrap_or_else(get_machine_share).clamp(1, 8)
+}
+
+fn bind_port(address: SocketAddr) -> Result<Arc<UdpSocket>> {
+    ensure!(address.is_ipv4(), "invalid plan: relay_address={address}, expected an IPv4 address");
+    Ok(Arc::new(bind_datagram_socket(address).with_context(|| format!("cannot bind UDP relay_address={address}"))?))
+}
+
+impl Emulator {
+    /// Returns once every port of `plan` is bound. It turns off transparent huge pages for the whole process, because
+    /// in a virtual machine the first touch of one can stall a relay thread for 10 ms.
+    pub fn start(plan: &Plan) -> Result<Self> {
+        // SAFETY: the call takes no pointers.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) };
+        let mut emulator = Self::default();
+        emulator.paths = Path::create_all(plan);
+        let mut workers =
+            (0..get_worker_count()).map(|_| emulator.create_worker(plan.seed)).collect::<io::Result<Vec<_>>>()?;
+        emulator.add_datagram_links(plan, &mut workers)?;
+        let acceptor = emulator.create_acceptor(plan)?;
+        for (index, worker) in workers.into_iter().enumerate() {
+            emulator.spawn_thread("relay-worker", Placement::Cpu(index), |is_stopping| worker.run(is_stopping))?;
+        }
+        emulator.spawn_thread("relay-acceptor", Placement::Any, |is_stopping| acceptor.run(is_stopping))?;
+        Ok(emulator)
+    }
+
+    /// Replaces the conditions of all paths. `conditions` is indexed like [`Plan::paths`].
+    pub fn set_conditions(&self, conditions: &[Conditions]) -> Result<()> {
+        let (count, path_count) = (conditions.len(), self.paths.len());
+        ensure!(count == path_count, "invalid conditions: count={count}, expected path_count={path_count}");
+        self.paths.iter().zip(conditions).for_each(|(path, conditions)| path.set_conditions(*conditions));
+        Ok(self.stream_relays.iter().try_for_each(StreamRelayHandle::reload_conditions)?)
+    }
+
+    /// Returns the counters, indexed like [`Plan::paths`].
+    pub fn get_counters(&self) -> Vec<PathCounters> {
+        self.paths.iter().map(|path| path.get_counters()).collect()
+    }
+
+    /// Returns the lateness of the deliveries since the previous call.
+    pub fn take_lateness(&self) -> BTreeMap<TrafficClass, Lateness> {
+        take_lateness(&self.recorders)
+    }
+
+    /// Distributes the ports over `workers` in turn.
+    fn add_datagram_links(&self, plan: &Plan, workers: &mut [Worker]) -> Result<()> {
+        let mut worker_indexes = (0..workers.len()).cycle();
+        let mut select_worker_index = || worker_indexes.next().expect("there is at least one worker");
+        for link in &plan.ledger_links {
+            let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
+            datagrams.add_ledger_port(bind_port(link.relay_address)?, link, &self.paths, poller)?;
+        }
+        for link in &plan.peer_links {
+            let sockets = [bind_port(link.ends[0].relay_address)?, bind_port(link.ends[1].relay_address)?];
+            // Both directions use both sockets, whose state then stays in the cache of one CPU.
+            let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
+            for (from, to) in [(0, 1), (1, 0)] {
+                // A connected socket keeps its route, whose look-up is a tenth of a send.
+                sockets[to].connect(link.ends[to].node_address)?;
+                let route = Route {
+                    class: TrafficClass::Peer,
+                    socket: sockets[to].clone(),
+                    destination: None,
+                    path: self.paths[link.ends[from].path].clone(),
+                    probe_path: None,
+                };
+                datagrams.add_peer_port(sockets[from].clone(), route, poller)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn create_acceptor(&mut self, plan: &Plan) -> Result<Acceptor> {
+        let mut acceptor = Acceptor::new(self.create_poller(false)?.0, self.stream_relays.clone());
+        for link in &plan.stream_links {
+            let route = StreamRoute {
+                class: link.class,
+                server_address: link.server_address,
+                to_server_path: self.paths[link.to_server_path].clone(),
+                to_client_path: self.paths[link.to_client_path].clone(),
+            };
+            acceptor
+                .add_listener(link.relay_address, route)
+                .with_context(|| format!("cannot listen on TCP relay_address={}", link.relay_address))?;
+        }
+        Ok(acceptor)
+    }
+
+    fn create_poller(&mut self, owns_cpu: bool) -> io::Result<(Poller, Arc<Waker>)> {
+        let poller = Poller::new(owns_cpu)?;
+        let waker = Arc::new(poller.create_waker()?);
+        self.wakers.push(waker.clone());
+        Ok((poller, waker))
+    }
+
+    fn create_worker(&mut self, seed: u64) -> io::Result<Worker> {
+        let (poller, waker) = self.create_poller(get_process_cpu_count().is_some())?;
+        let lateness = LatenessRecorder::default();
+        let mut random = SmallRng::seed_from_u64(seed.rotate_left(8) ^ self.wakers.len() as u64);
+        let (streams, handle) = StreamRelay::new(waker, SmallRng::from_rng(&mut random), lateness.clone());
+        self.stream_relays.push(handle);
+        self.recorders.push(lateness.clone());
+        Ok(Worker { poller, datagrams: DatagramRelay::new(random, lateness), streams })
+    }
+
+    /// A failure of `run` aborts the process: an emulator that lost some links would falsify every measurement.
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        placement: Placement,
+        run: impl FnOnce(&AtomicBool) -> io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let is_stopping = self.is_stopping.clone();
+        self.threads.push(std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            disable_timer_slack();
+            place_thread(placement);
+            if let Err(error) = run(&is_stopping) {
+                tracing::error!(%error, "a relay thread failed");
+                std::process::abort();
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        for waker in &self.wakers {
+            waker.wake().expect("a write to an open eventfd succeeds");
+        }
+        for thread in self.threads.drain(..) {
+            thread.join().expect("a relay thread panicked");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! A local quorate cluster behind a network emulator, with fault injection. See `docs/testbed.md`.
+
+mod active_fault;
+mod cluster;
+pub mod dev;
+pub mod emulator;
+mod fault;
+mod network;
+mod process;
+mod timeline;
+
+pub use crate::emulator::{Lateness, TrafficClass};
+pub use active_fault::{FaultId, check_fault};
+pub use cluster::{
+    ClusterDescription, ClusterOptions, CpuPlan, ExecutorDescription, LedgerDescription, LocalCluster, ProcessRole,
+    ProcessUsage,
+};
+pub use fault::{Fault, FaultKind, ScheduledFault};
+pub use network::NetworkCounters;
+pub use process::{launch_program, raise_open_file_limit};
+pub use timeline::{TimelineEvent, TimelineEventKind};

@@ -1,0 +1,147 @@
+//! Gives every process its ports, and routes every link through the emulator.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use crate::emulator::{
+    LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
+};
+use anyhow::Result;
+use quorate_config::{ExecutorAddresses, ExecutorPlan, LedgerAddresses, Topology};
+use quorate_protocol::{ExecutorIndex, MAX_EXECUTOR_COUNT};
+
+use super::{LedgerTraffic, Node, PathRole};
+
+pub struct NetworkLayout {
+    pub plan: Plan,
+    /// Indexed like the plan's paths.
+    pub roles: Vec<PathRole>,
+    pub executors: Vec<ExecutorPlan>,
+    /// Where the ledger itself listens.
+    pub ledger: LedgerAddresses,
+    pub ledger_rpc_address: SocketAddr,
+    /// By region index and executor index: where that region's clients reach that executor.
+    pub client_addresses: Vec<Vec<SocketAddr>>,
+    topology: Topology,
+    ports: PortAllocator,
+}
+
+impl NetworkLayout {
+    /// The ports stay reserved until the layout is dropped.
+    pub fn allocate(topology: &Topology, directory: &Path, seed: u64) -> Result<Self> {
+        let mut ports = PortAllocator::new(directory);
+        let mut allocate = || ports.allocate_address();
+        let ledger_rpc_address = allocate()?;
+        let ledger = LedgerAddresses { submission_address: allocate()?, feed_address: allocate()? };
+        let listen_addresses = (0..topology.get_executor_count())
+            .map(|_| Ok(ExecutorAddresses { peer: allocate()?, catch_up: allocate()?, api: allocate()? }))
+            .collect::<Result<Vec<_>>>()?;
+        let create_executor = |listen: &ExecutorAddresses| ExecutorPlan {
+            listen: *listen,
+            routes: listen_addresses.clone(),
+            ledger,
+            api_url: format!("http://{}", listen.api),
+            remote_data_dir: None,
+        };
+        let mut layout = Self {
+            plan: Plan { seed, ..Plan::default() },
+            roles: Vec::new(),
+            executors: listen_addresses.iter().map(create_executor).collect(),
+            ledger,
+            ledger_rpc_address,
+            client_addresses: vec![Vec::new(); topology.get_region_count()],
+            topology: topology.clone(),
+            ports,
+        };
+        for executor in 0..topology.get_executor_count() {
+            layout.add_ledger_links(executor)?;
+            (0..executor).try_for_each(|peer| layout.add_peer_links(executor, peer))?;
+        }
+        for region_index in 0..topology.get_region_count() {
+            (0..topology.get_executor_count())
+                .try_for_each(|executor| layout.add_client_link(region_index, executor))?;
+        }
+        Ok(layout)
+    }
+
+    fn add_path(&mut self, role: PathRole) -> PathIndex {
+        let topology = &self.topology;
+        let delay_ms = match (role, role.get_nodes()) {
+            (PathRole::Ledger { executor, .. }, _) => topology.get_ledger_delay_ms(executor),
+            (_, nodes) => {
+                let [from, to] =
+                    nodes.expect("only ledger paths have no nodes").map(|node| node.get_region_index(topology));
+                topology.get_region_delay_ms(from, to)
+            }
+        };
+        // Only executors have a bandwidth cap, so all other senders can share one index.
+        let sender_index = match role.get_nodes() {
+            Some([Node::Executor(executor), _]) => executor,
+            _ => MAX_EXECUTOR_COUNT,
+        };
+        self.roles.push(role);
+        self.plan.add_path(PathPlan { delay_us: (delay_ms * 1000.0).round() as u64, sender_index })
+    }
+
+    /// `roles` are the path to the server and the path back. Returns the address to which clients connect.
+    fn add_stream_link(
+        &mut self,
+        class: TrafficClass,
+        server_address: SocketAddr,
+        roles: [PathRole; 2],
+    ) -> Result<SocketAddr> {
+        let relay_address = self.ports.allocate_address()?;
+        let [to_server_path, to_client_path] = roles.map(|role| self.add_path(role));
+        self.plan.stream_links.push(StreamLink {
+            class,
+            relay_address,
+            server_address,
+            to_server_path,
+            to_client_path,
+        });
+        Ok(relay_address)
+    }
+
+    fn add_ledger_links(&mut self, executor: ExecutorIndex) -> Result<()> {
+        use LedgerTraffic::{Feed, Pings, Pongs, Receipts, Submissions, Subscriptions};
+        let create_role = |traffic| PathRole::Ledger { executor, traffic };
+        let link = LedgerLink {
+            relay_address: self.ports.allocate_address()?,
+            ledger_address: self.ledger.submission_address,
+            submission_path: self.add_path(create_role(Submissions)),
+            receipt_path: self.add_path(create_role(Receipts)),
+            ping_path: self.add_path(create_role(Pings)),
+            pong_path: self.add_path(create_role(Pongs)),
+        };
+        let feed_roles = [Subscriptions, Feed].map(create_role);
+        let feed_address = self.add_stream_link(TrafficClass::Feed, self.ledger.feed_address, feed_roles)?;
+        self.executors[executor].ledger = LedgerAddresses { submission_address: link.relay_address, feed_address };
+        self.plan.ledger_links.push(link);
+        Ok(())
+    }
+
+    fn add_peer_links(&mut self, first: ExecutorIndex, second: ExecutorIndex) -> Result<()> {
+        let ends = [self.add_peer_direction(first, second)?, self.add_peer_direction(second, first)?];
+        self.plan.peer_links.push(PeerLink { ends });
+        Ok(())
+    }
+
+    /// Sets the addresses at which `from` reaches `to`.
+    fn add_peer_direction(&mut self, from: ExecutorIndex, to: ExecutorIndex) -> Result<PeerLinkEnd> {
+        let roles = [PathRole::CatchUp { from, to }, PathRole::CatchUp { from: to, to: from }];
+        let catch_up = self.add_stream_link(TrafficClass::CatchUp, self.executors[to].listen.catch_up, roles)?;
+        let relay_address = self.ports.allocate_address()?;
+        let route = &mut self.executors[from].routes[to];
+        (route.peer, route.catch_up) = (relay_address, catch_up);
+        let node_address = self.executors[from].listen.peer;
+        Ok(PeerLinkEnd { node_address, relay_address, path: self.add_path(PathRole::Peer { from, to }) })
+    }
+
+    fn add_client_link(&mut self, region_index: usize, executor: ExecutorIndex) -> Result<()> {
+        let (clients, server) = (Node::Clients(region_index), Node::Executor(executor));
+        let roles = [PathRole::Client { from: clients, to: server }, PathRole::Client { from: server, to: clients }];
+        let address = self.add_stream_link(TrafficClass::Client, self.executors[executor].listen.api, roles)?;
+        self.client_addresses[region_index].push(address);
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! Starts and stops the threads of a ledger.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::sync_channel;
+use std::thread::JoinHandle;
+
+use crate::market::Market;
+use anyhow::{Context, Result, anyhow};
+use quorate_ledger::{DatagramSocket, LedgerAddresses};
+use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Notify, watch};
+
+use crate::pipeline::body_writer::run_body_writer;
+use crate::pipeline::committer::Committer;
+use crate::pipeline::publisher::{Publication, Publisher};
+use crate::pipeline::receiver::run_receiver;
+use crate::pipeline::verifier::{VerifiedDigests, run_verifier};
+use crate::pipeline::{BatchSender, MAX_QUEUED_BATCH_COUNT};
+use crate::recovery::{DirectoryLock, RecoveredLedger, recover_ledger};
+use crate::settings::LedgerSettings;
+use crate::store::{BodyWriter, Genesis, History};
+use crate::{feed, rpc};
+
+const MAX_QUEUED_SLOT_COUNT: usize = 4;
+const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+
+/// What the feed and JSON-RPC read.
+pub(crate) struct LedgerView {
+    pub genesis: Genesis,
+    pub market: Arc<Market>,
+    pub history: Arc<History>,
+    pub updates: watch::Receiver<Publication>,
+    pub blocks: watch::Receiver<Publication>,
+}
+
+/// A running ledger. Dropping it stops it.
+pub struct Ledger {
+    addresses: LedgerAddresses,
+    rpc_address: SocketAddr,
+    runtime: Option<Runtime>,
+    threads: Vec<JoinHandle<Result<()>>>,
+    is_stopping: Arc<AtomicBool>,
+    thread_exit: Arc<Notify>,
+    _lock: DirectoryLock,
+}
+
+impl Ledger {
+    /// Creates or recovers the data directory, and returns once all three ports serve.
+    pub fn start(settings: &LedgerSettings) -> Result<Self> {
+        settings.validate()?;
+        let RecoveredLedger { lock, genesis, market, log, index, admission, open_block } = recover_ledger(settings)?;
+        let slot = index.get_slot_count() - 1;
+        let transaction_count = index.get_last_entry().transaction_count + open_block.len() as u64;
+        let market = Arc::new(market);
+        let history = Arc::new(History::open(&settings.data_directory, log.get_end_offset(), transaction_count)?);
+        let body_writer = BodyWriter::open(&settings.data_directory, settings.body_limit_bytes, transaction_count)?;
+
+        let socket = DatagramSocket::bind(settings.submission_address)
+            .with_context(|| format!("cannot bind submission_address={}", settings.submission_address))?;
+        let socket = Arc::new(socket);
+        let feed_listener = bind_listener("feed_address", settings.feed_address)?;
+        let rpc_listener = bind_listener("rpc_address", settings.rpc_address)?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(2)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .thread_name("ledger-server")
+            .enable_all()
+            .build()?;
+        let runtime_handle = runtime.handle().clone();
+        let mut ledger = Self {
+            addresses: LedgerAddresses {
+                submission: socket.get_socket().local_addr()?,
+                feed: feed_listener.local_addr()?,
+            },
+            rpc_address: rpc_listener.local_addr()?,
+            runtime: Some(runtime),
+            threads: Vec::new(),
+            is_stopping: Arc::default(),
+            thread_exit: Arc::default(),
+            _lock: lock,
+        };
+
+        let (batch_sender, verifier_queues, verified_batches) = BatchSender::create_queues(settings.verifier_count);
+        let (ended_slots, ended_slot_receiver) = sync_channel(MAX_QUEUED_SLOT_COUNT);
+        let (accepted_bodies, body_receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
+        let newest_slot = Arc::new(AtomicU64::new(slot));
+        let publisher = Publisher {
+            market: market.clone(),
+            history: history.clone(),
+            index,
+            newest_slot: newest_slot.clone(),
+            updates: watch::Sender::new(Publication { slot, frame: None }),
+            blocks: watch::Sender::new(Publication { slot, frame: None }),
+        };
+        let view = Arc::new(LedgerView {
+            genesis,
+            market: market.clone(),
+            history: history.clone(),
+            updates: publisher.updates.subscribe(),
+            blocks: publisher.blocks.subscribe(),
+        });
+        let committer = Committer {
+            market,
+            history: history.clone(),
+            socket: socket.clone(),
+            log,
+            admission,
+            open_block,
+            transaction_count,
+            slot_duration: settings.slot_duration,
+            sync_interval: settings.sync_interval,
+            ended_slots,
+            accepted_bodies,
+        };
+        ledger.spawn_thread("ledger-publish", Placement::Cpu(1), move || publisher.run(ended_slot_receiver))?;
+        ledger.spawn_thread("ledger-bodies", Placement::Cpu(1), move || {
+            run_body_writer(body_writer, &history, body_receiver)
+        })?;
+        ledger.spawn_thread("ledger-commit", Placement::LastCpu, move || committer.run(verified_batches))?;
+        let verified_digests = Arc::new(VerifiedDigests::default());
+        for (index, queue) in verifier_queues.into_iter().enumerate() {
+            let verified_digests = verified_digests.clone();
+            // A spare verifier gets a batch only while all earlier ones are busy.
+            let is_spare = get_process_cpu_count().is_some_and(|cpu_count| index >= cpu_count);
+            let placement = if is_spare { Placement::Idle } else { Placement::Cpu(index) };
+            ledger.spawn_thread("ledger-verify", placement, move || run_verifier(queue, &verified_digests))?;
+        }
+        let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
+        ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {
+            run_receiver(&socket, datagram_batch_sender, &newest_slot, &is_stopping)
+        })?;
+
+        let _runtime_context = runtime_handle.enter();
+        tokio::spawn(feed::serve_feed(TcpListener::from_std(feed_listener)?, view.clone()));
+        tokio::spawn(rpc::serve_rpc(TcpListener::from_std(rpc_listener)?, view, batch_sender));
+        tracing::info!(
+            newest_slot = slot,
+            transaction_count,
+            submission_address = %ledger.addresses.submission,
+            feed_address = %ledger.addresses.feed,
+            rpc_address = %ledger.rpc_address,
+            "ledger started"
+        );
+        Ok(ledger)
+    }
+
+    pub fn get_addresses(&self) -> LedgerAddresses {
+        self.addresses
+    }
+
+    pub fn get_rpc_address(&self) -> SocketAddr {
+        self.rpc_address
+    }
+
+    /// Serves until SIGINT, SIGTERM or a failure, and then stops.
+    pub fn run_until_signal(self) -> Result<()> {
+        self.runtime.as_ref().expect("the ledger is running").block_on(async {
+            let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+                () = self.thread_exit.notified() => {}
+            }
+            std::io::Result::Ok(())
+        })?;
+        self.stop()
+    }
+
+    /// Records everything already received, and returns the first failure of a thread. The open slot stays open.
+    pub fn stop(mut self) -> Result<()> {
+        self.join_threads()
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        placement: Placement,
+        run: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let thread_exit = self.thread_exit.clone();
+        self.threads.push(std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            place_thread(placement);
+            let result = run();
+            thread_exit.notify_one();
+            result
+        })?);
+        Ok(())
+    }
+
+    fn join_threads(&mut self) -> Result<()> {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+        let join_thread = |thread: JoinHandle<_>| thread.join().unwrap_or_else(|_| Err(anyhow!("a thread panicked")));
+        self.threads.drain(..).map(join_thread).collect::<Vec<_>>().into_iter().collect()
+    }
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        if let Err(error) = self.join_threads() {
+            tracing::error!("the ledger failed: {error:#}");
+        }
+    }
+}
+
+fn bind_listener(name: &str, address: SocketAddr) -> Result<std::net::TcpListener> {
+    let listener = std::net::TcpListener::bind(address).with_context(|| format!("cannot bind {name}={address}"))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}

@@ -1,0 +1,15 @@
+//! The simulated ledger. `docs/ledger.md` describes its rules, ports and files.
+
+mod admission;
+mod feed;
+mod ledger;
+pub mod market;
+mod pipeline;
+mod recovery;
+mod rpc;
+pub mod settings;
+pub mod store;
+
+pub use ledger::Ledger;
+pub use settings::LedgerSettings;
+pub use store::{Arrival, ArrivalReader, Genesis, LedgerRecords, RPC_SENDER_INDEX};

@@ -1,0 +1,169 @@
+//! Decides each verdict, keeps the slot clock, and syncs the log before any receipt or block is sent.
+//!
+//! One thread does all three, so a verdict's slot is the slot of the frame that records it, and a block is exactly the
+//! accepted arrivals of its frames.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
+
+use crate::market::Market;
+use anyhow::{Context, Result};
+use quinn_udp::RecvMeta;
+use quorate_ledger::wire::{Datagram, MAX_RECEIPT_COUNT};
+use quorate_ledger::{Block, BlockEntry, DatagramSocket, Receipt, Verdict, get_unix_time_ns};
+
+use super::body_writer::AcceptedBodies;
+use super::publisher::EndedSlot;
+use super::{CheckedSubmission, ReplyTarget, VerifiedBatch};
+use crate::admission::Admission;
+use crate::store::{History, LogFrame, LogWriter};
+
+/// Bounds the size of a frame, and so the time for which a backlog can delay the end of a slot.
+const MAX_FRAME_ARRIVAL_COUNT: usize = 8192;
+
+pub struct Committer {
+    pub market: Arc<Market>,
+    pub history: Arc<History>,
+    pub socket: Arc<DatagramSocket>,
+    pub log: LogWriter,
+    pub admission: Admission,
+    pub open_block: Vec<BlockEntry>,
+    pub transaction_count: u64,
+    pub slot_duration: Duration,
+    pub sync_interval: Duration,
+    pub ended_slots: SyncSender<EndedSlot>,
+    pub accepted_bodies: SyncSender<AcceptedBodies>,
+}
+
+/// What one sync makes durable, and what waits for it.
+#[derive(Default)]
+struct Commit {
+    frame: LogFrame,
+    /// One per arrival of `frame`.
+    reply_targets: Vec<ReplyTarget>,
+    bodies: Vec<AcceptedBodies>,
+}
+
+/// Yields verified batches in the order of arrival.
+struct OrderedBatches {
+    queue: Receiver<Receiver<VerifiedBatch>>,
+    head: Option<Receiver<VerifiedBatch>>,
+}
+
+impl OrderedBatches {
+    fn receive_batch(&mut self, deadline: Instant) -> Result<VerifiedBatch, RecvTimeoutError> {
+        let get_timeout = || deadline.saturating_duration_since(Instant::now());
+        let head = match &mut self.head {
+            Some(head) => head,
+            empty => empty.insert(self.queue.recv_timeout(get_timeout())?),
+        };
+        let batch = head.recv_timeout(get_timeout())?;
+        self.head = None;
+        Ok(batch)
+    }
+}
+
+impl Committer {
+    /// Runs until `queue` is closed and drained, or a write fails.
+    pub fn run(mut self, queue: Receiver<Receiver<VerifiedBatch>>) -> Result<()> {
+        let mut batches = OrderedBatches { queue, head: None };
+        let mut commit = Commit::default();
+        let mut slot_ends_at = Instant::now() + self.slot_duration;
+        let mut next_sync_at = Instant::now();
+        loop {
+            match batches.receive_batch(slot_ends_at) {
+                Ok(batch) => {
+                    // One sleep instead of one wake-up per batch.
+                    std::thread::sleep(next_sync_at.min(slot_ends_at).saturating_duration_since(Instant::now()));
+                    self.judge_batch(batch, &mut commit);
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            let now = Instant::now();
+            while commit.frame.arrivals.len() < MAX_FRAME_ARRIVAL_COUNT
+                && let Ok(batch) = batches.receive_batch(now)
+            {
+                self.judge_batch(batch, &mut commit);
+            }
+            let is_slot_end = now >= slot_ends_at;
+            if is_slot_end {
+                // After a stall, later slots shift: none is skipped, and none is shorter than half its length.
+                slot_ends_at = (slot_ends_at + self.slot_duration).max(now + self.slot_duration / 2);
+            }
+            next_sync_at = now + self.sync_interval;
+            self.commit_frame(&mut commit, is_slot_end)?;
+        }
+    }
+
+    fn judge_batch(&mut self, VerifiedBatch { batch, submissions }: VerifiedBatch, commit: &mut Commit) {
+        let first_ordinal = self.transaction_count;
+        let mut byte_ranges = Vec::with_capacity(submissions.len());
+        for (entry, CheckedSubmission { mut arrival, blockhash }) in batch.entries.into_iter().zip(submissions) {
+            if let Some(blockhash) = blockhash {
+                arrival.reference_slot = self.admission.find_reference_slot(&blockhash);
+                arrival.verdict = self.admission.admit_transaction(&arrival.signature, arrival.reference_slot);
+            }
+            if arrival.verdict.is_accepted() {
+                self.open_block.push(arrival.to_block_entry());
+                self.transaction_count += 1;
+                byte_ranges.push(entry.byte_range);
+            }
+            commit.frame.arrivals.push(arrival);
+            commit.reply_targets.push(entry.reply_target);
+        }
+        if !byte_ranges.is_empty() {
+            commit.bodies.push(AcceptedBodies { first_ordinal, bytes: batch.bytes, byte_ranges });
+        }
+    }
+
+    /// Syncs `commit`, releases what waited for it, and leaves it empty.
+    fn commit_frame(&mut self, commit: &mut Commit, is_slot_end: bool) -> Result<()> {
+        let slot = self.admission.get_open_slot();
+        commit.frame.slot = slot;
+        commit.frame.slot_ended_at_ns = is_slot_end.then(get_unix_time_ns);
+        self.log.append_frame(&commit.frame)?;
+        self.log.sync_frames()?;
+        let log_offset = self.log.get_end_offset();
+        self.history.set_synced_log_offset(log_offset);
+
+        if let Some(ended_at_ns) = commit.frame.slot_ended_at_ns {
+            let next_block = Vec::with_capacity(self.open_block.len() * 9 / 8);
+            let block = Block { slot, transactions: std::mem::replace(&mut self.open_block, next_block) };
+            self.ended_slots.send(EndedSlot { block, log_offset, ended_at_ns }).context("the publisher stopped")?;
+        }
+        let verdicts = commit.frame.arrivals.drain(..).map(|arrival| arrival.verdict);
+        send_receipts(&self.socket, commit.reply_targets.drain(..).zip(verdicts));
+        for bodies in commit.bodies.drain(..) {
+            // A slow disk costs bodies, never receipts. The body writer reports the gap.
+            let _ = self.accepted_bodies.try_send(bodies);
+        }
+        if is_slot_end {
+            self.admission.end_slot(self.market.get_blockhash(slot));
+        }
+        Ok(())
+    }
+}
+
+/// Sends each verdict to its sender only, in as few datagrams as possible.
+fn send_receipts(socket: &DatagramSocket, replies: impl Iterator<Item = (ReplyTarget, Verdict)>) {
+    let mut receipts_by_source = hashbrown::HashMap::<_, (RecvMeta, Vec<Receipt>)>::new();
+    for (target, verdict) in replies {
+        match target {
+            ReplyTarget::Datagram { request, tag } => {
+                let entry = receipts_by_source.entry(request.addr).or_insert_with(|| (request, Vec::new()));
+                entry.1.push(Receipt { tag, verdict });
+            }
+            ReplyTarget::Rpc(sender) => _ = sender.send(verdict),
+        }
+    }
+    let mut datagram = Vec::new();
+    for (request, receipts) in receipts_by_source.values() {
+        for chunk in receipts.chunks(MAX_RECEIPT_COUNT) {
+            datagram.clear();
+            Datagram::Receipts(chunk.into()).encode(&mut datagram);
+            socket.send_reply(request, &datagram);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Publishes each ended slot: first its state update, which executors need for new pins, then its block.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::Receiver;
+
+use crate::market::Market;
+use anyhow::Result;
+use bytes::Bytes;
+use quorate_ledger::Block;
+use quorate_ledger::wire::FeedFrame;
+use quorate_protocol::Slot;
+use tokio::sync::watch;
+
+use crate::store::{History, IndexWriter};
+
+/// A slot whose last frame is synced.
+pub struct EndedSlot {
+    pub block: Block,
+    pub log_offset: u64,
+    pub ended_at_ns: u64,
+}
+
+/// The newest slot of a stream, with its encoded frame unless it ended before this process started.
+#[derive(Clone)]
+pub struct Publication {
+    pub slot: Slot,
+    pub frame: Option<Bytes>,
+}
+
+pub struct Publisher {
+    pub market: Arc<Market>,
+    pub history: Arc<History>,
+    pub index: IndexWriter,
+    /// The slot that pongs report. No subscriber has seen a later one.
+    pub newest_slot: Arc<AtomicU64>,
+    pub updates: watch::Sender<Publication>,
+    pub blocks: watch::Sender<Publication>,
+}
+
+pub fn encode_update(market: &Market, slot: Slot) -> Bytes {
+    FeedFrame::Update(market.get_update(slot)).encode().into()
+}
+
+impl Publisher {
+    pub fn run(mut self, ended_slots: Receiver<EndedSlot>) -> Result<()> {
+        loop {
+            let slot = self.index.get_slot_count();
+            // The update does not depend on transactions, so it is ready before the slot ends.
+            let update_frame = encode_update(&self.market, slot);
+            let Ok(EndedSlot { block, log_offset, ended_at_ns }) = ended_slots.recv() else { return Ok(()) };
+            assert_eq!(block.slot, slot, "the committer skipped a slot");
+            self.newest_slot.store(slot, Ordering::Release);
+            self.updates.send_replace(Publication { slot, frame: Some(update_frame) });
+
+            self.index.append_slot(&block.transactions, log_offset, ended_at_ns)?;
+            self.history.set_newest_slot(slot);
+            self.blocks.send_replace(Publication { slot, frame: Some(FeedFrame::Block(block).encode().into()) });
+            self.index.sync_if_due()?;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The compact record of one submission that reached the ledger.
+
+use bytes::{Buf, BufMut};
+use quorate_ledger::wire::{DecodeError, take_array};
+use quorate_ledger::{BlockEntry, Verdict};
+use quorate_protocol::{Digest, IntentKey, Signature, Slot};
+use quorate_transaction::Address;
+
+/// The sender index of a transaction that arrived through JSON-RPC.
+pub const RPC_SENDER_INDEX: u8 = u8::MAX;
+
+const FEE_PAYER_FLAG: u8 = 1;
+const MEMO_KEY_FLAG: u8 = 2;
+const REFERENCE_SLOT_FLAG: u8 = 4;
+const SLOT_BYTES: usize = 6;
+
+/// One submission, accepted or not. `signature` and `fee_payer` are zero if the transaction did not parse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// The Unix time at which the kernel received the datagram, before any queue.
+    pub arrived_at_ns: u64,
+    pub sender_index: u8,
+    pub size_bytes: u16,
+    pub digest: Digest,
+    pub signature: Signature,
+    pub fee_payer: Address,
+    /// The memo, if it is an intent key.
+    pub memo_key: Option<IntentKey>,
+    /// The slot of the transaction's blockhash, if it was within the age limit.
+    pub reference_slot: Option<Slot>,
+    pub verdict: Verdict,
+}
+
+impl Arrival {
+    pub fn to_block_entry(&self) -> BlockEntry {
+        BlockEntry { signature: self.signature, fee_payer: self.fee_payer, memo_key: self.memo_key }
+    }
+
+    /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
+    /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), memo key (16), reference slot (6).
+    pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
+        let has_fee_payer = self.fee_payer != *previous_fee_payer;
+        output.put_u8(
+            u8::from(has_fee_payer) * FEE_PAYER_FLAG
+                + u8::from(self.memo_key.is_some()) * MEMO_KEY_FLAG
+                + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG,
+        );
+        output.put_u8(self.sender_index);
+        output.put_u64_le(self.arrived_at_ns);
+        output.put_u16_le(self.size_bytes);
+        self.verdict.encode(output);
+        output.put_slice(&self.digest.0);
+        output.put_slice(&self.signature.0);
+        if has_fee_payer {
+            output.put_slice(self.fee_payer.as_ref());
+        }
+        if let Some(key) = self.memo_key {
+            output.put_slice(&key.0);
+        }
+        if let Some(slot) = self.reference_slot {
+            output.put_uint_le(slot, SLOT_BYTES);
+        }
+    }
+
+    pub(super) fn decode(input: &mut &[u8], previous_fee_payer: &Address) -> Result<Self, DecodeError> {
+        let flags = input.try_get_u8()?;
+        Ok(Self {
+            sender_index: input.try_get_u8()?,
+            arrived_at_ns: input.try_get_u64_le()?,
+            size_bytes: input.try_get_u16_le()?,
+            verdict: Verdict::decode(input)?,
+            digest: Digest(take_array(input)?),
+            signature: Signature(take_array(input)?),
+            fee_payer: match flags & FEE_PAYER_FLAG {
+                0 => *previous_fee_payer,
+                _ => Address::new_from_array(take_array(input)?),
+            },
+            memo_key: (flags & MEMO_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?,
+            reference_slot: (flags & REFERENCE_SLOT_FLAG != 0)
+                .then(|| input.try_get_uint_le(SLOT_BYTES))
+                .transpose()?,
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! The submission port and the feed.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+
+use quorate_ledger::RejectionCause::*;
+use quorate_ledger::wire::Datagram;
+use quorate_ledger::{BlockEntry, LedgerConnection, LedgerReply, StateMessage, Verdict, get_unix_time_ns};
+use quorate_protocol::Digest;
+use quorate_simulated_ledger::LedgerRecords;
+
+use crate::fixture::*;
+
+#[test]
+fn each_arrival_gets_its_verdict_and_is_recorded() {
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
+    let slot = INITIAL_SLOT + 1;
+    let valid = create_transaction(0, INITIAL_SLOT);
+    let mut forged = valid.clone();
+    *forged.last_mut().unwrap() ^= 1;
+    let cases = [
+        (valid.clone(), Verdict::Accepted { slot }),
+        (valid.clone(), Verdict::AlreadyProcessed { slot }),
+        // The signature of a landed transaction on other bytes is no duplicate.
+        (forged, Verdict::Rejected(InvalidSignature)),
+        // A second version of one intent lands.
+        (create_transaction(0, slot - 150), Verdict::Accepted { slot }),
+        (create_transaction(1, slot - 151), Verdict::Rejected(BlockhashNotFound)),
+        (create_transaction(2, slot), Verdict::Rejected(BlockhashNotFound)),
+        (valid[..100].to_vec(), Verdict::Rejected(Malformed)),
+        (Vec::new(), Verdict::Rejected(Malformed)),
+    ];
+    let sent_at_ns = get_unix_time_ns();
+    let verdicts = fixture.submit_transactions(&cases.iter().map(|case| &case.0[..]).collect::<Vec<_>>());
+    let received_at_ns = get_unix_time_ns();
+    assert_eq!(verdicts, cases.iter().map(|case| case.1).collect::<Vec<_>>());
+
+    let records = LedgerRecords::open(fixture.directory.path()).unwrap();
+    assert_eq!((records.genesis.seed, records.genesis.account_count), (SEED, ACCOUNT_COUNT));
+    assert_eq!(records.read_slot_end_times_ns().unwrap().len() as u64, slot);
+    let arrivals: Vec<_> = records.read_arrivals().unwrap().map(Result::unwrap).collect();
+    assert_eq!(arrivals.len(), cases.len());
+    for (arrival, (bytes, verdict)) in arrivals.iter().zip(&cases) {
+        assert_eq!((arrival.verdict, arrival.digest), (*verdict, Digest::from_transaction(bytes)));
+        assert_eq!((arrival.sender_index, usize::from(arrival.size_bytes)), (SENDER_INDEX, bytes.len()));
+        assert!((sent_at_ns..=received_at_ns).contains(&arrival.arrived_at_ns));
+    }
+    assert_eq!((arrivals[3].memo_key, arrivals[3].reference_slot), (Some(create_key(0)), Some(slot - 150)));
+}
+
+#[test]
+fn garbage_is_ignored_and_a_receipt_goes_only_to_its_sender() {
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(fixture.ledger.get_addresses().submission).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut oversized = Vec::new();
+    Datagram::Submission { sender_index: 0, tag: create_key(9), bytes: &[1; 1233] }.encode(&mut oversized);
+    for datagram in [&[][..], &[9; 40], &oversized[..30], &oversized] {
+        socket.send(datagram).unwrap();
+    }
+    let mut buffer = [0; 2048];
+    let length = socket.recv(&mut buffer).unwrap();
+    let Ok(Datagram::Receipts(receipts)) = Datagram::decode(&buffer[..length]) else { panic!("expected receipts") };
+    assert_eq!((receipts.len(), receipts[0].verdict), (1, Verdict::Rejected(TooLarge)));
+
+    fixture.client.send_ping();
+    let mut replies = Vec::new();
+    fixture.client.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply)).unwrap();
+    assert!(matches!(replies[..], [LedgerReply::Pong { newest_slot: INITIAL_SLOT, .. }]), "replies={replies:?}");
+}
+
+#[test]
+fn blocks_hold_exactly_the_receipts_of_their_slot_for_live_and_late_subscribers() {
+    let fixture = Fixture::start(5);
+    let live_blocks = fixture.client.subscribe_blocks(INITIAL_SLOT, TIMEOUT).unwrap();
+    let mut expected_blocks = BTreeMap::<_, Vec<_>>::new();
+    let mut indexes = 0..;
+    while expected_blocks.len() < 20 {
+        let reference_slot = fixture.get_newest_slot();
+        let batch: Vec<_> =
+            indexes.by_ref().take(70).map(|index| (index, create_transaction(index, reference_slot))).collect();
+        let verdicts = fixture.submit_transactions(&batch.iter().map(|entry| &entry.1[..]).collect::<Vec<_>>());
+        for ((index, bytes), verdict) in batch.iter().zip(verdicts) {
+            if let Verdict::Accepted { slot } = verdict {
+                expected_blocks.entry(slot).or_default().push(BlockEntry {
+                    signature: get_signature(bytes),
+                    fee_payer: create_fee_payer().get_address(),
+                    memo_key: Some(create_key(*index)),
+                });
+            }
+        }
+    }
+    let last_slot = expected_blocks.last_key_value().unwrap().0 + 2;
+    let live_blocks: Vec<_> = live_blocks.map(Result::unwrap).take_while(|block| block.slot <= last_slot).collect();
+    for block in &live_blocks {
+        assert_eq!(block.transactions, expected_blocks.remove(&block.slot).unwrap_or_default(), "slot={}", block.slot);
+    }
+    assert!(expected_blocks.is_empty());
+    assert_eq!(fixture.read_blocks(0, last_slot)[INITIAL_SLOT as usize..], live_blocks);
+}
+
+#[test]
+fn state_subscription_starts_four_slots_back_and_follows_the_market() {
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
+    let market = create_market();
+    let mut messages = fixture.client.subscribe_state(TIMEOUT).unwrap().map(Result::unwrap);
+    assert_eq!(messages.next(), Some(StateMessage::Snapshot(market.get_snapshot(INITIAL_SLOT - 4))));
+    for slot in INITIAL_SLOT - 3..=INITIAL_SLOT {
+        assert_eq!(messages.next(), Some(StateMessage::Update(market.get_update(slot))));
+    }
+
+    let fixture = Fixture::start(5);
+    let mut messages = fixture.client.subscribe_state(TIMEOUT).unwrap().map(Result::unwrap);
+    let Some(StateMessage::Snapshot(snapshot)) = messages.next() else { panic!("expected a snapshot") };
+    for slot in snapshot.slot + 1..snapshot.slot + 20 {
+        assert_eq!(messages.next(), Some(StateMessage::Update(market.get_update(slot))));
+    }
+}
