@@ -11,7 +11,7 @@ use quorate_gateway::EngineState;
 use quorate_ledger::LedgerConnection;
 use quorate_protocol::{Cluster, View};
 use quorate_scheduling::{Placement, place_thread};
-use quorate_transaction::TransactionBuilder;
+use quorate_transaction::ActiveBuilder;
 use quorate_transport::StreamEndpoint;
 use tokio::sync::watch;
 
@@ -29,7 +29,7 @@ pub type ExitSender = crossbeam_channel::Sender<anyhow::Result<()>>;
 pub struct Shared {
     pub config: ExecutorConfig,
     pub cluster: Arc<Cluster>,
-    pub builder: Arc<TransactionBuilder>,
+    pub builder: Arc<ActiveBuilder>,
     pub disk: Disk,
     pub shards: Arc<Shards>,
     pub network: Mailbox<NetworkInput>,

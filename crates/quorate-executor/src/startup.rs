@@ -12,7 +12,7 @@ use quorate_gateway::{EngineState, GatewaySettings};
 use quorate_ledger::{LedgerAddresses, RemoteLedger};
 use quorate_protocol::{Coordinator, View};
 use quorate_scheduling::{Placement, get_process_cpu_count, start_threads};
-use quorate_transaction::StrategyRegistry;
+use quorate_transaction::{ActiveBuilder, StrategyRegistry};
 use quorate_transport::{PeerNetwork, StreamEndpoint};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -40,7 +40,7 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let (exit_sender, exit_receiver) = crossbeam_channel::bounded(1);
 
-    let builder = Arc::new(config.create_transaction_builder(strategies)?);
+    let builder = Arc::new(ActiveBuilder::new(config.create_transaction_builder(strategies)?));
     let shard_count = config.settings.shard_count.unwrap_or_else(shards::get_shard_cpu_count);
     let network_cpu_index = get_process_cpu_count().unwrap_or(0).saturating_sub(2).max(1);
     let gateway_settings =

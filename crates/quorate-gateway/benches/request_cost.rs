@@ -13,7 +13,7 @@ use quorate_config::{Scope, TokenGrant, TokenSet};
 use quorate_gateway::{Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Reply, Waiter, serve};
 use quorate_protocol::{Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Request, Signature, Slot};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
-use quorate_transaction::{FeePayer, StrategyRegistry, TransactionBuilder};
+use quorate_transaction::{ActiveBuilder, FeePayer, StrategyRegistry, TransactionBuilder};
 use tokio::sync::watch;
 
 #[global_allocator]
@@ -193,7 +193,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let builder =
         TransactionBuilder::new(vec![FeePayer::generate()], 8, 150, get_testbed_limits(), StrategyRegistry::default())?;
-    let gateway = serve(settings, Arc::new(EchoEngine { batches, state }), Arc::new(builder))?;
+    let gateway = serve(settings, Arc::new(EchoEngine { batches, state }), Arc::new(ActiveBuilder::new(builder)))?;
     let url = format!("http://{}", gateway.get_local_address());
     let endpoints = vec![Endpoint { name: "local-1".into(), region: "local".into(), url }];
     let options = ClientOptions { observer: Some(timings.clone()), ..ClientOptions::new(endpoints, token) };

@@ -1,5 +1,6 @@
 //! The checks that an intent passes before it can consume its id.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -35,7 +36,7 @@ impl SlotClock {
 
 /// The state against which one batch of calls is checked.
 pub(crate) struct Admission<'a> {
-    pub builder: &'a TransactionBuilder,
+    pub builder: Arc<TransactionBuilder>,
     pub state: EngineState,
     pub time_ms: u64,
     pub slot_clock: &'a SlotClock,

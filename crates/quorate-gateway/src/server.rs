@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use quorate_config::{ConfigError, TlsIdentity};
-use quorate_transaction::TransactionBuilder;
+use quorate_transaction::ActiveBuilder;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -69,7 +69,7 @@ impl Drop for Gateway {
 pub fn serve(
     settings: GatewaySettings,
     engine: Arc<dyn Engine>,
-    builder: Arc<TransactionBuilder>,
+    builder: Arc<ActiveBuilder>,
 ) -> Result<Gateway, GatewayError> {
     let address = settings.listen_address;
     let tls_acceptor = settings.tls_identity.as_ref().map(create_tls_acceptor).transpose()?;

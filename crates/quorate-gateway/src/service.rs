@@ -8,7 +8,7 @@ use std::task::Poll;
 use quorate_api::proto::{ExecutorStatus, Explanation, StopState, StoredOutcome};
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, parse_intent_id};
 use quorate_protocol::IntentKey;
-use quorate_transaction::TransactionBuilder;
+use quorate_transaction::ActiveBuilder;
 use tokio::sync::{Semaphore, watch};
 
 use crate::admission::{Admission, SlotClock, check_ready};
@@ -29,7 +29,7 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
-    builder: Arc<TransactionBuilder>,
+    builder: Arc<ActiveBuilder>,
     engine_state: watch::Receiver<EngineState>,
     blocking_permits: Arc<Semaphore>,
 }
@@ -38,7 +38,7 @@ impl Service {
     pub fn new(
         settings: GatewaySettings,
         engine: Arc<dyn Engine>,
-        builder: Arc<TransactionBuilder>,
+        builder: Arc<ActiveBuilder>,
         tokens: TokenTable,
     ) -> Self {
         let engine_state = engine.watch_state();
@@ -69,7 +69,7 @@ impl Service {
 
     pub fn prepare_admission(&self) -> Admission<'_> {
         Admission {
-            builder: &self.builder,
+            builder: self.builder.load(),
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
             time_ms: self.engine.get_time_ms(),

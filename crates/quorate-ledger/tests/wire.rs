@@ -49,7 +49,7 @@ fn frames_match_golden_vectors() {
     let entry = BlockEntry {
         signature: Signature([4; 64]),
         fee_payer: Address::new_from_array([5; 32]),
-        memo_key: Some(IntentKey([6; 16])),
+        intent_key: Some(IntentKey([6; 16])),
     };
     let cases = [
         (FeedFrame::SubscribeState, "020000000101".to_string()),
@@ -68,7 +68,7 @@ fn frames_match_golden_vectors() {
             format!("83000000010407000000000000000800000000000000{blockhash_hex}{accounts_hex}"),
         ),
         (
-            FeedFrame::Block(Block { slot: 7, transactions: vec![entry, BlockEntry { memo_key: None, ..entry }] }),
+            FeedFrame::Block(Block { slot: 7, transactions: vec![entry, BlockEntry { intent_key: None, ..entry }] }),
             format!(
                 "c0000000010507000000000000000200000003{signature}{}{}00{signature}",
                 repeat_hex(5, 32),
@@ -103,7 +103,7 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> FeedFrame {
             let transactions = (0..rng.random_range(0..8)).map(|_| BlockEntry {
                 signature: Signature(rng.random()),
                 fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
-                memo_key: rng.random_bool(0.7).then(|| IntentKey(rng.random())),
+                intent_key: rng.random_bool(0.7).then(|| IntentKey(rng.random())),
             });
             FeedFrame::Block(Block { slot, transactions: transactions.collect() })
         }

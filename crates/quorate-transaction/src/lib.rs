@@ -9,6 +9,7 @@
 //! point.
 
 mod action;
+mod active_builder;
 mod body;
 pub mod builtin;
 mod error;
@@ -22,6 +23,7 @@ mod transaction_builder;
 mod wire;
 
 pub use action::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
+pub use active_builder::{ActiveBuilder, Batch, MAX_BATCH_SIZE};
 pub use body::{decode_body, encode_body};
 pub use error::{ErrorClass, SettingsError, ValidationError};
 pub use fee_payer::{FeePayer, measure_sign_us};

@@ -47,10 +47,11 @@ fn compute_block_delay(shared: &Shared, slot: Slot) -> Duration {
 
 /// Passes the landings that have no outcome yet to their shards.
 fn apply_block(shared: &Shared, block: &Block) -> anyhow::Result<()> {
-    let fee_payers = shared.builder.get_fee_payer_addresses();
+    let builder = shared.builder.load();
+    let fee_payers = builder.get_fee_payer_addresses();
     let mut landings = ShardBatches::new(&shared.shards);
     for entry in block.transactions.iter().filter(|entry| fee_payers.contains(&entry.fee_payer)) {
-        let Some(key) = entry.memo_key else { continue };
+        let Some(key) = entry.intent_key else { continue };
         match shared.disk.store.read(key)? {
             None => landings.push(key.to_prefix(), Landing { key, signature: entry.signature }),
             Some(outcome) if outcome.get_signature() == Some(&entry.signature) => {}

@@ -63,7 +63,7 @@ impl Host for ShardHost {
             return Err(BuildError::Refused(RefusalReason::Stopped));
         }
         let feed = self.shared.ledger_state.feed.load();
-        self.shared.builder.build(request, &feed.as_ref().ok_or(BuildError::SlotUnavailable)?.window)
+        self.shared.builder.build_batch(&[request], &feed.as_ref().ok_or(BuildError::SlotUnavailable)?.window).remove(0)
     }
 
     fn append_log(&mut self, record: LogRecord) -> LogSequence {

@@ -10,7 +10,7 @@ use quorate_api::{Intent, format_intent_json};
 use quorate_client::{ClientOptions, Endpoint};
 use quorate_config::{Scope, TlsIdentity, Token, TokenGrant, TokenSet};
 use quorate_gateway::{Gateway, GatewayError, GatewaySettings, serve};
-use quorate_transaction::{Action, Address, FeePayer, Limits, StrategyRegistry, TransactionBuilder};
+use quorate_transaction::{Action, ActiveBuilder, Address, FeePayer, Limits, StrategyRegistry, TransactionBuilder};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -98,7 +98,7 @@ impl Fixture {
         };
         let fee_payers = vec![FeePayer::from_seed([1; 32])];
         let builder = TransactionBuilder::new(fee_payers, 8, 150, Limits::default(), StrategyRegistry::default());
-        let gateway = serve(settings, self.engine.clone(), Arc::new(builder.unwrap()))?;
+        let gateway = serve(settings, self.engine.clone(), Arc::new(ActiveBuilder::new(builder.unwrap())))?;
         self.address = gateway.get_local_address();
         self.gateway = Some(gateway);
         Ok(())

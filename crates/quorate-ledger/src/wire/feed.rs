@@ -6,10 +6,10 @@
 //! | 2 subscribe to blocks | first slot (8) |
 //! | 3 snapshot | slot (8), fee estimate (8), blockhash count (4), blockhashes (32 each, oldest first), accounts |
 //! | 4 update | slot (8), fee estimate (8), blockhash (32), accounts |
-//! | 5 block | slot (8), count (4), then per transaction: flags (1), signature (64), fee payer (32), memo key (16) |
+//! | 5 block | slot (8), count (4), then per transaction: flags (1), signature (64), fee payer (32), intent key (16) |
 //!
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
-//! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks a memo key.
+//! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
 
 use std::io::{self, Read};
 
@@ -28,7 +28,7 @@ const SNAPSHOT_KIND: u8 = 3;
 const UPDATE_KIND: u8 = 4;
 const BLOCK_KIND: u8 = 5;
 const FEE_PAYER_FLAG: u8 = 1;
-const MEMO_KEY_FLAG: u8 = 2;
+const INTENT_KEY_FLAG: u8 = 2;
 
 /// The transactions that landed in one slot, in the order of acceptance.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,8 +41,8 @@ pub struct Block {
 pub struct BlockEntry {
     pub signature: Signature,
     pub fee_payer: Address,
-    /// The memo, if it is an intent key.
-    pub memo_key: Option<IntentKey>,
+    /// The key that the transaction carries in its intent address.
+    pub intent_key: Option<IntentKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,12 +187,13 @@ fn encode_block(block: &Block, output: &mut Vec<u8>) {
     let mut previous_fee_payer = &Address::default();
     for entry in &block.transactions {
         let has_fee_payer = entry.fee_payer != *previous_fee_payer;
-        output.put_u8(u8::from(has_fee_payer) * FEE_PAYER_FLAG + u8::from(entry.memo_key.is_some()) * MEMO_KEY_FLAG);
+        output
+            .put_u8(u8::from(has_fee_payer) * FEE_PAYER_FLAG + u8::from(entry.intent_key.is_some()) * INTENT_KEY_FLAG);
         output.put_slice(&entry.signature.0);
         if has_fee_payer {
             output.put_slice(entry.fee_payer.as_ref());
         }
-        if let Some(key) = entry.memo_key {
+        if let Some(key) = entry.intent_key {
             output.put_slice(&key.0);
         }
         previous_fee_payer = &entry.fee_payer;
@@ -207,8 +208,8 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
         if flags & FEE_PAYER_FLAG != 0 {
             fee_payer = Address::new_from_array(take_array(input)?);
         }
-        let memo_key = (flags & MEMO_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?;
-        Ok(BlockEntry { signature, fee_payer, memo_key })
+        let intent_key = (flags & INTENT_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?;
+        Ok(BlockEntry { signature, fee_payer, intent_key })
     })?;
     Ok(Block { slot, transactions })
 }

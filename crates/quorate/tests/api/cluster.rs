@@ -93,7 +93,7 @@ impl TestCluster {
     pub fn list_sent_signatures(&self, intent_id: &str) -> Vec<String> {
         let key = Some(IntentKey::from_intent_id(intent_id));
         let arrivals = LedgerRecords::open(&self.cluster.get_ledger_directory()).unwrap().read_arrivals().unwrap();
-        let arrivals = arrivals.map(Result::unwrap).filter(|arrival| arrival.memo_key == key);
+        let arrivals = arrivals.map(Result::unwrap).filter(|arrival| arrival.intent_key == key);
         let mut signatures: Vec<_> = arrivals.map(|arrival| format_signature(&arrival.signature)).collect();
         signatures.sort();
         signatures.dedup();

@@ -73,7 +73,7 @@ pub fn read_arrivals(deployment: &Deployment) -> HashMap<IntentKey, Vec<Arrival>
     let mut arrivals_by_key: HashMap<_, Vec<_>> = HashMap::new();
     for arrival in LedgerRecords::open(&deployment.get_path("ledger")).unwrap().read_arrivals().unwrap() {
         let arrival = arrival.unwrap();
-        arrivals_by_key.entry(arrival.memo_key.unwrap()).or_default().push(arrival);
+        arrivals_by_key.entry(arrival.intent_key.unwrap()).or_default().push(arrival);
     }
     arrivals_by_key
 }

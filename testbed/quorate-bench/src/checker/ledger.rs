@@ -43,8 +43,8 @@ pub fn check_ledger(
 /// Returns `None` for a transaction that came through JSON-RPC, which executors do not use.
 fn convert_arrival(arrival: quorate_simulated_ledger::Arrival) -> Option<Arrival> {
     (arrival.sender_index != RPC_SENDER_INDEX).then(|| Arrival {
-        // Bytes without a memo belong to no intent, which makes them an unrequested submission.
-        key: arrival.memo_key.unwrap_or(IntentKey(arrival.digest.0)),
+        // Bytes without an intent address belong to no intent, which makes them an unrequested submission.
+        key: arrival.intent_key.unwrap_or(IntentKey(arrival.digest.0)),
         time_us: (arrival.arrived_at_ns / 1000) as i64,
         sender: arrival.sender_index,
         verdict: match arrival.verdict {

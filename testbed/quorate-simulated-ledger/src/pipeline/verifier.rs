@@ -73,7 +73,7 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
             digest,
             signature: Signature([0; 64]),
             fee_payer: Address::default(),
-            memo_key: None,
+            intent_key: None,
             reference_slot: None,
             verdict: Verdict::Rejected(RejectionCause::InvalidSignature),
         };
@@ -84,7 +84,7 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
             Ok(transaction) => {
                 arrival.signature = transaction.signature;
                 arrival.fee_payer = transaction.fee_payer;
-                arrival.memo_key = transaction.get_intent_key();
+                arrival.intent_key = transaction.get_intent_key();
                 if verified_digests.contains(digest) || queued_digests.contains(&digest) {
                     blockhash = Some(transaction.blockhash);
                 } else if has_strong_keys(&transaction, &mut strong_keys) {

@@ -155,7 +155,7 @@ fn find_memo_if_involved(
         Some(transaction) => {
             has_address(&view.market, &transaction, landed.slot, address).then(|| format_memos(&transaction))
         }
-        None => (arrival.fee_payer == *address).then(|| arrival.memo_key.map(|key| format!("[32] {key}"))),
+        None => (arrival.fee_payer == *address).then(|| arrival.intent_key.map(|key| format!("[32] {key}"))),
     }
 }
 

@@ -10,7 +10,7 @@ use quorate_transaction::Address;
 pub const RPC_SENDER_INDEX: u8 = u8::MAX;
 
 const FEE_PAYER_FLAG: u8 = 1;
-const MEMO_KEY_FLAG: u8 = 2;
+const INTENT_KEY_FLAG: u8 = 2;
 const REFERENCE_SLOT_FLAG: u8 = 4;
 const SLOT_BYTES: usize = 6;
 
@@ -24,8 +24,8 @@ pub struct Arrival {
     pub digest: Digest,
     pub signature: Signature,
     pub fee_payer: Address,
-    /// The memo, if it is an intent key.
-    pub memo_key: Option<IntentKey>,
+    /// The key that the transaction carries in its intent address.
+    pub intent_key: Option<IntentKey>,
     /// The slot of the transaction's blockhash, if it was within the age limit.
     pub reference_slot: Option<Slot>,
     pub verdict: Verdict,
@@ -33,16 +33,16 @@ pub struct Arrival {
 
 impl Arrival {
     pub fn to_block_entry(&self) -> BlockEntry {
-        BlockEntry { signature: self.signature, fee_payer: self.fee_payer, memo_key: self.memo_key }
+        BlockEntry { signature: self.signature, fee_payer: self.fee_payer, intent_key: self.intent_key }
     }
 
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
-    /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), memo key (16), reference slot (6).
+    /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6).
     pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
         let has_fee_payer = self.fee_payer != *previous_fee_payer;
         output.put_u8(
             u8::from(has_fee_payer) * FEE_PAYER_FLAG
-                + u8::from(self.memo_key.is_some()) * MEMO_KEY_FLAG
+                + u8::from(self.intent_key.is_some()) * INTENT_KEY_FLAG
                 + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG,
         );
         output.put_u8(self.sender_index);
@@ -54,7 +54,7 @@ impl Arrival {
         if has_fee_payer {
             output.put_slice(self.fee_payer.as_ref());
         }
-        if let Some(key) = self.memo_key {
+        if let Some(key) = self.intent_key {
             output.put_slice(&key.0);
         }
         if let Some(slot) = self.reference_slot {
@@ -75,7 +75,7 @@ impl Arrival {
                 0 => *previous_fee_payer,
                 _ => Address::new_from_array(take_array(input)?),
             },
-            memo_key: (flags & MEMO_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?,
+            intent_key: (flags & INTENT_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?,
             reference_slot: (flags & REFERENCE_SLOT_FLAG != 0)
                 .then(|| input.try_get_uint_le(SLOT_BYTES))
                 .transpose()?,

@@ -127,7 +127,7 @@ fn power_loss_changes_no_receipt_and_no_published_block() {
     }
     for (key, slot) in landings {
         let transactions = &blocks[slot as usize].transactions;
-        assert!(transactions.iter().any(|entry| entry.memo_key == Some(key)), "lost: key={key}, slot={slot}");
+        assert!(transactions.iter().any(|entry| entry.intent_key == Some(key)), "lost: key={key}, slot={slot}");
     }
 }
 

@@ -18,7 +18,7 @@ fn create_arrival() -> Arrival {
         digest: Digest([4; 16]),
         signature: Signature([5; 64]),
         fee_payer: Address::new_from_array([6; 32]),
-        memo_key: Some(IntentKey([7; 16])),
+        intent_key: Some(IntentKey([7; 16])),
         reference_slot: Some(8),
         verdict: Verdict::Accepted { slot: 9 },
     }
@@ -68,7 +68,7 @@ fn log_frames_round_trip_and_any_damage_is_detected() {
             arrived_at_ns: rng.random(),
             signature: Signature(rng.random()),
             fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
-            memo_key: rng.random_bool(0.5).then(|| IntentKey(rng.random())),
+            intent_key: rng.random_bool(0.5).then(|| IntentKey(rng.random())),
             reference_slot: rng.random_bool(0.5).then(|| rng.random_range(0..1 << 48)),
             verdict: [Verdict::AlreadyProcessed { slot: 1 }, Verdict::Rejected(RejectionCause::Malformed)]
                 [rng.random_range(0..2)],

@@ -45,7 +45,7 @@ fn each_arrival_gets_its_verdict_and_is_recorded() {
         assert_eq!((arrival.sender_index, usize::from(arrival.size_bytes)), (SENDER_INDEX, bytes.len()));
         assert!((sent_at_ns..=received_at_ns).contains(&arrival.arrived_at_ns));
     }
-    assert_eq!((arrivals[3].memo_key, arrivals[3].reference_slot), (Some(create_key(0)), Some(slot - 150)));
+    assert_eq!((arrivals[3].intent_key, arrivals[3].reference_slot), (Some(create_key(0)), Some(slot - 150)));
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn blocks_hold_exactly_the_receipts_of_their_slot_for_live_and_late_subscribers(
                 expected_blocks.entry(slot).or_default().push(BlockEntry {
                     signature: get_signature(bytes),
                     fee_payer: create_fee_payer().get_address(),
-                    memo_key: Some(create_key(*index)),
+                    intent_key: Some(create_key(*index)),
                 });
             }
         }
