@@ -47,6 +47,22 @@ paths:
         "410": { $ref: "#/components/responses/Gone" }
         "429": { $ref: "#/components/responses/RateLimited" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/settlements/{intent_id}:
+    post:
+      operationId: settleIntent
+      summary: Wait for an id's outcome without starting it. An unused id is refused for good. Scope `submit`.
+      parameters:
+        - $ref: "#/components/parameters/IntentId"
+        - $ref: "#/components/parameters/WaitMs"
+      responses:
+        "200": { $ref: "#/components/responses/FinalAnswer" }
+        "202": { $ref: "#/components/responses/PendingAnswer" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/RateLimited" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/explanations/{intent_id}:
     get:
       operationId: explainIntent

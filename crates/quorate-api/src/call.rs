@@ -11,7 +11,7 @@ pub struct Call {
     #[prost(uint32, optional, tag = "2")]
     pub wait_ms: Option<u32>,
     /// `None` is a ping.
-    #[prost(oneof = "Operation", tags = "3, 4")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5")]
     pub operation: Option<Operation>,
 }
 
@@ -22,4 +22,6 @@ pub enum Operation {
     Submit(Bytes),
     #[prost(string, tag = "4")]
     GetIntentId(String),
+    #[prost(string, tag = "5")]
+    SettleIntentId(String),
 }

@@ -61,6 +61,10 @@ impl Engine for ExecutorEngine {
         batches.try_send(&self.0.shards);
     }
 
+    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
+        self.query(key, bound_slot, waiter);
+    }
+
     fn get_time_ms(&self) -> u64 {
         self.0.get_cluster_time_us() / 1000
     }

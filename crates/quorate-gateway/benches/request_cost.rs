@@ -38,6 +38,10 @@ impl Engine for EchoEngine {
     fn query(&self, _: IntentKey, _: Option<Slot>, waiter: Waiter) {
         waiter.send_reply(Reply::Answer(Answer::Unknown));
     }
+    fn settle(&self, _: IntentKey, _: Option<Slot>, _: Waiter) {
+        unreachable!("the benchmark only submits");
+    }
+
     fn get_time_ms(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
     }

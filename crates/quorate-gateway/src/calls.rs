@@ -8,6 +8,7 @@ use std::task::Waker;
 use parking_lot::Mutex;
 use quorate_api::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus};
+use quorate_config::Scope;
 use quorate_protocol::{IntentKey, Request};
 use slab::Slab;
 
@@ -19,6 +20,22 @@ use crate::tokens::Usage;
 pub(crate) enum CallEvent {
     Acknowledged,
     Finished(Result<IntentStatus, ApiError>),
+}
+
+/// A call that names an intent by its id alone.
+#[derive(Clone, Copy)]
+pub(crate) enum IdOperation {
+    Get,
+    Settle,
+}
+
+impl IdOperation {
+    pub fn get_scope(self) -> Scope {
+        match self {
+            Self::Get => Scope::Read,
+            Self::Settle => Scope::Submit,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -102,10 +119,11 @@ impl CallTable {
         }
     }
 
-    pub fn start_query(
+    pub fn start_id_call(
         &mut self,
         service: &Service,
         admission: &Admission,
+        operation: IdOperation,
         tag: u64,
         intent_id: &str,
         wait_ms: Option<u32>,
@@ -113,10 +131,13 @@ impl CallTable {
         let timeout_ms = resolve_wait_ms(wait_ms)?;
         let bound_slot = admission.admit_intent_id(intent_id)?;
         let key = IntentKey::from_intent_id(intent_id);
-        // A read must see an intent that the same batch submitted before it.
+        // The call must see an intent that the same batch submitted before it.
         self.flush_intents(service);
         let waiter = self.add_call(WaitingCall { tag, triggered_at_ms: None, key }, timeout_ms);
-        service.engine.query(key, bound_slot, waiter);
+        match operation {
+            IdOperation::Get => service.engine.query(key, bound_slot, waiter),
+            IdOperation::Settle => service.engine.settle(key, bound_slot, waiter),
+        }
         Ok(())
     }
 

@@ -18,6 +18,10 @@ pub trait Engine: Send + Sync + 'static {
     /// Reads an intent. `bound_slot` is the slot of a slot-bound id. The waiter gets one `Answer` or one `Rejected`.
     fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter);
 
+    /// Ends an intent without starting it: an id that is neither under way nor finished is refused. The waiter gets
+    /// the same replies as one of [`Self::submit`].
+    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter);
+
     /// Returns Unix time on the cluster's clock.
     fn get_time_ms(&self) -> u64;
 

@@ -9,13 +9,14 @@ use quorate_api::limits::{MAX_MESSAGE_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
 use quorate_api::proto::{
     CallBatch, ExecutorStatus, ExplainIntentRequest, Explanation, GetIntentRequest, GetStatusRequest, IntentAnswer,
-    OutcomePage, SetStoppedRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
+    OutcomePage, SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
 };
 use quorate_api::{ApiError, ErrorCode, Intent};
 use quorate_config::Scope;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::calls::IdOperation;
 use crate::connection::Authentication;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
@@ -82,7 +83,12 @@ impl Executor for GrpcService {
 
     async fn get_intent(&self, request: Request<GetIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, GetIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Read)?;
-        self.respond(self.service.get_intent(&caller, &intent_id, wait_ms).await)
+        self.respond(self.service.call_by_id(&caller, IdOperation::Get, &intent_id, wait_ms).await)
+    }
+
+    async fn settle_intent(&self, request: Request<SettleIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
+        let (caller, SettleIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Submit)?;
+        self.respond(self.service.call_by_id(&caller, IdOperation::Settle, &intent_id, wait_ms).await)
     }
 
     async fn explain_intent(&self, request: Request<ExplainIntentRequest>) -> Result<Response<Explanation>, Status> {

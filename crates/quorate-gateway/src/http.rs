@@ -19,7 +19,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::admission::check_ready;
-use crate::calls::resolve_wait_ms;
+use crate::calls::{IdOperation, resolve_wait_ms};
 use crate::connection::Authentication;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
@@ -41,7 +41,18 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
         .route("/v1/intents", post(submit_intent))
-        .route("/v1/intents/{*intent_id}", get(get_intent))
+        .route(
+            "/v1/intents/{*intent_id}",
+            get(async |service, authentication, id, query| {
+                call_by_id(service, authentication, IdOperation::Get, id, query).await
+            }),
+        )
+        .route(
+            "/v1/settlements/{*intent_id}",
+            post(async |service, authentication, id, query| {
+                call_by_id(service, authentication, IdOperation::Settle, id, query).await
+            }),
+        )
         .route("/v1/explanations/{*intent_id}", get(explain_intent))
         .route("/v1/outcomes", get(list_outcomes))
         .route("/v1/status", get(get_status))
@@ -169,15 +180,16 @@ async fn submit_intent(
     Ok(create_answer(&service, &intent.intent_id, &status))
 }
 
-async fn get_intent(
+async fn call_by_id(
     State(service): State<Arc<Service>>,
     authentication: Extension<Authentication>,
+    operation: IdOperation,
     intent_id: Result<Path<String>, PathRejection>,
     parameters: Result<Query<WaitParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    let caller = authorize(authentication, Scope::Read)?;
+    let caller = authorize(authentication, operation.get_scope())?;
     let Path(intent_id) = intent_id?;
-    let status = service.get_intent(&caller, &intent_id, parameters?.wait_ms).await?;
+    let status = service.call_by_id(&caller, operation, &intent_id, parameters?.wait_ms).await?;
     Ok(create_answer(&service, &intent_id, &status))
 }
 

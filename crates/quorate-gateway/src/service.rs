@@ -12,7 +12,7 @@ use quorate_transaction::ActiveBuilder;
 use tokio::sync::{Semaphore, watch};
 
 use crate::admission::{Admission, SlotClock, check_ready};
-use crate::calls::{CallEvent, CallTable};
+use crate::calls::{CallEvent, CallTable, IdOperation};
 use crate::engine::{Engine, EngineState};
 use crate::metrics::Metrics;
 use crate::server_state::StatePublisher;
@@ -89,14 +89,15 @@ impl Service {
         self.wait_for_result(calls).await
     }
 
-    pub async fn get_intent(
+    pub async fn call_by_id(
         &self,
         caller: &Caller,
+        operation: IdOperation,
         intent_id: &str,
         wait_ms: Option<u32>,
     ) -> Result<IntentStatus, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.start_query(self, &self.prepare_admission(), 0, intent_id, wait_ms)?;
+        calls.start_id_call(self, &self.prepare_admission(), operation, 0, intent_id, wait_ms)?;
         self.wait_for_result(calls).await
     }
 

@@ -17,7 +17,7 @@ use tokio::task::coop;
 use tokio_stream::wrappers::WatchStream;
 use tonic::{Status, Streaming};
 
-use crate::calls::{CallEvent, CallTable};
+use crate::calls::{CallEvent, CallTable, IdOperation};
 use crate::service::Service;
 use crate::tokens::Caller;
 
@@ -89,9 +89,12 @@ impl IntentStream {
                 Some(Operation::Submit(bytes)) => caller
                     .authorize(Scope::Submit, now)
                     .and_then(|()| calls.stage_intent(&admission, tag, &Intent::decode(bytes)?, wait_ms)),
-                Some(Operation::GetIntentId(intent_id)) => caller
-                    .authorize(Scope::Read, now)
-                    .and_then(|()| calls.start_query(service, &admission, tag, &intent_id, wait_ms)),
+                Some(Operation::GetIntentId(intent_id)) => caller.authorize(Scope::Read, now).and_then(|()| {
+                    calls.start_id_call(service, &admission, IdOperation::Get, tag, &intent_id, wait_ms)
+                }),
+                Some(Operation::SettleIntentId(intent_id)) => caller.authorize(Scope::Submit, now).and_then(|()| {
+                    calls.start_id_call(service, &admission, IdOperation::Settle, tag, &intent_id, wait_ms)
+                }),
             };
             if let Err(error) = result {
                 output.replies.push(create_reply(service, tag, Err(error)));

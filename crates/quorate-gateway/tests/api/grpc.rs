@@ -6,6 +6,7 @@ use quorate_api::proto::{self, CallBatch, ReplyBatch, reply};
 use quorate_api::{ApiError, Call, Intent, IntentStatus, Operation};
 use quorate_config::{Scope, Token};
 use quorate_gateway::EngineState;
+use reqwest::Method;
 use tonic::{Code, Streaming};
 
 use crate::fixture::{Fixture, add_token, create_intent, wait_until};
@@ -128,6 +129,23 @@ async fn unary_calls_need_their_scope_and_agree_with_http() {
     assert_eq!(serde_json::to_value(explanation).unwrap(), fixture.get("/v1/explanations/a").await.1);
 }
 
+#[tokio::test]
+async fn settlement_needs_the_submit_scope_and_starts_nothing() {
+    let mut fixture = Fixture::start();
+    let reader = fixture.issue_token("reader", &[Scope::Read], 1_000);
+    let bot = fixture.issue_token("bot", &[Scope::Submit], 1_000);
+    for (token, expected_status, expected_code) in [(&reader, 403, "missing_scope"), (&bot, 200, "refused")] {
+        let (status, _) = fixture.send_request(Method::POST, "/v1/settlements/a/b", Some(token), Vec::new()).await;
+        assert_eq!(status, expected_status);
+        let request = proto::SettleIntentRequest { intent_id: "a/b".into(), wait_ms: None };
+        let result = fixture.connect_grpc().await.settle_intent(add_token(token, request)).await;
+        assert_eq!(result.map_or_else(|status| ApiError::from(status).http_status, |_| 200), expected_status);
+        let call = Call { tag: 1, wait_ms: None, operation: Some(Operation::SettleIntentId("a/b".into())) };
+        assert_eq!(OpenStream::open(&fixture, token).await.finish_with(vec![call]).await.unwrap().1, [expected_code]);
+    }
+    assert_eq!(fixture.engine.list_requests(), []);
+}
+
 /// `Call` is the one message that is not generated, so this test encodes it from the `.proto` file.
 #[test]
 fn call_matches_its_proto_definition() {
@@ -138,6 +156,7 @@ fn call_matches_its_proto_definition() {
     let cases = [
         (r#"submit { intent_id: "a" }"#, Operation::Submit(intent.encode_to_vec().into())),
         (r#"get_intent_id: "a""#, Operation::GetIntentId("a".into())),
+        (r#"settle_intent_id: "a""#, Operation::SettleIntentId("a".into())),
     ];
     assert_eq!(descriptor.fields().len(), 2 + cases.len());
     for (text, operation) in cases {

@@ -8,7 +8,9 @@ use quorate_gateway::{
     Engine, EngineState, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, Mismatch, PeerStatus, Reply,
     TimelineEvent, Waiter,
 };
-use quorate_protocol::{Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Request, Signature, Slot};
+use quorate_protocol::{
+    Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason, Request, Signature, Slot,
+};
 use tokio::sync::watch;
 
 pub const READY: EngineState = EngineState {
@@ -95,6 +97,12 @@ impl Engine for ScriptedEngine {
     fn query(&self, key: IntentKey, _: Option<Slot>, waiter: Waiter) {
         let to_answer = |outcome| Answer::Final { outcome, is_conflict: false };
         self.run_script(&waiter, || self.find_outcome(key).map_or(Answer::Unknown, to_answer));
+    }
+
+    fn settle(&self, key: IntentKey, _: Option<Slot>, waiter: Waiter) {
+        let status = OutcomeStatus::Refused { reason: RefusalReason::WindowPassed };
+        let outcome = self.find_outcome(key).unwrap_or(Outcome { status, ..create_outcome(key) });
+        self.run_script(&waiter, || Answer::Final { outcome, is_conflict: false });
     }
 
     fn get_time_ms(&self) -> u64 {

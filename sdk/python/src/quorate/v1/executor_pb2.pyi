@@ -15,16 +15,18 @@ class CallBatch(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "wait_ms", "submit", "get_intent_id")
+    __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id")
     TAG_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_FIELD_NUMBER: _ClassVar[int]
     GET_INTENT_ID_FIELD_NUMBER: _ClassVar[int]
+    SETTLE_INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     tag: int
     wait_ms: int
     submit: _intent_pb2.Intent
     get_intent_id: str
-    def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ...) -> None: ...
+    settle_intent_id: str
+    def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ...) -> None: ...
 
 class ReplyBatch(_message.Message):
     __slots__ = ("acknowledged_tags", "replies", "state", "hello")
@@ -75,6 +77,14 @@ class SubmitIntentRequest(_message.Message):
     intent: _intent_pb2.Intent
     wait_ms: int
     def __init__(self, intent: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., wait_ms: _Optional[int] = ...) -> None: ...
+
+class SettleIntentRequest(_message.Message):
+    __slots__ = ("intent_id", "wait_ms")
+    INTENT_ID_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    intent_id: str
+    wait_ms: int
+    def __init__(self, intent_id: _Optional[str] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class GetIntentRequest(_message.Message):
     __slots__ = ("intent_id", "wait_ms")

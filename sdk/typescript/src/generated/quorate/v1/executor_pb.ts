@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/executor.proto.
  */
 export const file_quorate_v1_executor: GenFile = /*@__PURE__*/
-  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCKBAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAQgsKCW9wZXJhdGlvbkIKCghfd2FpdF9tcyKVAQoKUmVwbHlCYXRjaBIZChFhY2tub3dsZWRnZWRfdGFncxgBIAMoBBIiCgdyZXBsaWVzGAIgAygLMhEucXVvcmF0ZS52MS5SZXBseRImCgVzdGF0ZRgDIAEoCzIXLnF1b3JhdGUudjEuU2VydmVyU3RhdGUSIAoFaGVsbG8YBCABKAsyES5xdW9yYXRlLnYxLkhlbGxvIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJZCgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiRwoQR2V0SW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIikKFEV4cGxhaW5JbnRlbnRSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCSI3ChVTdHJlYW1PdXRjb21lc1JlcXVlc3QSEwoGY3Vyc29yGAEgASgJSACIAQFCCQoHX2N1cnNvciISChBHZXRTdGF0dXNSZXF1ZXN0IicKEVNldFN0b3BwZWRSZXF1ZXN0EhIKCmlzX3N0b3BwZWQYASABKAgyhQQKCEV4ZWN1dG9yEkIKDVN0cmVhbUludGVudHMSFS5xdW9yYXRlLnYxLkNhbGxCYXRjaBoWLnF1b3JhdGUudjEuUmVwbHlCYXRjaCgBMAESSQoMU3VibWl0SW50ZW50Eh8ucXVvcmF0ZS52MS5TdWJtaXRJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISQwoJR2V0SW50ZW50EhwucXVvcmF0ZS52MS5HZXRJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISSgoNRXhwbGFpbkludGVudBIgLnF1b3JhdGUudjEuRXhwbGFpbkludGVudFJlcXVlc3QaFy5xdW9yYXRlLnYxLkV4cGxhbmF0aW9uEk4KDlN0cmVhbU91dGNvbWVzEiEucXVvcmF0ZS52MS5TdHJlYW1PdXRjb21lc1JlcXVlc3QaFy5xdW9yYXRlLnYxLk91dGNvbWVQYWdlMAESRQoJR2V0U3RhdHVzEhwucXVvcmF0ZS52MS5HZXRTdGF0dXNSZXF1ZXN0GhoucXVvcmF0ZS52MS5FeGVjdXRvclN0YXR1cxJCCgpTZXRTdG9wcGVkEh0ucXVvcmF0ZS52MS5TZXRTdG9wcGVkUmVxdWVzdBoVLnF1b3JhdGUudjEuU3RvcFN0YXRlYgZwcm90bzM", [file_quorate_v1_intent, file_quorate_v1_status]);
+  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCKdAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIAEILCglvcGVyYXRpb25CCgoIX3dhaXRfbXMilQEKClJlcGx5QmF0Y2gSGQoRYWNrbm93bGVkZ2VkX3RhZ3MYASADKAQSIgoHcmVwbGllcxgCIAMoCzIRLnF1b3JhdGUudjEuUmVwbHkSJgoFc3RhdGUYAyABKAsyFy5xdW9yYXRlLnYxLlNlcnZlclN0YXRlEiAKBWhlbGxvGAQgASgLMhEucXVvcmF0ZS52MS5IZWxsbyJuCgVSZXBseRILCgN0YWcYASABKAQSKgoGYW5zd2VyGAIgASgLMhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXJIABIiCgVlcnJvchgDIAEoCzIRLnF1b3JhdGUudjEuRXJyb3JIAEIICgZyZXN1bHQiWQoLU2VydmVyU3RhdGUSEAoIcGluX3Nsb3QYASABKAQSEAoIaXNfcmVhZHkYAiABKAgSEgoKaGFzX3F1b3J1bRgDIAEoCBISCgppc19zdG9wcGVkGAQgASgIIjcKBUhlbGxvEhYKDmV4ZWN1dG9yX2luZGV4GAEgASgNEhYKDmV4ZWN1dG9yX25hbWVzGAIgAygJIlsKE1N1Ym1pdEludGVudFJlcXVlc3QSIgoGaW50ZW50GAEgASgLMhIucXVvcmF0ZS52MS5JbnRlbnQSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkoKE1NldHRsZUludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyJHChBHZXRJbnRlbnRSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCRIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiKQoURXhwbGFpbkludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJIjcKFVN0cmVhbU91dGNvbWVzUmVxdWVzdBITCgZjdXJzb3IYASABKAlIAIgBAUIJCgdfY3Vyc29yIhIKEEdldFN0YXR1c1JlcXVlc3QiJwoRU2V0U3RvcHBlZFJlcXVlc3QSEgoKaXNfc3RvcHBlZBgBIAEoCDLQBAoIRXhlY3V0b3ISQgoNU3RyZWFtSW50ZW50cxIVLnF1b3JhdGUudjEuQ2FsbEJhdGNoGhYucXVvcmF0ZS52MS5SZXBseUJhdGNoKAEwARJJCgxTdWJtaXRJbnRlbnQSHy5xdW9yYXRlLnYxLlN1Ym1pdEludGVudFJlcXVlc3QaGC5xdW9yYXRlLnYxLkludGVudEFuc3dlchJJCgxTZXR0bGVJbnRlbnQSHy5xdW9yYXRlLnYxLlNldHRsZUludGVudFJlcXVlc3QaGC5xdW9yYXRlLnYxLkludGVudEFuc3dlchJDCglHZXRJbnRlbnQSHC5xdW9yYXRlLnYxLkdldEludGVudFJlcXVlc3QaGC5xdW9yYXRlLnYxLkludGVudEFuc3dlchJKCg1FeHBsYWluSW50ZW50EiAucXVvcmF0ZS52MS5FeHBsYWluSW50ZW50UmVxdWVzdBoXLnF1b3JhdGUudjEuRXhwbGFuYXRpb24STgoOU3RyZWFtT3V0Y29tZXMSIS5xdW9yYXRlLnYxLlN0cmVhbU91dGNvbWVzUmVxdWVzdBoXLnF1b3JhdGUudjEuT3V0Y29tZVBhZ2UwARJFCglHZXRTdGF0dXMSHC5xdW9yYXRlLnYxLkdldFN0YXR1c1JlcXVlc3QaGi5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzEkIKClNldFN0b3BwZWQSHS5xdW9yYXRlLnYxLlNldFN0b3BwZWRSZXF1ZXN0GhUucXVvcmF0ZS52MS5TdG9wU3RhdGViBnByb3RvMw", [file_quorate_v1_intent, file_quorate_v1_status]);
 
 /**
  * At most 1,024 calls and 256 KiB.
@@ -77,6 +77,14 @@ export type Call = Message<"quorate.v1.Call"> & {
      */
     value: string;
     case: "getIntentId";
+  } | {
+    /**
+     * The intent id to settle; see SettleIntent. Scope: submit.
+     *
+     * @generated from field: string settle_intent_id = 5;
+     */
+    value: string;
+    case: "settleIntentId";
   } | { case: undefined; value?: undefined };
 };
 
@@ -244,6 +252,28 @@ export const SubmitIntentRequestSchema: GenMessage<SubmitIntentRequest> = /*@__P
   messageDesc(file_quorate_v1_executor, 6);
 
 /**
+ * @generated from message quorate.v1.SettleIntentRequest
+ */
+export type SettleIntentRequest = Message<"quorate.v1.SettleIntentRequest"> & {
+  /**
+   * @generated from field: string intent_id = 1;
+   */
+  intentId: string;
+
+  /**
+   * @generated from field: optional uint32 wait_ms = 2;
+   */
+  waitMs?: number;
+};
+
+/**
+ * Describes the message quorate.v1.SettleIntentRequest.
+ * Use `create(SettleIntentRequestSchema)` to create a new message.
+ */
+export const SettleIntentRequestSchema: GenMessage<SettleIntentRequest> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_executor, 7);
+
+/**
  * @generated from message quorate.v1.GetIntentRequest
  */
 export type GetIntentRequest = Message<"quorate.v1.GetIntentRequest"> & {
@@ -263,7 +293,7 @@ export type GetIntentRequest = Message<"quorate.v1.GetIntentRequest"> & {
  * Use `create(GetIntentRequestSchema)` to create a new message.
  */
 export const GetIntentRequestSchema: GenMessage<GetIntentRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 7);
+  messageDesc(file_quorate_v1_executor, 8);
 
 /**
  * @generated from message quorate.v1.ExplainIntentRequest
@@ -280,7 +310,7 @@ export type ExplainIntentRequest = Message<"quorate.v1.ExplainIntentRequest"> & 
  * Use `create(ExplainIntentRequestSchema)` to create a new message.
  */
 export const ExplainIntentRequestSchema: GenMessage<ExplainIntentRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 8);
+  messageDesc(file_quorate_v1_executor, 9);
 
 /**
  * @generated from message quorate.v1.StreamOutcomesRequest
@@ -299,7 +329,7 @@ export type StreamOutcomesRequest = Message<"quorate.v1.StreamOutcomesRequest"> 
  * Use `create(StreamOutcomesRequestSchema)` to create a new message.
  */
 export const StreamOutcomesRequestSchema: GenMessage<StreamOutcomesRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 9);
+  messageDesc(file_quorate_v1_executor, 10);
 
 /**
  * @generated from message quorate.v1.GetStatusRequest
@@ -312,7 +342,7 @@ export type GetStatusRequest = Message<"quorate.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 10);
+  messageDesc(file_quorate_v1_executor, 11);
 
 /**
  * @generated from message quorate.v1.SetStoppedRequest
@@ -329,7 +359,7 @@ export type SetStoppedRequest = Message<"quorate.v1.SetStoppedRequest"> & {
  * Use `create(SetStoppedRequestSchema)` to create a new message.
  */
 export const SetStoppedRequestSchema: GenMessage<SetStoppedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 11);
+  messageDesc(file_quorate_v1_executor, 12);
 
 /**
  * @generated from service quorate.v1.Executor
@@ -353,6 +383,16 @@ export const Executor: GenService<{
   submitIntent: {
     methodKind: "unary";
     input: typeof SubmitIntentRequestSchema;
+    output: typeof IntentAnswerSchema;
+  },
+  /**
+   * Scope: submit. Returns the outcome of an id, and refuses the id for good unless it is under way or has landed.
+   *
+   * @generated from rpc quorate.v1.Executor.SettleIntent
+   */
+  settleIntent: {
+    methodKind: "unary";
+    input: typeof SettleIntentRequestSchema;
     output: typeof IntentAnswerSchema;
   },
   /**
