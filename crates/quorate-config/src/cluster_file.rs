@@ -32,6 +32,9 @@ pub struct Machine {
     pub listen_address: Option<IpAddr>,
     /// A DNS name that bots use instead of `address`.
     pub api_host: Option<String>,
+    /// Serves the API over TLS on a loopback address too. Any other address always has TLS.
+    #[serde(default)]
+    pub loopback_tls: bool,
     pub api_port: Option<u16>,
     pub peer_port: Option<u16>,
     pub catch_up_port: Option<u16>,
@@ -39,7 +42,15 @@ pub struct Machine {
 
 impl Machine {
     pub fn from_address(address: IpAddr) -> Self {
-        Self { address, listen_address: None, api_host: None, api_port: None, peer_port: None, catch_up_port: None }
+        Self {
+            address,
+            listen_address: None,
+            api_host: None,
+            loopback_tls: false,
+            api_port: None,
+            peer_port: None,
+            catch_up_port: None,
+        }
     }
 
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {
@@ -68,7 +79,9 @@ impl Machine {
         let (public, listen) = (self.get_public_addresses().api, self.get_listen_addresses().api);
         match &self.api_host {
             Some(host) => format!("https://{host}:{}", public.port()),
-            None if public.ip().is_loopback() && listen.ip().is_loopback() => format!("http://{public}"),
+            None if !self.loopback_tls && public.ip().is_loopback() && listen.ip().is_loopback() => {
+                format!("http://{public}")
+            }
             None => format!("https://{public}"),
         }
     }

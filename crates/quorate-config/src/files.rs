@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::error::{ConfigError, WithPath, check_range};
 use crate::tokens::TOKEN_PREFIX;
+use crate::toml_update::update_document;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
@@ -64,8 +65,13 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
     })
 }
 
+/// Writes `value` to `path`, and keeps the comments and the layout of an existing file.
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
-    write_text(path, &toml::to_string(value).map_err(ConfigError::from_message).with_path(path)?)
+    let text = toml::to_string(value).map_err(ConfigError::from_message).with_path(path)?;
+    if !path.exists() {
+        return write_text(path, &text);
+    }
+    write_text(path, &update_document(&read_text(path)?, &text).with_path(path)?)
 }
 
 /// Replaces `path` atomically and durably with a file of mode 600.

@@ -15,6 +15,7 @@ mod keys;
 mod layout;
 mod settings;
 mod tokens;
+mod toml_update;
 mod topology;
 
 pub use administration::ClusterDirectory;

@@ -113,3 +113,44 @@ fn executors_at_adjacent_steps_of_a_rotation_build_equal_bytes() {
     cluster.retire_fee_payer(initialized.default_fee_payer, 600).unwrap();
     assert_eq!(build_transaction(&cluster.get_configs()[0], 500), expected);
 }
+
+#[test]
+fn changes_keep_the_comments_of_an_operator() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let path = initialized.layout.get_executor_config_path("us-east-1");
+    let mut text = fs::read_to_string(&path).unwrap();
+    let commented_lines = [
+        ("version = 1\n", "# Owned by the trading desk.\nversion = 1\n"),
+        ("vote_timeout_ms = 15\n", "vote_timeout_ms = 2_0 # A slow disk.\n"),
+        ("[[executor]]\nname = \"ap-northeast-1\"", "# Tokyo.\n[[executor]]\nname = \"ap-northeast-1\""),
+        ("\"10.3.0.1:7401\"\n", "\"10.3.0.1:7401\" # Rack 4.\n"),
+    ];
+    for (line, commented) in commented_lines {
+        assert!(text.contains(line), "line={line}");
+        text = text.replace(line, commented);
+    }
+    fs::write(&path, &text).unwrap();
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    cluster.replace_machine("ap-northeast-1", &Machine::from_address("10.3.0.9".parse().unwrap())).unwrap();
+    cluster.add_fee_payer(&Keypair::generate(KeyAlgorithm::Ed25519)).unwrap();
+
+    assert_eq!(ExecutorConfig::load(&path).unwrap(), cluster.get_configs()[0]);
+    let text = fs::read_to_string(&path).unwrap();
+    for (_, commented) in commented_lines {
+        assert!(text.contains(&commented.replace("10.3.0.1", "10.3.0.9")), "commented={commented}, text={text}");
+    }
+}
+
+#[test]
+fn loopback_tls_is_optional_and_survives_a_replacement() {
+    let cluster_file =
+        CLUSTER_FILE.replace("\"10.", "\"127.").replace("\"127.3.0.1\"", "\"127.3.0.1\", loopback_tls = true");
+    let (initialized, directory) = create_cluster(&cluster_file);
+    assert_eq!(initialized.configs[0].api_tls, None);
+    assert!(initialized.configs[4].load_api_identity().unwrap().is_some());
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    cluster.replace_machine("ap-northeast-1", &Machine::from_address("127.3.0.9".parse().unwrap())).unwrap();
+    let config = &cluster.get_configs()[4];
+    assert_eq!(config.api_tls, initialized.configs[4].api_tls);
+    assert_eq!(config.executors[4].api_url, "https://127.3.0.9:7400");
+}

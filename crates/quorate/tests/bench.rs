@@ -2,6 +2,7 @@
 //! assert only safety and the consistency of the report.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -187,14 +188,26 @@ fn histories_of_three_generators_merge_into_one_report() {
 
 #[test]
 fn interrupt_stops_the_cluster_and_removes_the_directory() {
+    assert_cleanup_after_signal("INT");
+}
+
+#[test]
+fn hangup_stops_the_cluster_and_removes_the_directory() {
+    assert_cleanup_after_signal("HUP");
+}
+
+fn assert_cleanup_after_signal(signal_name: &str) {
     let fixture = Fixture::new("");
-    let mut child = fixture
-        .create_command("bench --workload workload.toml --rate 50 --duration-s 600 --work-dir runs")
-        .spawn()
-        .unwrap();
+    let mut command =
+        fixture.create_command("bench --workload workload.toml --rate 50 --duration-s 600 --work-dir runs");
+    // SAFETY: `signal` is async-signal-safe. The tests may run under `nohup`, whose disposition the child would inherit.
+    unsafe { command.pre_exec(|| Ok(_ = libc::signal(libc::SIGHUP, libc::SIG_DFL))) };
+    let mut child = command.spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.any(|line| line.contains("firing")));
-    assert!(Command::new("sh").args(["-c", &format!("kill -INT {}", child.id())]).status().unwrap().success());
+    assert!(
+        Command::new("sh").args(["-c", &format!("kill -{signal_name} {}", child.id())]).status().unwrap().success()
+    );
     assert_eq!(lines.last().as_deref(), Some("error: interrupted"));
     assert_eq!((child.wait().unwrap().code(), count_entries(&fixture.get_path("runs"))), (Some(1), 0));
 }

@@ -97,9 +97,11 @@ impl DevCluster {
         self.get_description().executors[index].pid
     }
 
-    fn run_command(&self, arguments: &str) {
+    /// Returns the standard output.
+    fn run_command(&self, arguments: &str) -> String {
         let output = create_command(&self.data_dir, arguments).output().unwrap();
         assert!(output.status.success(), "arguments={arguments}, output={output:?}");
+        String::from_utf8(output.stdout).unwrap()
     }
 
     /// Returns the status code and the JSON body, or `None` if the executor does not answer.
@@ -249,10 +251,10 @@ fn network_faults_and_pauses_last_until_heal_and_bad_faults_are_refused() {
         assert_failure(create_command(&cluster.data_dir, arguments).output().unwrap(), expected);
     }
 
-    cluster.run_command("fault pause west-1");
+    assert!(cluster.run_command("fault pause west-1").starts_with("Applied pause west-1."));
     cluster.run_command("fault clock_skew west-1 --offset-ms -200");
     assert_eq!(get_process_state(cluster.get_pid(2)), Some('T'));
-    cluster.run_command("heal west");
+    assert!(cluster.run_command("heal west").starts_with("Healed west."));
     assert_ne!(get_process_state(cluster.get_pid(2)), Some('T'));
 
     cluster.run_command("fault partition west");
@@ -266,4 +268,19 @@ fn network_faults_and_pauses_last_until_heal_and_bad_faults_are_refused() {
     let start = Instant::now();
     cluster.land_transfer(0, "held");
     assert!(start.elapsed() >= Duration::from_millis(400));
+}
+
+#[test]
+fn submit_waits_for_a_starting_cluster_and_reports_a_conflict() {
+    let directory = create_directory();
+    let create_submit_command = |arguments: &str| {
+        create_command(&directory.path().join("cluster"), &format!("submit first --window-ms 3000 {arguments}"))
+    };
+    let output = create_submit_command("--example liquidation --timeout-ms 1").output().unwrap();
+    assert_failure(output, "no cluster serves in data_dir=");
+    let mut early = create_submit_command("--example liquidation --timeout-ms 90000").spawn().unwrap();
+    let _cluster = DevCluster::create(directory.path());
+    assert_eq!(early.wait().unwrap().code(), Some(0));
+    assert_eq!(create_submit_command("--example liquidation").status().unwrap().code(), Some(0));
+    assert_eq!(create_submit_command("--example rebalance").status().unwrap().code(), Some(5));
 }

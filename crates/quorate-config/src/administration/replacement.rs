@@ -10,7 +10,7 @@ use crate::initialize::ExecutorSecrets;
 
 impl ClusterDirectory {
     /// Gives executor `name` a new address, peer key and certificate, so that peers no longer accept the old machine.
-    /// A port that `machine` omits stays as it was. No data directory is formatted: the executor starts empty and
+    /// `[api_tls]` and any port that `machine` omits stay as they were. No data directory is formatted: the executor starts empty and
     /// copies from its peers.
     pub fn replace_machine(&mut self, name: &str, machine: &Machine) -> Result<(), ConfigError> {
         let topology = &self.configs[0].topology;
@@ -26,6 +26,7 @@ impl ClusterDirectory {
             api_port: machine.api_port.or(Some(previous.api.port())),
             peer_port: machine.peer_port.or(Some(previous.peer.port())),
             catch_up_port: machine.catch_up_port.or(Some(previous.catch_up.port())),
+            loopback_tls: machine.loopback_tls || self.configs[index].api_tls.is_some(),
             ..machine.clone()
         };
         machine.validate()?;

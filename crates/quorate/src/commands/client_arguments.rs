@@ -2,11 +2,15 @@
 
 use std::fmt::Display;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quorate_client::{ClientOptions, ExecutorClient};
-use quorate_cluster::ClusterDescription;
+
+/// `quorate dev` writes this file into its directory once the cluster serves.
+const CLUSTER_FILE: &str = "cluster.json";
+const POLLING_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct ClientArguments {
@@ -22,9 +26,18 @@ pub struct ClientArguments {
 }
 
 impl ClientArguments {
+    /// With `--data-dir`, waits at most `timeout` for a `quorate dev` that is still starting.
+    pub fn wait_for_dev_cluster(&self, timeout: Duration) {
+        let Some(path) = self.data_dir.as_ref().map(|directory| directory.join(CLUSTER_FILE)) else { return };
+        let deadline = Instant::now() + timeout;
+        while !path.exists() && Instant::now() < deadline {
+            std::thread::sleep(POLLING_INTERVAL);
+        }
+    }
+
     pub fn load_options(&self) -> anyhow::Result<ClientOptions> {
         let path = match &self.data_dir {
-            Some(directory) => ClusterDescription::load(directory)?.client_config,
+            Some(directory) => read_client_config_path(directory)?,
             None => self.config.clone().context("expected --data-dir DIR, --config FILE or QUORATE_CLIENT_CONFIG")?,
         };
         Ok(ClientOptions::load(&path)?)
@@ -38,4 +51,20 @@ impl ClientArguments {
         let output = if self.json { serde_json::to_string_pretty(json)? } else { text.to_string() };
         Ok(writeln!(std::io::stdout(), "{output}")?)
     }
+}
+
+fn read_client_config_path(data_dir: &Path) -> anyhow::Result<PathBuf> {
+    #[derive(serde::Deserialize)]
+    struct ClusterFile {
+        client_config: PathBuf,
+    }
+    let path = data_dir.join(CLUSTER_FILE);
+    ensure!(
+        path.exists(),
+        "no cluster serves in data_dir={} yet; start `quorate dev` there, or wait until it has written {CLUSTER_FILE}",
+        data_dir.display()
+    );
+    let file: ClusterFile = serde_json::from_str(&quorate_config::read_text(&path)?)
+        .with_context(|| format!("invalid {}", path.display()))?;
+    Ok(file.client_config)
 }

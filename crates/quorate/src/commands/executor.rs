@@ -14,6 +14,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result<ExitCode> {
+    // SIGHUP reloads the tokens. The API installs its handler last, and until then the signal would end the process.
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
+    super::reserve_resources()?;
     quorate_executor::run_executor(ExecutorConfig::load(&arguments.config)?, strategies)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -8,12 +8,12 @@ use anyhow::Context;
 use quorate_api::limits::DEFAULT_WINDOW_MS;
 use quorate_api::{list_names, parse_action_json, parse_intent_json};
 use quorate_client::{Client, ClientError, ClientOptions, Intent, IntentStatus, format_signature};
-use quorate_simulated_ledger::market::{ActionKind, Market};
 
 use super::client_arguments::ClientArguments;
 
 const REFUSED_EXIT_CODE: u8 = 3;
 const PENDING_EXIT_CODE: u8 = 4;
+const CONFLICT_EXIT_CODE: u8 = 5;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true)))]
@@ -26,8 +26,9 @@ pub struct Arguments {
     #[arg(long, value_name = "JSON", group = "source")]
     action: Option<String>,
     /// An action on an account of the simulated ledger.
+    #[cfg(feature = "testbed")]
     #[arg(long, value_name = "KIND", group = "source")]
-    example: Option<ExampleKind>,
+    example: Option<super::testbed::ExampleKind>,
     /// A whole body of POST /v1/intents; /dev/stdin reads standard input.
     #[arg(long, group = "source", conflicts_with_all = ["intent_id", "window_ms", "pinned_slot"])]
     file: Option<PathBuf>,
@@ -44,13 +45,6 @@ pub struct Arguments {
     timeout_ms: u32,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum ExampleKind {
-    Liquidation,
-    Rebalance,
-    Instructions,
-}
-
 impl Arguments {
     fn create_intent(&self) -> anyhow::Result<Intent> {
         if let Some(path) = &self.file {
@@ -58,13 +52,12 @@ impl Arguments {
             let intent = parse_intent_json(text.as_bytes()).with_context(|| path.display().to_string())?;
             return Ok(Intent { is_dry_run: intent.is_dry_run || self.dry_run, ..intent });
         }
-        // The default seed of `quorate dev`. A fixed slot gives a repeated command the same action.
-        let generate_action = |kind| Market::new(1, 1).generate_action(kind, 0, 0);
-        let action = match self.example {
-            Some(ExampleKind::Liquidation) => generate_action(ActionKind::Liquidation),
-            Some(ExampleKind::Rebalance) => generate_action(ActionKind::Rebalance),
-            Some(ExampleKind::Instructions) => generate_action(ActionKind::Instructions),
-            None => parse_action_json(self.action.as_ref().expect("clap requires a source").as_bytes())?,
+        let action = match &self.action {
+            Some(json) => parse_action_json(json.as_bytes())?,
+            #[cfg(feature = "testbed")]
+            None => self.example.expect("clap requires a source").generate_action(),
+            #[cfg(not(feature = "testbed"))]
+            None => unreachable!("clap requires a source"),
         };
         let intent = Intent::new(self.intent_id.clone().expect("clap requires it without --file"), action);
         Ok(Intent { window_ms: self.window_ms, pinned_slot: self.pinned_slot, is_dry_run: self.dry_run, ..intent })
@@ -75,6 +68,7 @@ impl Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let intent = arguments.create_intent()?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
+    arguments.client.wait_for_dev_cluster(timeout);
     let client = Client::connect(ClientOptions { timeout, ..arguments.client.load_options()? }).await?;
     let status = match client.submit(&intent).await {
         Ok(answer) => answer.status,
@@ -85,8 +79,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (text, exit_code) = match &status {
         IntentStatus::Submitted { signature, slot, voters, is_conflict, .. } => {
             let (signature, voters) = (format_signature(signature), list_names(*voters, names).join(", "));
-            let conflict = if *is_conflict { "\nconflict: another action ran under this id" } else { "" };
-            (format!("submitted in slot {slot}\nsignature: {signature}\nvoters: {voters}{conflict}"), 0)
+            let (conflict, exit_code) = match is_conflict {
+                true => ("\nconflict: another action ran under this id", CONFLICT_EXIT_CODE),
+                false => ("", 0),
+            };
+            (format!("submitted in slot {slot}\nsignature: {signature}\nvoters: {voters}{conflict}"), exit_code)
         }
         IntentStatus::Certified { pinned_slot, voters } => {
             let voters = list_names(*voters, names).join(", ");

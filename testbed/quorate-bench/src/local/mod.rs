@@ -9,6 +9,7 @@ mod timeline;
 
 pub use report::BenchReport;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -97,7 +98,8 @@ impl Session<'_> {
     }
 
     fn print_progress(&self, message: impl std::fmt::Display) {
-        eprintln!("{:7.1} s  {message}", self.get_time_s());
+        // After a hangup the write fails, and a panic would skip the clean-up.
+        let _ = writeln!(std::io::stderr(), "{:7.1} s  {message}", self.get_time_s());
     }
 
     fn cancel_on_error<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<T> {

@@ -67,7 +67,12 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut keys: Map<String, Value> = serde_json::from_value(serde_json::to_value(&arguments)?)?;
     keys.retain(|_, value| !value.is_null());
     let fault = Fault::try_from(keys)?;
+    let summary = match is_snapshot {
+        true => format!("Copied the data directory of {}.", fault.targets.join(", ")),
+        false => format!("Applied {fault}. `quorate heal` undoes it."),
+    };
     let request = if is_snapshot { ControlRequest::TakeSnapshot(fault) } else { ControlRequest::ApplyFault(fault) };
     send_request(&arguments.data_dir, &request)?;
+    println!("{summary}");
     Ok(ExitCode::SUCCESS)
 }

@@ -20,6 +20,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let executor_program = arguments.executor_binary.map(std::path::absolute).transpose()?;
+    let names =
+        if arguments.targets.is_empty() { "the whole cluster".to_owned() } else { arguments.targets.join(", ") };
     send_request(&arguments.data_dir, &ControlRequest::Heal { targets: arguments.targets, executor_program })?;
+    println!("Healed {names}. Executors that were down are restarting; `quorate status` shows when they are active.");
     Ok(ExitCode::SUCCESS)
 }
