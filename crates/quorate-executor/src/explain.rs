@@ -46,6 +46,7 @@ pub fn explain_intent(shared: &Shared, key: IntentKey) -> Explanation {
                 explanation.mismatches.push(Mismatch { executor: get_name(executor), field: field.to_owned() });
                 ("mismatch", format!("{} differs in {field}", get_name(executor)))
             }
+            Event::Outvoted => ("outvoted", "the bytes that landed differ from this executor's".to_owned()),
             Event::SplitVote => ("collision", "votes name different requests".to_owned()),
             Event::UnknownLanding { slot } => ("landed", format!("in slot {slot}, before any request was known")),
             Event::Contradiction => ("alarm", "a block or a peer contradicts the outcome".to_owned()),

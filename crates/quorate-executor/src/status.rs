@@ -43,7 +43,7 @@ pub fn collect_status(shared: &Arc<Shared>) -> ExecutorStatus {
         vote_count: counters.vote_counts[cluster.get_own_index()],
         ledger_send_count: counters.send_count,
         log_sync_count: shared.disk.sync_count.load(Ordering::Relaxed),
-        outvoted_count: counters.mismatch_counts[cluster.get_own_index()],
+        outvoted_count: counters.outvoted_count,
         alarm_count,
         log_backlog_ms: to_ms(log_backlog_us as i64),
         peers,

@@ -10,6 +10,7 @@
 
 mod cluster;
 mod coordinator;
+mod health;
 mod incarnation;
 mod rules;
 mod shard;
@@ -19,6 +20,10 @@ pub use cluster::{Cluster, ClusterSettings, CollisionPolicy};
 pub use coordinator::{
     CLOCK_TOLERANCE_US, CatchUpReply, CatchUpRequest, Coordinator, Effect, Heartbeat, LocalStatus, LogPosition,
     PeerStatus, Phase, Progress, StorePosition, View,
+};
+pub use health::{
+    Condition, Conditions, HealthInput, HealthMonitor, HealthReport, IntentCounts, Judgement, MAX_FEED_LAG_SLOTS,
+    MemberHealth, judge_health,
 };
 pub use incarnation::{Incarnation, Incarnations};
 pub use quorate_types::*;

@@ -26,6 +26,7 @@ pub struct Counters {
     pub refusal_counts: BTreeMap<RefusalReason, u64>,
     pub vote_counts: [u64; MAX_EXECUTOR_COUNT],
     pub send_count: u64,
+    pub outvoted_count: u64,
     pub mismatch_counts: [u64; MAX_EXECUTOR_COUNT],
     /// The time and the field of each executor's last mismatch.
     pub last_mismatches: [Option<(u64, &'static str)>; MAX_EXECUTOR_COUNT],
@@ -47,6 +48,10 @@ impl Counters {
                 self.last_mismatches[usize::from(executor)] = Some((timed.time_us, field));
                 return true;
             }
+            Event::Outvoted => {
+                self.outvoted_count += 1;
+                return true;
+            }
             Event::CloseCounted { .. } | Event::Contradiction => return true,
             _ => {}
         }
@@ -56,6 +61,7 @@ impl Counters {
     pub fn add(mut self, other: Self) -> Self {
         self.submitted_count += other.submitted_count;
         self.send_count += other.send_count;
+        self.outvoted_count += other.outvoted_count;
         other
             .refusal_counts
             .into_iter()

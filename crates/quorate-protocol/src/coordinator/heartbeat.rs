@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::LogPosition;
-use crate::{ExecutorSet, Slot};
+use crate::{ExecutorSet, HealthReport, Slot};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
@@ -39,6 +39,7 @@ pub struct Heartbeat {
     /// The part of `backlog_us` that is spent waiting for a core.
     pub build_delay_us: u64,
     pub can_submit: bool,
+    pub health: HealthReport,
     /// The sender has recently counted votes that split between requests.
     pub has_collisions: bool,
     /// The peers that the sender does not hear.

@@ -22,8 +22,8 @@ use self::heartbeat::ClockSample;
 use self::recovery::Recovery;
 use self::view::Peer;
 use crate::{
-    Cluster, CollisionPolicy, ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT,
-    Slot,
+    Cluster, CollisionPolicy, ExecutorIndex, ExecutorSet, HealthReport, Incarnation, Incarnations, LogSequence,
+    MAX_EXECUTOR_COUNT, Slot,
 };
 
 const HEARTBEAT_INTERVAL_US: u64 = 10_000;
@@ -93,6 +93,7 @@ pub struct Coordinator {
     progress: Progress,
     recovery: Recovery,
     local: LocalStatus,
+    health: HealthReport,
     peers: [Peer; MAX_EXECUTOR_COUNT],
     silent: ExecutorSet,
     view: View,
@@ -121,6 +122,7 @@ impl Coordinator {
             progress,
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
             local: LocalStatus::default(),
+            health: HealthReport::default(),
             peers: Default::default(),
             clock_offset_us: None,
             appended_sequence: 0,
@@ -150,6 +152,11 @@ impl Coordinator {
 
     pub fn get_progress(&self) -> &Progress {
         &self.progress
+    }
+
+    /// Sets the report that heartbeats carry from now on.
+    pub fn set_health_report(&mut self, report: HealthReport) {
+        self.health = report;
     }
 
     /// Handles a packet's header. Returns false if the sender is superseded; the driver then drops the packet.
@@ -288,6 +295,7 @@ impl Coordinator {
             backlog_us: self.local.backlog_us,
             build_delay_us: self.local.build_delay_us,
             can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded,
+            health: self.health,
             has_collisions: now_us < self.collisions_until_us,
             silent: self.silent,
             log_sequence: self.synced_sequence.min(self.progress.log_position.sequence),

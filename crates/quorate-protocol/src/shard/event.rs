@@ -50,6 +50,8 @@ pub enum Event {
         executor: u8,
         field: &'static str,
     },
+    /// This executor built the request that landed, and got other bytes.
+    Outvoted,
     /// Executors voted for different requests.
     SplitVote,
     /// A block holds an intent of which this executor has no record.

@@ -63,6 +63,9 @@ impl Finished {
         {
             context.report_event(Event::Contradiction);
         }
+        if refusal.is_none() && landed.is_none() && has_built_landed_request(voting, &outcome) {
+            context.report_event(Event::Outvoted);
+        }
         let own_version = landed.into_iter().chain(&voting.candidates).find_map(|candidate| candidate.get_version());
         let mut finished = Self {
             sequence: context.append_log(LogRecord::Outcome(outcome)),
@@ -122,5 +125,16 @@ impl Finished {
             context.shared.mismatch_until_us = context.now_us + MISMATCH_HOLD_US;
             context.report_event(Event::Mismatch { executor: executor as u8, field });
         }
+    }
+}
+
+/// Returns whether this executor built the request of `outcome`. The outcome can arrive before any full vote does, so
+/// this does not rely on the comparison of records.
+fn has_built_landed_request(voting: &Voting, outcome: &Outcome) -> bool {
+    let mut built = voting.candidates.iter().filter(|candidate| candidate.get_transaction().is_some());
+    match outcome.pinned_slot.zip(outcome.action_hash) {
+        Some(landed) => built.any(|candidate| (candidate.request.pinned_slot, candidate.action_hash) == landed),
+        // A block does not name the request, but a vote for other bytes of the only known request does.
+        None => voting.candidates.len() == 1 && !voting.find_mismatched_voters().is_empty(),
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use quorate_protocol::{Cluster, ClusterSettings, CollisionPolicy, Coordinator, Progress};
 
-/// Returns executor 0, freshly initialized, in a cluster with one executor per region and 40 ms between regions.
-pub fn create_coordinator(executor_count: usize) -> Coordinator {
-    let cluster = Cluster::new(ClusterSettings {
+/// Returns executor 0's view of a cluster with one executor per region and 40 ms between regions.
+pub fn create_cluster(executor_count: usize) -> Cluster {
+    Cluster::new(ClusterSettings {
         own_index: 0,
         regions: (0..executor_count).collect(),
         peer_delays_us: vec![vec![40_000; executor_count]; executor_count],
@@ -15,6 +15,10 @@ pub fn create_coordinator(executor_count: usize) -> Coordinator {
         collision_policy: CollisionPolicy::Adaptive,
         vote_timeout_us: 15_000,
         suspicion_timeout_us: 50_000,
-    });
-    Coordinator::new(Arc::new(cluster), Progress::from_init(), 0, 1)
+    })
+}
+
+/// Returns the coordinator of that executor, freshly initialized.
+pub fn create_coordinator(executor_count: usize) -> Coordinator {
+    Coordinator::new(Arc::new(create_cluster(executor_count)), Progress::from_init(), 0, 1)
 }

@@ -2,6 +2,7 @@
 
 mod coordinators;
 mod golden_vectors;
+mod health;
 mod packet;
 mod pin;
 mod recovery;

@@ -1,0 +1,116 @@
+//! Combines the executors' reports into the answer to "would a new intent land?".
+
+use super::condition::Effect;
+use super::{Condition, Conditions, HealthReport};
+use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+
+/// Conditions that an operator or a single bot can cause. Another executor would do no better under them, so they do
+/// not affect [`Judgement::is_ready`].
+const IGNORED_FOR_READINESS: [Condition; 3] = [Condition::Stopped, Condition::Divergent, Condition::NotLanding];
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MemberHealth {
+    pub report: HealthReport,
+    /// The executors that this member does not hear.
+    pub silent: ExecutorSet,
+}
+
+type Members = [MemberHealth; MAX_EXECUTOR_COUNT];
+
+/// The health of the cluster, as one executor sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Judgement {
+    /// A new intent that is sent to this executor would land.
+    pub is_serving: bool,
+    /// `is_serving`, apart from the emergency stop and from differences between the executors' builds.
+    pub is_ready: bool,
+    /// How many more executors may fail. It is negative if no intent would land.
+    pub margin: i32,
+    /// By executor index.
+    pub conditions: [Conditions; MAX_EXECUTOR_COUNT],
+}
+
+impl Judgement {
+    pub const HEALTHY: Self =
+        Self { is_serving: true, is_ready: true, margin: 2, conditions: [Conditions::EMPTY; MAX_EXECUTOR_COUNT] };
+
+    pub fn to_verdict(&self) -> &'static str {
+        match (self.is_serving, self.iter_problems().next()) {
+            (false, _) => "not_serving",
+            (true, Some(_)) => "degraded",
+            (true, None) => "serving",
+        }
+    }
+
+    /// Returns each condition that is present, with the executors that have it.
+    pub fn iter_problems(&self) -> impl Iterator<Item = (Condition, ExecutorSet)> {
+        let find_executors = |&condition: &Condition| {
+            let executors = ExecutorSet::from_count(MAX_EXECUTOR_COUNT);
+            (condition, executors.filter(|index| self.conditions[index].contains(condition)))
+        };
+        Condition::ALL.iter().map(find_executors).filter(|(_, executors)| !executors.is_empty())
+    }
+}
+
+/// Judges `members`, which are indexed by executor and include this one.
+pub fn judge_health(cluster: &Cluster, members: &Members) -> Judgement {
+    let (margin, voters) = find_margin(cluster, members);
+    let mut conditions = members.map(|member| member.report.conditions);
+    let get_hash = |index: ExecutorIndex| members[index].report.configuration_hash;
+    let known = cluster.members.filter(|index| {
+        !conditions[index].contains(Condition::Unreachable) && !conditions[index].contains(Condition::Recovering)
+    });
+    let count_equal = |&hash: &[u8; 4]| (known.filter(|index| get_hash(index) == hash).len(), hash);
+    let majority_hash = known.iter().map(get_hash).max_by_key(count_equal);
+    for index in known.iter() {
+        conditions[index].insert_if(Some(get_hash(index)) != majority_hash, Condition::ConfigurationDiffers);
+        let is_divergent = !voters.contains(index) && voters.iter().any(|voter| have_mismatch(members, index, voter));
+        conditions[index].insert_if(is_divergent, Condition::Divergent);
+    }
+
+    let lenient_members = members.map(|member| {
+        let conditions = member.report.conditions.iter().filter(|condition| !IGNORED_FOR_READINESS.contains(condition));
+        MemberHealth { report: HealthReport { conditions: conditions.collect(), ..HealthReport::default() }, ..member }
+    });
+    let own_conditions = conditions[cluster.get_own_index()];
+    let is_started =
+        !own_conditions.contains(Condition::Recovering) && !own_conditions.contains(Condition::WrongLedger);
+    Judgement {
+        is_serving: is_started && !own_conditions.contains(Condition::Stopped) && margin >= 0,
+        is_ready: is_started && find_margin(cluster, &lenient_members).0 >= 0,
+        margin,
+        conditions,
+    }
+}
+
+fn have_mismatch(members: &Members, first: ExecutorIndex, second: ExecutorIndex) -> bool {
+    members[first].report.mismatched.contains(second) || members[second].report.mismatched.contains(first)
+}
+
+/// Returns the best margin of any set of executors that build equal bytes, and that set.
+///
+/// An intent lands if the set is a quorum, and one member that can send hears all of it. Slow members and those that
+/// cannot send still vote, but add nothing to the margin.
+fn find_margin(cluster: &Cluster, members: &Members) -> (i32, ExecutorSet) {
+    let effects = members.map(|member| member.report.conditions.get_effect());
+    let voters = cluster.members.filter(|index| effects[index] < Effect::NoVote);
+    // Every executor learns of every landing, so one sender's report covers the cluster.
+    let is_landing = voters.iter().all(|index| !members[index].report.conditions.contains(Condition::NotLanding));
+    let build_equal_bytes = |first: ExecutorIndex, second: ExecutorIndex| {
+        members[first].report.configuration_hash == members[second].report.configuration_hash
+            && !have_mismatch(members, first, second)
+    };
+    let compute_margin = |set: ExecutorSet| {
+        let can_send =
+            |index: ExecutorIndex| effects[index] < Effect::NoSend && (members[index].silent & set).is_empty();
+        let would_land = is_landing && set.len() >= cluster.get_quorum_size() && set.iter().any(can_send);
+        let margin = set.filter(|index| effects[index] == Effect::None).len() as i32 - cluster.get_quorum_size() as i32;
+        (if would_land { margin.max(0) } else { margin.min(-1) }, set)
+    };
+    let subsets = (0..=voters.0).map(ExecutorSet).filter(|&set| (set - voters).is_empty());
+    subsets
+        .filter(|set| set.iter().all(|first| set.iter().all(|second| build_equal_bytes(first, second))))
+        .map(compute_margin)
+        .max_by_key(|&(margin, set)| (margin, set.len()))
+        .expect("the empty set is a subset")
+}

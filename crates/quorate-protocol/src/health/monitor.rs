@@ -1,0 +1,213 @@
+//! Turns an executor's observations of itself into the report that its heartbeats carry.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Condition, Conditions, Judgement, MemberHealth, judge_health};
+use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Phase, Slot};
+
+/// A pin from a feed that lags further can become stale before the intent is built.
+pub const MAX_FEED_LAG_SLOTS: Slot = 3;
+/// Three absent Solana leaders in a row are silent for 12 slots.
+const MAX_SILENT_SLOT_COUNT: u64 = 16;
+/// The default window. A vote with this much excess delay is of no use.
+const MAX_EXCESS_DELAY_US: u64 = 300_000;
+/// A sender allows for one and a half times the excess delay of its ledger link, and an intent needs time to be certified.
+const MAX_LEDGER_EXCESS_DELAY_US: u64 = 150_000;
+/// A lost ping or a short queue does not make the ledger unreachable or slow.
+const LEDGER_FAILURE_DELAY_US: u64 = 400_000;
+/// A mismatch shows only when an intent is built, so it counts for this long afterwards.
+const MISMATCH_HOLD_US: u64 = 15_000_000;
+/// This many sends and `ledger_timeout` refusals without a landing between them count for `NOT_LANDING_HOLD_US`.
+const NOT_LANDING_COUNT: u64 = 3;
+const NOT_LANDING_HOLD_US: u64 = 15_000_000;
+
+/// What an executor tells its peers about its health.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthReport {
+    pub conditions: Conditions,
+    /// The executors that recently built other bytes for a request than this one.
+    pub mismatched: ExecutorSet,
+    /// Covers the limits, the keys and the strategy versions.
+    pub configuration_hash: [u8; 4],
+}
+
+/// Totals since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IntentCounts {
+    pub send_count: u64,
+    pub submitted_count: u64,
+    pub ledger_timeout_count: u64,
+    pub outvoted_count: u64,
+    pub mismatch_counts: [u64; MAX_EXECUTOR_COUNT],
+}
+
+/// What the driver observes. Nothing here depends on receipts or on the time that finality takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HealthInput {
+    pub is_ready: bool,
+    pub is_stopped: bool,
+    pub has_alarm: bool,
+    pub is_wrong_ledger: bool,
+    pub is_fee_payer_unfunded: bool,
+    /// The path for submissions works, as far as the ledger connection can tell without a transaction.
+    pub accepts_submissions: bool,
+    /// `None` while the ledger does not reply.
+    pub ledger_round_trip_us: Option<u64>,
+    /// The newest slot that the ledger has reported, independently of the feed.
+    pub ledger_slot: Slot,
+    /// The newest slot on the state feed.
+    pub feed_slot: Slot,
+    pub backlog_us: u64,
+    pub configuration_hash: [u8; 4],
+    pub counts: IntentCounts,
+}
+
+pub struct HealthMonitor {
+    slot_us: u64,
+    input: HealthInput,
+    /// The last times at which the ledger replied, replied in time, and produced a slot.
+    ledger_reachable_us: Option<u64>,
+    ledger_timely_us: u64,
+    slot_advanced_us: u64,
+    /// By executor. The entry of this executor is for the intents on which it was outvoted.
+    mismatched_until_us: [u64; MAX_EXECUTOR_COUNT],
+    /// The counts at the last landing, or when another condition last explained failed sends.
+    counts_at_landing: IntentCounts,
+    not_landing_until_us: u64,
+}
+
+impl HealthMonitor {
+    pub fn new(slot_us: u64) -> Self {
+        Self {
+            slot_us,
+            input: HealthInput::default(),
+            ledger_reachable_us: None,
+            ledger_timely_us: 0,
+            slot_advanced_us: 0,
+            mismatched_until_us: [0; MAX_EXECUTOR_COUNT],
+            counts_at_landing: IntentCounts::default(),
+            not_landing_until_us: 0,
+        }
+    }
+
+    /// Puts this executor's report into the coordinator's heartbeats, and judges it together with the peers' reports.
+    pub fn update_health(
+        &mut self,
+        now_us: u64,
+        cluster: &Cluster,
+        coordinator: &mut Coordinator,
+        input: &HealthInput,
+    ) -> Judgement {
+        let (own_index, view) = (cluster.get_own_index(), coordinator.get_view());
+        let mut members = [MemberHealth::default(); MAX_EXECUTOR_COUNT];
+        let mut ledger_slot = input.ledger_slot;
+        for peer in cluster.peers.iter() {
+            members[peer] = observe_peer(cluster, coordinator, peer);
+            if !view.inactive.contains(peer) {
+                ledger_slot = ledger_slot.max(coordinator.get_peer_status(peer).heartbeat.newest_slot);
+            }
+        }
+        let mut report = self.create_report(now_us, cluster, &HealthInput { ledger_slot, ..*input });
+        // Without a quorum of peers no clock has a bound, and the clocks are not the cause.
+        let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
+        report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
+        coordinator.set_health_report(report);
+        members[own_index] = MemberHealth { report, silent: view.inactive };
+        judge_health(cluster, &members)
+    }
+
+    /// Returns the conditions that follow from `input` and the earlier inputs.
+    pub fn create_report(&mut self, now_us: u64, cluster: &Cluster, input: &HealthInput) -> HealthReport {
+        let (previous, own_index) = (std::mem::replace(&mut self.input, *input), cluster.get_own_index());
+        let mut conditions = self.find_ledger_conditions(now_us, cluster, &previous);
+        conditions.insert_if(!input.is_ready, Condition::Recovering);
+        conditions.insert_if(input.is_stopped, Condition::Stopped);
+        conditions.insert_if(input.backlog_us > cluster.settings.suspicion_timeout_us, Condition::Slow);
+        conditions.insert_if(input.backlog_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
+        let is_not_landing = self.check_landings(now_us, conditions, &previous.counts);
+        conditions.insert_if(is_not_landing, Condition::NotLanding);
+        conditions.insert_if(input.has_alarm, Condition::Alarm);
+
+        let get_mismatch_count = |counts: &IntentCounts, index: ExecutorIndex| {
+            if index == own_index { counts.outvoted_count } else { counts.mismatch_counts[index] }
+        };
+        for index in cluster.members.iter() {
+            if get_mismatch_count(&input.counts, index) > get_mismatch_count(&previous.counts, index) {
+                self.mismatched_until_us[index] = now_us + MISMATCH_HOLD_US;
+            }
+        }
+        let mismatched = cluster.members.filter(|index| now_us < self.mismatched_until_us[index]);
+        conditions.insert_if(mismatched.contains(own_index), Condition::Divergent);
+        HealthReport {
+            conditions,
+            mismatched: mismatched & cluster.peers,
+            configuration_hash: input.configuration_hash,
+        }
+    }
+
+    fn find_ledger_conditions(&mut self, now_us: u64, cluster: &Cluster, previous: &HealthInput) -> Conditions {
+        let input = &self.input;
+        let expected_round_trip_us = 2 * cluster.settings.ledger_delays_us[cluster.get_own_index()];
+        if input.ledger_round_trip_us.is_some() {
+            self.ledger_reachable_us = Some(now_us);
+        }
+        if input
+            .ledger_round_trip_us
+            .is_none_or(|time_us| time_us <= expected_round_trip_us + MAX_LEDGER_EXCESS_DELAY_US)
+        {
+            self.ledger_timely_us = now_us;
+        }
+        if input.feed_slot != previous.feed_slot || !input.is_ready {
+            self.slot_advanced_us = now_us;
+        }
+        let is_reachable = self.ledger_reachable_us.is_some_and(|time_us| now_us <= time_us + LEDGER_FAILURE_DELAY_US);
+        let lag_slots = input.ledger_slot.saturating_sub(input.feed_slot);
+        let is_stale = lag_slots > MAX_FEED_LAG_SLOTS;
+        let is_silent = now_us > self.slot_advanced_us + MAX_SILENT_SLOT_COUNT * self.slot_us;
+        let mut conditions = Conditions::EMPTY;
+        conditions.insert_if(input.is_wrong_ledger, Condition::WrongLedger);
+        conditions.insert_if(!is_reachable, Condition::LedgerUnreachable);
+        conditions.insert_if(is_reachable && !input.accepts_submissions, Condition::SubmissionsLost);
+        conditions.insert_if(now_us > self.ledger_timely_us + LEDGER_FAILURE_DELAY_US, Condition::LedgerSlow);
+        conditions.insert_if(is_stale, Condition::StaleFeed);
+        conditions.insert_if(is_silent && !is_stale, Condition::LedgerStalled);
+        conditions.insert_if(lag_slots == MAX_FEED_LAG_SLOTS, Condition::Slow);
+        conditions.insert_if(input.is_fee_payer_unfunded, Condition::UnfundedFeePayer);
+        conditions
+    }
+
+    /// Returns whether sent transactions expire for a reason that none of `conditions` explains.
+    fn check_landings(&mut self, now_us: u64, conditions: Conditions, previous: &IntentCounts) -> bool {
+        let (counts, at_landing) = (self.input.counts, self.counts_at_landing);
+        let is_explained = conditions.iter().any(|condition| condition != Condition::Slow);
+        if is_explained || counts.submitted_count > previous.submitted_count {
+            (self.counts_at_landing, self.not_landing_until_us) = (counts, 0);
+        } else if counts.ledger_timeout_count > previous.ledger_timeout_count
+            && counts.ledger_timeout_count >= at_landing.ledger_timeout_count + NOT_LANDING_COUNT
+            && counts.send_count >= at_landing.send_count + NOT_LANDING_COUNT
+        {
+            self.not_landing_until_us = now_us + NOT_LANDING_HOLD_US;
+        }
+        now_us < self.not_landing_until_us
+    }
+}
+
+/// Returns the peer's own report, with the conditions of the link to it. A silent peer's last report is void.
+fn observe_peer(cluster: &Cluster, coordinator: &Coordinator, peer: ExecutorIndex) -> MemberHealth {
+    let (own_index, status) = (cluster.get_own_index(), coordinator.get_peer_status(peer));
+    if status.is_silent {
+        let conditions = Conditions::from_iter([Condition::Unreachable]);
+        return MemberHealth {
+            report: HealthReport { conditions, ..HealthReport::default() },
+            ..MemberHealth::default()
+        };
+    }
+    let (mut report, silent) = (status.heartbeat.health, status.heartbeat.silent);
+    let is_active = status.heartbeat.phase == Phase::Active;
+    let excess_delay_us = status.round_trip_us.unwrap_or(0).saturating_sub(2 * cluster.get_delay_us(own_index, peer));
+    report.conditions.insert_if(!is_active, Condition::Recovering);
+    report.conditions.insert_if(is_active && silent.contains(own_index), Condition::Unreachable);
+    report.conditions.insert_if(is_active && coordinator.get_view().suspected.contains(peer), Condition::Slow);
+    report.conditions.insert_if(excess_delay_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
+    MemberHealth { report, silent }
+}

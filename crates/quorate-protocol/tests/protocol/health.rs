@@ -1,0 +1,171 @@
+//! The conditions that an executor reports, and the judgement that follows from all executors' reports.
+
+use quorate_protocol::Condition::*;
+use quorate_protocol::{
+    Condition, ExecutorSet, HealthInput, HealthMonitor, IntentCounts, Judgement, MAX_EXECUTOR_COUNT, MemberHealth,
+    judge_health,
+};
+
+use crate::coordinators::create_cluster;
+
+const SLOT_US: u64 = 400_000;
+
+type Members = [MemberHealth; MAX_EXECUTOR_COUNT];
+
+fn judge(change: impl FnOnce(&mut Members)) -> Judgement {
+    let mut members = Members::default();
+    change(&mut members);
+    judge_health(&create_cluster(5), &members)
+}
+
+fn set_condition(members: &mut [MemberHealth], condition: Condition) {
+    members.iter_mut().for_each(|member| member.report.conditions.insert_if(true, condition));
+}
+
+fn summarize(judgement: &Judgement) -> (&'static str, i32, bool) {
+    (judgement.to_verdict(), judgement.margin, judgement.is_ready)
+}
+
+#[test]
+fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
+    assert_eq!(judge(|_| ()), Judgement::HEALTHY);
+    let cases = [
+        (Unreachable, 3..5, ("degraded", 0, true)),
+        (Unreachable, 2..5, ("not_serving", -1, false)),
+        (Recovering, 0..1, ("not_serving", 1, false)),
+        (WrongLedger, 0..1, ("not_serving", 1, false)),
+        (Stopped, 0..1, ("not_serving", 1, true)),
+        (Stopped, 1..5, ("not_serving", -2, true)),
+        (LedgerUnreachable, 0..4, ("degraded", 0, true)),
+        (LedgerUnreachable, 0..5, ("not_serving", -3, false)),
+        (SubmissionsLost, 0..5, ("not_serving", -3, false)),
+        (StaleFeed, 0..1, ("degraded", 1, true)),
+        (StaleFeed, 0..3, ("not_serving", -1, false)),
+        (Slow, 0..5, ("degraded", 0, true)),
+        (Divergent, 3..5, ("degraded", 0, true)),
+        (NotLanding, 4..5, ("not_serving", -1, true)),
+        (Alarm, 4..5, ("degraded", 2, true)),
+    ];
+    for (condition, indexes, expected) in cases {
+        let judgement = judge(|members| set_condition(&mut members[indexes.clone()], condition));
+        assert_eq!(summarize(&judgement), expected, "condition={condition:?}, indexes={indexes:?}");
+        assert_eq!(judgement.iter_problems().collect::<Vec<_>>(), [(condition, indexes.collect())]);
+    }
+}
+
+#[test]
+fn only_executors_with_one_configuration_form_a_quorum() {
+    let change_configuration =
+        |members: &mut Members| (3..5).for_each(|index| members[index].report.configuration_hash = [1; 4]);
+    let judgement = judge(change_configuration);
+    assert_eq!(summarize(&judgement), ("degraded", 0, true));
+    assert_eq!(judgement.iter_problems().collect::<Vec<_>>(), [(ConfigurationDiffers, ExecutorSet(0b11000))]);
+    let judgement = judge(|members| {
+        change_configuration(members);
+        set_condition(&mut members[2..3], Unreachable);
+    });
+    assert_eq!(summarize(&judgement), ("not_serving", -1, true));
+}
+
+#[test]
+fn executors_that_build_different_bytes_form_no_quorum() {
+    let report_mismatch =
+        |members: &mut Members| (0..2).for_each(|index| members[index].report.mismatched = ExecutorSet(0b11000));
+    let judgement = judge(report_mismatch);
+    assert_eq!(judgement.margin, 0);
+    let judgement = judge(|members| {
+        report_mismatch(members);
+        set_condition(&mut members[2..3], Unreachable);
+    });
+    assert_eq!(summarize(&judgement), ("not_serving", -1, true));
+}
+
+#[test]
+fn a_sender_must_hear_the_quorum() {
+    let judgement = judge(|members| {
+        set_condition(&mut members[..4], LedgerUnreachable);
+        members[4].silent = ExecutorSet(0b01110);
+    });
+    assert_eq!(summarize(&judgement), ("not_serving", -2, false));
+}
+
+/// A monitor of a healthy executor whose ledger produces a slot every `SLOT_US`.
+struct Observer {
+    monitor: HealthMonitor,
+    now_us: u64,
+    counts: IntentCounts,
+}
+
+impl Observer {
+    fn new() -> Self {
+        Self { monitor: HealthMonitor::new(SLOT_US), now_us: 100 * SLOT_US, counts: IntentCounts::default() }
+    }
+
+    /// Observes for `duration_ms` with `change` applied to the input, and returns the last conditions.
+    fn observe(&mut self, duration_ms: u64, change: impl Fn(&mut HealthInput)) -> Vec<Condition> {
+        let reports = (0..duration_ms / 20).map(|_| {
+            self.now_us += 20_000;
+            let mut input = HealthInput {
+                is_ready: true,
+                accepts_submissions: true,
+                ledger_round_trip_us: Some(2_000),
+                ledger_slot: self.now_us / SLOT_US,
+                feed_slot: self.now_us / SLOT_US,
+                counts: self.counts,
+                ..HealthInput::default()
+            };
+            change(&mut input);
+            self.monitor.create_report(self.now_us, &create_cluster(5), &input)
+        });
+        reports.collect::<Vec<_>>().last().unwrap().conditions.iter().collect()
+    }
+}
+
+#[test]
+fn ledger_conditions_ignore_short_interruptions_and_end_with_their_cause() {
+    type Change = fn(&mut HealthInput);
+    let cases: [(u64, Change, &[Condition]); 10] = [
+        (300, |input| input.ledger_round_trip_us = None, &[]),
+        (500, |input| input.ledger_round_trip_us = None, &[LedgerUnreachable]),
+        (300, |input| input.ledger_round_trip_us = Some(200_000), &[]),
+        (500, |input| input.ledger_round_trip_us = Some(200_000), &[LedgerSlow]),
+        (20, |input| input.accepts_submissions = false, &[SubmissionsLost]),
+        (20, |input| input.feed_slot -= 2, &[]),
+        (20, |input| input.feed_slot -= 3, &[Slow]),
+        (20, |input| input.feed_slot -= 5, &[StaleFeed]),
+        // Three absent leaders of a real ledger.
+        (4_800, |input| (input.feed_slot, input.ledger_slot) = (1, 1), &[]),
+        (7_000, |input| (input.feed_slot, input.ledger_slot) = (1, 1), &[LedgerStalled]),
+    ];
+    let mut observer = Observer::new();
+    for (index, (duration_ms, change, expected)) in cases.into_iter().enumerate() {
+        assert_eq!(observer.observe(20, |_| ()), [], "index={index}");
+        assert_eq!(observer.observe(duration_ms, change), expected, "index={index}");
+    }
+}
+
+#[test]
+fn only_expired_sends_without_a_landing_mean_that_nothing_lands() {
+    let mut observer = Observer::new();
+    // A real ledger gives no receipt, and finalizes 13 s later.
+    observer.counts.send_count += 1_000;
+    assert_eq!(observer.observe(13_000, |_| ()), []);
+    observer.counts.ledger_timeout_count += 1_000;
+    assert_eq!(observer.observe(1_000, |_| ()), [NotLanding]);
+    observer.counts.submitted_count += 1;
+    assert_eq!(observer.observe(20, |_| ()), []);
+
+    // The refusals of an outage arrive after its end.
+    observer.counts.send_count += 1_000;
+    assert_eq!(observer.observe(1_000, |input| input.accepts_submissions = false), [SubmissionsLost]);
+    observer.counts.ledger_timeout_count += 1_000;
+    assert_eq!(observer.observe(1_000, |_| ()), []);
+}
+
+#[test]
+fn outvoted_executor_is_divergent_until_the_hold_ends() {
+    let mut observer = Observer::new();
+    observer.counts.outvoted_count += 1;
+    assert_eq!(observer.observe(14_000, |_| ()), [Divergent]);
+    assert_eq!(observer.observe(2_000, |_| ()), []);
+}
