@@ -61,3 +61,22 @@ They count as refused, `rejected_count` says how many, and the checker verifies 
 A median or the fastest ping gives one offset for the run, which a step makes wrong for part of it, with no bound on the
 error. Each ping gives a hard interval instead; intersections over 2 s are tight, and an empty intersection is a step.
 The generator's own clock cannot step, because it is monotonic from the start.
+
+## Excuses that reached too far
+
+Falsified histories passed the checker of fdfd5ff in six ways. `tests/checker/excuses.rs` keeps each.
+
+| Falsification | Cause | Now |
+| --- | --- | --- |
+| A send 750 ms late, seconds after a `ledger_delay` of 3,000 ms | The delay was subtracted from every arrival near the fault, even if that put the send before its trigger. | A delay counts only if the implied send lies in the fault and after the request. |
+| Misses under a delay of 1 ms | Any fault removed its targets from the quorum. | A slowing fault adds its worst delay to the floor. A cap removes an executor only below an even share of 1,000 bytes per intent. |
+| Executors that never become ready | `/readyz` ended the excuse, so the executor judged itself. | The excuse ends after 10 s in which a recovery was possible. |
+| A late send during another executor's stall | The emulator reported one maximum per 250 ms. | It reports each late delivery by sender, merged over at most 5 ms. |
+| A late or second version that the emulator dropped | Only the ledger recorded submissions. | The emulator records what it drops, and every check applies to it. |
+| More than 100 late landings | Only a list existed. | `late_landing_count`, which no stall or pause reduces. |
+
+One change goes the other way, and only for misses: `feed_lag` and `corrupt_input` now last until their effects end, one
+delay or two slots after the fault is undone. The safety checks still use the recorded end.
+
+`check_recorded_run.py` (commit fdfd5ff) was a fourth checker with its own decoders of the private file formats. The history
+checker covers each of its checks but one, that a minority answers only `pending`, which the audit has. It was removed.

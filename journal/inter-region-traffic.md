@@ -7,7 +7,7 @@ latency, make a request depend on another executor, or let one lost packet lose 
 
 ## Method
 
-`cargo run --release -p quorate-load --example peer_traffic -- workloads/peak.toml` takes the load generator's schedule
+At commit fdfd5ff, `cargo run --release -p quorate-load --example peer_traffic -- workloads/peak.toml` takes the load generator's schedule
 (40,000/s, 5 s of warm-up, 10 s measured) and the market's actions. It times each fault-free message by the topology,
 flushes every 286 µs, and encodes and decodes every packet with the real codec. It omits clients, retried and re-pinned
 intents, and the outcomes of backup submitters. For the old encoding it gives 1,012 bytes, 68 fewer than the cluster. If

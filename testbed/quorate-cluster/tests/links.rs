@@ -5,9 +5,11 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
 use quorate_cluster::emulator::{
-    Conditions, Emulator, LedgerLink, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
+    Conditions, DroppedSubmission, Emulator, LedgerLink, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator,
+    StreamLink, TrafficClass,
 };
 use quorate_ledger::wire::{Datagram, Ping};
+use quorate_protocol::{Digest, IntentKey};
 
 const DELAY: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -23,6 +25,7 @@ struct Network {
     ledger_relay: SocketAddr,
     server: TcpListener,
     stream_relay: SocketAddr,
+    drops_file: tempfile::NamedTempFile,
     _ports: PortAllocator,
 }
 
@@ -50,7 +53,9 @@ impl Network {
             relay_address: peer_relays[path],
             path,
         };
+        let drops_file = tempfile::NamedTempFile::new().unwrap();
         let plan = Plan {
+            dropped_submissions_path: Some(drops_file.path().to_owned()),
             seed: 1,
             paths: (0..3).map(|sender_index| PathPlan { delay_us: DELAY.as_micros() as u64, sender_index }).collect(),
             peer_links: vec![PeerLink { ends: [0, 1].map(create_end) }],
@@ -71,7 +76,7 @@ impl Network {
             }],
         };
         let emulator = Emulator::start(&plan).unwrap();
-        Self { emulator, peers, peer_relays, ledger, ledger_relay, server, stream_relay, _ports: ports }
+        Self { emulator, peers, peer_relays, ledger, ledger_relay, server, stream_relay, drops_file, _ports: ports }
     }
 
     fn set_forward_conditions(&self, conditions: Conditions) {
@@ -190,6 +195,29 @@ fn ledger_link_answers_each_source_and_spares_pings() {
     senders[0].send_to(b"submission", network.ledger_relay).unwrap();
     senders[0].send_to(&ping, network.ledger_relay).unwrap();
     assert_eq!(receive_datagram(&network.ledger).0, ping);
+}
+
+#[test]
+fn dropped_submissions_are_recorded_with_their_send_time() {
+    let (network, sender) = (Network::start(), bind_socket());
+    let (blocked, lossy) = (
+        Conditions { is_blocked: true, ..Conditions::default() },
+        Conditions { loss_probability: 1.0, ..Conditions::default() },
+    );
+    let started_at_ns = quorate_ledger::get_unix_time_ns();
+    for (sender_index, conditions) in (0..).zip([blocked, lossy, Conditions::default()]) {
+        network.set_forward_conditions(conditions);
+        let mut datagram = Vec::new();
+        Datagram::Submission { sender_index, tag: IntentKey([9; 16]), bytes: b"bytes" }.encode(&mut datagram);
+        sender.send_to(&datagram, network.ledger_relay).unwrap();
+        network.wait_for_packets(u64::from(sender_index) + 1);
+    }
+    receive_datagram(&network.ledger);
+    network.emulator.take_stalls().unwrap();
+    let drops: Vec<_> = DroppedSubmission::read_file(network.drops_file.path()).unwrap().map(Result::unwrap).collect();
+    assert_eq!(drops.iter().map(|dropped| dropped.sender_index).collect::<Vec<_>>(), [0, 1]);
+    assert_eq!((drops[1].key, drops[1].digest), (IntentKey([9; 16]), Digest::from_transaction(b"bytes")));
+    assert!((started_at_ns - 100_000..quorate_ledger::get_unix_time_ns()).contains(&drops[0].sent_at_ns));
 }
 
 #[test]

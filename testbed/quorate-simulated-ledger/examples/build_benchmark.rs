@@ -1,6 +1,6 @@
 //! Times each stage of a build for every action kind, on one core.
 //!
-//! `cargo run --release -p quorate-market --example build_benchmark`
+//! `cargo run --release -p quorate-simulated-ledger --example build_benchmark`
 
 use std::hint::black_box;
 use std::time::Instant;

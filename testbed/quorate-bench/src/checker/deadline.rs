@@ -3,10 +3,12 @@
 use crate::load::clock::convert_ms_to_us;
 use quorate_cluster::FaultKind;
 
-use crate::checker::evidence::Arrival;
+use crate::checker::evidence::{Arrival, Verdict};
 use crate::checker::timeline::{FaultIndex, Interval};
 
 const LATE_SEND_MARGIN_US: i64 = 2_000;
+/// The emulator applies a new condition also to what it has not read yet.
+const MAX_READ_LAG_US: i64 = 50_000;
 /// A write that a pause interrupted completes within this time of the resume.
 const RESUME_MARGIN_US: i64 = 100_000;
 /// One interrupted write per thread carries at most 64 datagrams, and 16 threads is more than an executor uses. A
@@ -28,51 +30,92 @@ pub(crate) enum Timeliness {
     },
 }
 
-pub(crate) fn classify_send(index: &FaultIndex, arrival: &Arrival, link_delay_us: i64, deadline_us: i64) -> Timeliness {
-    let (sender, sent_at_us) = (usize::from(arrival.sender), arrival.time_us - link_delay_us);
-    let is_in_time = |time_us: i64| time_us - deadline_us <= LATE_SEND_MARGIN_US;
-    // A stall can move an arrival past the end of the fault that delayed it, so the stall is subtracted first.
-    let compute_injected_us = |stall_us: i64| {
-        compute_injected_delay_us(index, Interval { start_us: sent_at_us - stall_us, end_us: sent_at_us })
-    };
-    if is_in_time(sent_at_us) {
-        return Timeliness::InTime;
-    }
-    let injected_us = compute_injected_us(0);
-    if is_in_time(sent_at_us - injected_us) {
-        return Timeliness::InTime;
-    }
-    let stall_us = index.find_stall_us(arrival.time_us);
-    let earliest_send_us = sent_at_us - stall_us - compute_injected_us(stall_us);
-    if is_in_time(earliest_send_us) {
-        return Timeliness::Stalled;
-    }
-    let lateness_us = sent_at_us - injected_us - deadline_us;
-    let mut pauses =
-        index.faults.iter().filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(sender));
-    let interrupting_pause = pauses.find(|pause| {
-        let resume = Interval { start_us: pause.certain.end_us, end_us: pause.possible.end_us + RESUME_MARGIN_US };
-        let send = Interval { start_us: earliest_send_us, end_us: sent_at_us + LATE_SEND_MARGIN_US };
-        is_in_time(pause.possible.start_us) && resume.overlaps(send)
-    });
-    match interrupting_pause {
-        Some(pause) => Timeliness::Paused { fault_index: pause.index, lateness_us },
-        None => Timeliness::Late { lateness_us },
-    }
+/// One copy of a transaction, and the times between which it may have been sent.
+pub(crate) struct SentCopy<'a> {
+    pub index: &'a FaultIndex,
+    pub arrival: &'a Arrival,
+    pub link_delay_us: i64,
+    /// The earliest time at which a client sent a request that gives these bytes.
+    pub requested_at_us: i64,
+    pub deadline_us: i64,
 }
 
-/// Returns the longest time for which `ledger_delay` faults can have held a submission that they released in `release`.
-fn compute_injected_delay_us(index: &FaultIndex, release: Interval) -> i64 {
-    let delays = index.faults.iter().filter_map(|fault| match fault.kind {
-        FaultKind::LedgerDelay { delay_ms } => Some((fault.possible, convert_ms_to_us(delay_ms))),
-        _ => None,
-    });
-    // Overlapping faults add up, so each can hold a packet past its own end by the sum over those that it overlaps.
-    let is_holding = |(interval, _): &(Interval, i64)| {
-        let overlapping = delays.clone().filter(|(other, _)| other.overlaps(*interval));
-        let sum_us: i64 = overlapping.map(|(_, delay_us)| delay_us).sum();
-        Interval { end_us: interval.end_us + sum_us + LATE_SEND_MARGIN_US, ..*interval }.overlaps(release)
-    };
-    let started = delays.clone().filter(|(interval, _)| interval.start_us <= release.end_us);
-    started.filter(is_holding).map(|(_, delay_us)| delay_us).sum()
+impl SentCopy<'_> {
+    /// Returns the send time if nothing but the link delayed the copy.
+    fn get_latest_send_us(&self) -> i64 {
+        self.arrival.time_us - self.link_delay_us
+    }
+
+    fn is_in_time(&self, time_us: i64) -> bool {
+        time_us - self.deadline_us <= LATE_SEND_MARGIN_US
+    }
+
+    /// The emulator records a dropped copy as it enters, before any stall or injected delay.
+    fn find_stall_us(&self) -> i64 {
+        match self.arrival.verdict {
+            Verdict::Dropped => 0,
+            _ => self.index.find_stall_us(self.arrival.sender.into(), self.arrival.time_us),
+        }
+    }
+
+    /// Returns the longest time for which `ledger_delay` faults can have held the copy. Faults hold a copy only if all
+    /// were in effect at its send, and no copy is sent before its request.
+    fn find_injected_delay_us(&self, stall_us: i64) -> i64 {
+        let sendable = Interval { start_us: self.requested_at_us, end_us: self.get_latest_send_us() };
+        // Each combination of faults, as the interval in which all were in effect and the sum of their delays.
+        let mut combinations = vec![(Interval { start_us: i64::MIN / 2, end_us: i64::MAX / 2 }, 0)];
+        for fault in self.index.find_faults(sendable).filter(|_| self.arrival.verdict != Verdict::Dropped) {
+            let FaultKind::LedgerDelay { delay_ms } = fault.kind else { continue };
+            let extend = |&(interval, sum_us): &(Interval, i64)| {
+                (interval.intersect(fault.possible), sum_us + convert_ms_to_us(delay_ms))
+            };
+            let extended: Vec<_> = combinations.iter().map(extend).filter(|entry| !entry.0.is_empty()).collect();
+            combinations.extend(extended);
+        }
+        let is_consistent = |&(interval, delay_us): &(Interval, i64)| {
+            let send = Interval { start_us: sendable.end_us - delay_us - stall_us, end_us: sendable.end_us - delay_us };
+            let held = Interval {
+                start_us: interval.start_us - MAX_READ_LAG_US,
+                end_us: interval.end_us + LATE_SEND_MARGIN_US,
+            };
+            !send.intersect(held).intersect(sendable).is_empty()
+        };
+        combinations.into_iter().filter(is_consistent).map(|(_, delay_us)| delay_us).max().unwrap_or(0)
+    }
+
+    /// Returns whether the copy arrived too late for the link's and the injected delay to explain, whatever the reason.
+    pub fn is_late_arrival(&self) -> bool {
+        let latest_send_us = self.get_latest_send_us();
+        !self.is_in_time(latest_send_us)
+            && !self.is_in_time(latest_send_us - self.find_injected_delay_us(self.find_stall_us()))
+    }
+
+    pub fn classify_timeliness(&self) -> Timeliness {
+        let latest_send_us = self.get_latest_send_us();
+        if self.is_in_time(latest_send_us) {
+            return Timeliness::InTime;
+        }
+        let sent_at_us = latest_send_us - self.find_injected_delay_us(0);
+        if self.is_in_time(sent_at_us) {
+            return Timeliness::InTime;
+        }
+        // A stall can move an arrival past the end of the fault that delayed it, so the stall is subtracted first.
+        let stall_us = self.find_stall_us();
+        let earliest_send_us = latest_send_us - stall_us - self.find_injected_delay_us(stall_us);
+        if self.is_in_time(earliest_send_us) {
+            return Timeliness::Stalled;
+        }
+        let (sender, lateness_us) = (usize::from(self.arrival.sender), sent_at_us - self.deadline_us);
+        let mut pauses =
+            self.index.faults.iter().filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(sender));
+        let interrupting_pause = pauses.find(|pause| {
+            let resume = Interval { start_us: pause.certain.end_us, end_us: pause.possible.end_us + RESUME_MARGIN_US };
+            let send = Interval { start_us: earliest_send_us, end_us: latest_send_us + LATE_SEND_MARGIN_US };
+            self.is_in_time(pause.possible.start_us) && resume.overlaps(send)
+        });
+        match interrupting_pause {
+            Some(pause) => Timeliness::Paused { fault_index: pause.index, lateness_us },
+            None => Timeliness::Late { lateness_us },
+        }
+    }
 }

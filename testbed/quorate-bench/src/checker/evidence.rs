@@ -15,9 +15,11 @@ pub enum Verdict {
     Declined,
     /// A wrong format, size or signature.
     Invalid,
+    /// The emulator dropped it. Its time is that at which it would have arrived.
+    Dropped,
 }
 
-/// One transaction that reached the ledger.
+/// One transaction that an executor sent to the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrival {
     pub key: IntentKey,
@@ -90,7 +92,8 @@ impl PartitionRecord for Arrival {
             key: IntentKey(take_array(&mut input)),
             time_us: input.get_i64_le(),
             sender: input.get_u8(),
-            verdict: *[Verdict::Accepted, Verdict::Declined, Verdict::Invalid].get(usize::from(input.get_u8()))?,
+            verdict: *[Verdict::Accepted, Verdict::Declined, Verdict::Invalid, Verdict::Dropped]
+                .get(usize::from(input.get_u8()))?,
             slot: input.get_uint_le(6),
             size_bytes: input.get_u16_le(),
             signature: Signature(take_array(&mut input)),

@@ -51,6 +51,13 @@ impl ExpectedTransactions {
         self.slot_end_times_us[slot as usize]
     }
 
+    /// Returns the median length of a slot.
+    pub(crate) fn get_slot_us(&self) -> i64 {
+        let mut lengths_us: Vec<_> = self.slot_end_times_us.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        lengths_us.sort_unstable();
+        lengths_us.get(lengths_us.len() / 2).map_or(1, |&length_us| length_us.max(1))
+    }
+
     pub(crate) fn find_newest_slot(&self, time_us: i64) -> Slot {
         self.slot_end_times_us.partition_point(|&end_us| end_us <= time_us).saturating_sub(1) as Slot
     }

@@ -5,8 +5,9 @@ use quorate_cluster::FaultKind;
 use quorate_config::Topology;
 use quorate_protocol::IntentKey;
 
+use crate::checker::availability::Availability;
 use crate::checker::certificate::{Delays, PriceSource, Reachability, Submission};
-use crate::checker::deadline::{Timeliness, classify_send};
+use crate::checker::deadline::{SentCopy, Timeliness};
 use crate::checker::evidence::{Arrival, Observation, Verdict};
 use crate::checker::expected::ExpectedTransactions;
 use crate::checker::statistics::Findings;
@@ -21,6 +22,7 @@ pub(crate) struct RunContext<'a> {
     pub header: &'a Header,
     pub delays: Delays,
     pub faults: FaultIndex,
+    pub availability: Availability<'a>,
     pub expected: &'a ExpectedTransactions,
     /// Whether the histories hold every request that the cluster ever got.
     pub has_all_requests: bool,
@@ -63,6 +65,13 @@ impl Intent<'_> {
 
     pub fn get_final_answers(&self) -> impl Iterator<Item = &Observation> + Clone {
         self.observations.iter().filter(|observation| observation.attempt.response.is_final())
+    }
+
+    /// Returns the intent's trigger and its second, unless it lies in the warm-up.
+    pub fn find_timed_trigger(&self) -> Option<(&Observation, usize)> {
+        let trigger = self.get_requests().find(|request| request.attempt.purpose == Purpose::Trigger)?;
+        let second = (trigger.attempt.scheduled_at_us - self.run.header.origin_us).div_euclid(1_000_000);
+        Some((trigger, usize::try_from(second).ok()?))
     }
 
     fn build_violation(&self, kind: ViolationKind, detail: String) -> Violation {
@@ -215,15 +224,24 @@ impl Intent<'_> {
 
     /// The sender may know any one of the requests that give these bytes, so the latest of their deadlines applies.
     fn check_deadline(&self, arrival: &Arrival, source: &Observation, findings: &mut Findings) {
-        let deadlines_us = self.get_equal_requests(source).map(Observation::get_latest_deadline_us);
-        let deadline_us = deadlines_us.max().expect("the source equals itself") + self.run.clock_tolerance_us;
+        let requests = self.get_equal_requests(source);
+        let deadline_us = requests.clone().map(Observation::get_latest_deadline_us).max();
+        let copy = SentCopy {
+            index: &self.run.faults,
+            arrival,
+            link_delay_us: self.run.delays.ledger_us[usize::from(arrival.sender)],
+            requested_at_us: requests.map(Observation::get_earliest_send_us).min().expect("the source equals itself"),
+            deadline_us: deadline_us.expect("the source equals itself") + self.run.clock_tolerance_us,
+        };
+        let is_landing = self.find_landing().is_some_and(|landing| std::ptr::eq(landing, arrival));
+        findings.late_landing_count +=
+            u64::from(is_landing && copy.is_late_arrival() && self.find_timed_trigger().is_some());
         let build_violation = |lateness_us: i64| {
             let detail =
                 format!("{}, sent {} ms after its deadline", self.describe_arrival(arrival), lateness_us as f64 / 1e3);
             self.build_violation(ViolationKind::LateSend, detail)
         };
-        let link_delay_us = self.run.delays.ledger_us[usize::from(arrival.sender)];
-        match classify_send(&self.run.faults, arrival, link_delay_us, deadline_us) {
+        match copy.classify_timeliness() {
             Timeliness::InTime => {}
             Timeliness::Stalled => findings.stalled_send_count += 1,
             Timeliness::Paused { fault_index, lateness_us } => {

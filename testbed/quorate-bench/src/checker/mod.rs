@@ -3,6 +3,7 @@
 //! Its evidence is the clients' histories, the ledger's records and the timeline of faults. It uses nothing that an
 //! executor says about itself.
 
+mod availability;
 mod certificate;
 mod clock_offset;
 mod deadline;

@@ -35,7 +35,9 @@ pub struct CheckReport {
     pub violation_count: u64,
     pub violation_counts: BTreeMap<ViolationKind, u64>,
     pub violations: Vec<Violation>,
+    pub late_landing_count: u64,
     pub paused_send_count: u64,
+    pub dropped_send_count: u64,
     pub stalled_send_count: u64,
     pub corrupt_submission_count: u64,
     pub foreign_intent_count: u64,
@@ -83,7 +85,7 @@ pub struct SecondReport {
     pub missed_with_quorum_count: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
-    /// The floor of the executors that were healthy throughout the second; `None` if they were no quorum.
+    /// The floor under the second's faults; `None` if they left no quorum.
     pub floor_ms: Option<f64>,
 }
 
@@ -106,7 +108,6 @@ fn build_seconds(run: &RunContext, table: &SecondsTable, origin_us: i64) -> Vec<
         let start_us = origin_us + second as i64 * 1_000_000;
         let interval = Interval { start_us, end_us: start_us + 1_000_000 + window_us };
         for (region_index, figures) in regions.iter().map(|figures| figures.lock()).enumerate() {
-            let healthy = run.faults.find_healthy_executors(topology, region_index, interval);
             seconds.push(SecondReport {
                 second,
                 region: topology.get_region_name(region_index).to_owned(),
@@ -116,7 +117,7 @@ fn build_seconds(run: &RunContext, table: &SecondsTable, origin_us: i64) -> Vec<
                 missed_with_quorum_count: figures.missed_with_quorum_count,
                 p50_ms: figures.latency.find_percentile_ms(500),
                 p99_ms: figures.latency.find_percentile_ms(990),
-                floor_ms: topology.compute_floor_ms(region_index, healthy),
+                floor_ms: run.availability.compute_floor_ms(region_index, interval),
             });
         }
     }
@@ -171,7 +172,9 @@ impl CheckReport {
             violation_count: findings.violations.values().map(|(count, _)| count).sum(),
             violation_counts: findings.violations.iter().map(|(kind, (count, _))| (*kind, *count)).collect(),
             violations: findings.violations.into_values().flat_map(|(_, listed)| listed).collect(),
+            late_landing_count: findings.late_landing_count,
             paused_send_count,
+            dropped_send_count: figures.dropped_send_count,
             stalled_send_count: findings.stalled_send_count,
             corrupt_submission_count: findings.corrupt_submission_count,
             foreign_intent_count: findings.foreign_intent_count,

@@ -6,12 +6,14 @@ use crate::load::clock::{convert_ms_to_us, convert_seconds_to_us};
 use crate::load::history::{Header, HistoryReader, RECORD_BYTES, Record};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use quorate_cluster::DroppedSubmission;
 use quorate_protocol::IntentKey;
 use rayon::prelude::*;
 
+use crate::checker::availability::Availability;
 use crate::checker::certificate::Delays;
 use crate::checker::clock_offset::OffsetModel;
-use crate::checker::evidence::{Arrival, Observation};
+use crate::checker::evidence::{Arrival, Observation, Verdict};
 use crate::checker::expected::ExpectedTransactions;
 use crate::checker::intent::{Intent, RunContext};
 use crate::checker::partition::{Partitions, join_by_key};
@@ -86,7 +88,7 @@ fn partition_history(path: &Path, partitions: &Partitions<Observation>) -> anyho
     Ok(HistorySummary { region_name: header.region_name, offsets, is_complete })
 }
 
-/// Checks the histories against `arrivals`, which must be everything that executors sent to the ledger.
+/// Checks the histories against `arrivals`, which must be everything that reached the ledger from executors.
 pub fn check_arrivals(
     options: &CheckOptions,
     expected: &ExpectedTransactions,
@@ -118,6 +120,20 @@ pub fn check_arrivals(
         );
         Ok(arrival)
     };
+    let delays = Delays::new(topology);
+    let convert_dropped = |dropped: DroppedSubmission| Arrival {
+        key: dropped.key,
+        time_us: (dropped.sent_at_ns / 1000) as i64
+            + delays.ledger_us.get(usize::from(dropped.sender_index)).unwrap_or(&0),
+        sender: dropped.sender_index,
+        verdict: Verdict::Dropped,
+        slot: 0,
+        size_bytes: 0,
+        signature: dropped.signature,
+        digest: dropped.digest,
+    };
+    let dropped = options.timeline.dropped_submissions_path.as_deref().map(DroppedSubmission::read_file).transpose()?;
+    let arrivals = arrivals.chain(dropped.into_iter().flatten().map(|dropped| dropped.map(convert_dropped)));
     let partition_file = |path: &PathBuf| {
         partition_history(path, &observation_partitions).with_context(|| format!("history {}", path.display()))
     };
@@ -133,10 +149,12 @@ pub fn check_arrivals(
         start_us: origin_us - convert_seconds_to_us(header.workload.warmup_s),
         end_us: origin_us + convert_seconds_to_us(header.workload.duration_s),
     };
+    let faults = FaultIndex::new(options.timeline, topology, load_interval)?;
     let run = RunContext {
         header: &header,
-        delays: Delays::new(topology),
-        faults: FaultIndex::new(options.timeline, topology, load_interval)?,
+        delays,
+        availability: Availability::new(&header.workload, &faults, expected.get_slot_us()),
+        faults,
         expected,
         has_all_requests: options.has_all_requests && incomplete_history_count == 0,
         clock_tolerance_us: convert_ms_to_us(options.clock_tolerance_ms),

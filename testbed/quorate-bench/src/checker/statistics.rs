@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quorate_protocol::RefusalReason;
 
 use crate::checker::deadline::MAX_PAUSED_SEND_COUNT;
-use crate::checker::evidence::Observation;
+use crate::checker::evidence::{Observation, Verdict};
 use crate::checker::intent::Intent;
 use crate::checker::latency::LatencyDistribution;
 use crate::checker::timeline::Interval;
@@ -26,6 +26,8 @@ pub(crate) struct Findings {
     pub violations: BTreeMap<ViolationKind, (u64, BTreeSet<Violation>)>,
     paused_sends: BTreeMap<PauseKey, (usize, Violation)>,
     pub stalled_send_count: u64,
+    /// It leaves out the warm-up.
+    pub late_landing_count: u64,
     pub corrupt_submission_count: u64,
     pub foreign_intent_count: u64,
     pub preloaded_checked_count: u64,
@@ -55,6 +57,7 @@ impl Findings {
             .paused_sends
             .into_iter()
             .for_each(|(pause, (count, example))| self.add_paused_sends(pause, count, example));
+        self.late_landing_count += other.late_landing_count;
         self.stalled_send_count += other.stalled_send_count;
         self.corrupt_submission_count += other.corrupt_submission_count;
         self.foreign_intent_count += other.foreign_intent_count;
@@ -109,6 +112,7 @@ pub(crate) struct Figures {
     pub unconfirmed_reread_count: u64,
     pub arrival_count: u64,
     pub arrival_bytes: u64,
+    pub dropped_send_count: u64,
     pub pin_age_sum_slots: i64,
     pub region_latencies: Vec<LatencyDistribution>,
     pub region_answer_latencies: Vec<LatencyDistribution>,
@@ -127,12 +131,9 @@ impl Figures {
             self.reread_count += 1;
             self.unconfirmed_reread_count += u64::from(!reread.attempt.response.is_final());
         }
-        let Some(trigger) = intent.get_requests().find(|request| request.attempt.purpose == Purpose::Trigger) else {
-            return;
-        };
+        let Some((trigger, second)) = intent.find_timed_trigger() else { return };
         let (header, region_index) = (intent.run.header, usize::from(trigger.attempt.region_index));
-        let second = usize::try_from((trigger.attempt.scheduled_at_us - header.origin_us).div_euclid(1_000_000));
-        let Some(second) = second.ok().and_then(|second| seconds.get(second)) else { return };
+        let Some(second) = seconds.get(second) else { return };
 
         let start_us = trigger.get_scheduled_at_us();
         let window = Interval { start_us, end_us: start_us + i64::from(header.workload.load.window_ms) * 1000 };
@@ -146,8 +147,14 @@ impl Figures {
 
         self.count_status(intent, first_answer);
         self.contested_count += u64::from(is_contested);
-        self.arrival_count += intent.arrivals.len() as u64;
-        self.arrival_bytes += intent.arrivals.iter().map(|arrival| u64::from(arrival.size_bytes)).sum::<u64>();
+        for arrival in intent.arrivals {
+            if arrival.verdict == Verdict::Dropped {
+                self.dropped_send_count += 1;
+            } else {
+                self.arrival_count += 1;
+                self.arrival_bytes += u64::from(arrival.size_bytes);
+            }
+        }
         let newest_slot = intent.run.expected.find_newest_slot(start_us);
         self.pin_age_sum_slots += newest_slot as i64 - trigger.attempt.content.pinned_slot as i64;
         self.region_latencies[region_index].record(latency_us);
@@ -157,11 +164,8 @@ impl Figures {
         self.generator_lag.record(Some(trigger.attempt.lag_us.into()));
 
         let is_missed_with_quorum = latency_us.is_none() && {
-            let topology = intent.run.get_topology();
-            let healthy = intent.run.faults.find_healthy_executors(topology, region_index, window);
-            topology
-                .compute_floor_ms(region_index, healthy)
-                .is_some_and(|floor_ms| floor_ms < header.workload.load.window_ms.into())
+            let floor_ms = intent.run.availability.compute_floor_ms(region_index, window);
+            floor_ms.is_some_and(|floor_ms| floor_ms < header.workload.load.window_ms.into())
         };
         let mut second = second[region_index].lock();
         second.latency.record(latency_us);
@@ -193,6 +197,7 @@ impl Figures {
         self.reread_count += other.reread_count;
         self.unconfirmed_reread_count += other.unconfirmed_reread_count;
         self.arrival_count += other.arrival_count;
+        self.dropped_send_count += other.dropped_send_count;
         self.arrival_bytes += other.arrival_bytes;
         self.pin_age_sum_slots += other.pin_age_sum_slots;
         let merge_all = |own: &mut [LatencyDistribution], others: &[LatencyDistribution]| {

@@ -85,7 +85,7 @@ impl Summary<'_> {
         writeln!(output, "misses by second: {}", counts.join(", "))?;
         writeln!(
             output,
-            "misses: {} contested, {} others although the bot could reach a healthy quorum",
+            "misses: {} contested, {} others although the bot could reach a quorum in time",
             report.contested_missed_count, report.missed_with_quorum_count
         )
     }
@@ -105,6 +105,8 @@ impl Summary<'_> {
             ("final answers read again", report.reread_count),
             ("of those, without a final reply", report.unconfirmed_reread_count),
             ("preloaded ids checked", report.preloaded_checked_count),
+            ("late landings", report.late_landing_count),
+            ("sends that the emulator dropped, also checked", report.dropped_send_count),
             ("sends interrupted by a pause", report.paused_send_count),
             ("sends held past the deadline by the emulator", report.stalled_send_count),
             ("transactions built from corrupt prices", report.corrupt_submission_count),

@@ -1,15 +1,17 @@
 //! The faults of a run as they were applied.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::load::clock::convert_ms_to_us;
 use anyhow::{Context, ensure};
 use quorate_cluster::{Fault, FaultKind};
 use quorate_config::Topology;
-use quorate_protocol::ExecutorSet;
+use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
+/// Covers the conversions between the clocks of the emulator and the ledger.
+const STALL_TOLERANCE_US: i64 = 100;
 const BUCKET_US: i64 = 1_000_000;
 /// A bucket lists the faults of this span, so that one bucket answers a query of up to the span less one bucket.
 const BUCKET_SPAN_US: i64 = 8 * BUCKET_US;
@@ -25,6 +27,9 @@ pub struct Timeline {
     pub restarts: Vec<Restart>,
     #[serde(default)]
     pub emulator_stalls: Vec<EmulatorStall>,
+    /// The emulator's record of the submissions that it dropped. They are checked like those that arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_submissions_path: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,10 +52,13 @@ pub struct Restart {
     pub is_ready: bool,
 }
 
-/// An interval in which the emulator held some submission for up to `delay_ms` beyond its configured delay.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// An interval in which submissions arrived that the emulator held for up to `delay_ms` beyond their configured delay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EmulatorStall {
+    /// The sender of those submissions. A stall without one excuses nothing.
+    #[serde(default)]
+    pub executor: Option<String>,
     pub start_ms: f64,
     pub end_ms: f64,
     pub delay_ms: f64,
@@ -58,7 +66,13 @@ pub struct EmulatorStall {
 
 impl Default for Timeline {
     fn default() -> Self {
-        Self { version: FORMAT_VERSION, faults: Vec::new(), restarts: Vec::new(), emulator_stalls: Vec::new() }
+        Self {
+            version: FORMAT_VERSION,
+            faults: Vec::new(),
+            restarts: Vec::new(),
+            emulator_stalls: Vec::new(),
+            dropped_submissions_path: None,
+        }
     }
 }
 
@@ -100,6 +114,14 @@ impl Interval {
         self.start_us <= time_us && time_us <= self.end_us
     }
 
+    pub fn intersect(self, other: Self) -> Self {
+        Self { start_us: self.start_us.max(other.start_us), end_us: self.end_us.min(other.end_us) }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.start_us > self.end_us
+    }
+
     pub fn overlaps(self, other: Self) -> bool {
         self.start_us <= other.end_us && other.start_us <= self.end_us
     }
@@ -119,8 +141,10 @@ pub(crate) struct ResolvedFault {
 /// A timeline indexed by time.
 pub(crate) struct FaultIndex {
     pub faults: Vec<ResolvedFault>,
-    restarts: Vec<(ExecutorSet, Interval)>,
-    stalls: Vec<(Interval, i64)>,
+    /// From each start of an executor to its first success of `/readyz`.
+    pub restarts: Vec<(ExecutorSet, Interval)>,
+    /// By sender, in the order of their ends.
+    stalls: [Vec<(Interval, i64)>; MAX_EXECUTOR_COUNT],
     buckets_start_us: i64,
     buckets: Vec<Vec<ResolvedFault>>,
 }
@@ -154,14 +178,18 @@ impl FaultIndex {
                 Interval::from_ms(*started_at_ms, *ended_at_ms),
             ));
         }
-        let convert_stall =
-            |stall: &EmulatorStall| (Interval::from_ms(stall.start_ms, stall.end_ms), convert_ms_to_us(stall.delay_ms));
+        let mut stalls: [Vec<_>; MAX_EXECUTOR_COUNT] = Default::default();
+        for EmulatorStall { executor, start_ms, end_ms, delay_ms } in &timeline.emulator_stalls {
+            let stall = (Interval::from_ms(*start_ms, *end_ms), convert_ms_to_us(*delay_ms));
+            resolve_names(executor.as_slice())?.iter().for_each(|sender| stalls[sender].push(stall));
+        }
+        stalls.iter_mut().for_each(|stalls| stalls.sort_by_key(|(interval, _)| interval.end_us));
         let build_bucket = |start_us| {
             let span = Interval { start_us, end_us: start_us + BUCKET_SPAN_US };
             faults.iter().filter(|fault| fault.possible.overlaps(span)).cloned().collect()
         };
         let buckets = (run.start_us..run.end_us).step_by(BUCKET_US as usize).map(build_bucket).collect();
-        let stalls = timeline.emulator_stalls.iter().map(convert_stall).collect();
+
         Ok(Self { faults, restarts, stalls, buckets_start_us: run.start_us, buckets })
     }
 
@@ -174,28 +202,11 @@ impl FaultIndex {
     }
 
     /// Returns the longest time for which the emulator may have stalled a submission that arrived at `time_us`.
-    pub fn find_stall_us(&self, time_us: i64) -> i64 {
-        let stalls = self.stalls.iter().filter(|(interval, _)| interval.contains(time_us));
-        stalls.map(|(_, delay_us)| *delay_us).max().unwrap_or(0)
-    }
-
-    /// Returns the executors that no fault or recovery touched during `interval` and that a bot in the region reached.
-    pub fn find_healthy_executors(&self, topology: &Topology, region_index: usize, interval: Interval) -> ExecutorSet {
-        let mut healthy = topology.get_all_executors();
-        let local_executors = topology.get_region_executors(region_index);
-        for fault in self.find_faults(interval) {
-            healthy = match fault.kind {
-                FaultKind::Partition { .. }
-                    if !local_executors.is_empty() && (local_executors - fault.targets).is_empty() =>
-                {
-                    healthy & fault.targets
-                }
-                FaultKind::PacketLoss { .. } | FaultKind::ClockSkew { .. } | FaultKind::LedgerLoss { .. } => healthy,
-                FaultKind::LedgerDelay { .. } => ExecutorSet::EMPTY,
-                _ => healthy - fault.targets,
-            };
-        }
-        let restarts = self.restarts.iter().filter(|(_, recovery)| recovery.overlaps(interval));
-        restarts.fold(healthy, |healthy, (executor, _)| healthy - *executor)
+    pub fn find_stall_us(&self, sender: ExecutorIndex, time_us: i64) -> i64 {
+        let arrival = Interval { start_us: time_us - STALL_TOLERANCE_US, end_us: time_us + STALL_TOLERANCE_US };
+        let stalls = &self.stalls[sender];
+        let later = &stalls[stalls.partition_point(|(interval, _)| interval.end_us < arrival.start_us)..];
+        let overlapping = later.iter().take_while(|(interval, _)| interval.overlaps(arrival));
+        overlapping.map(|(_, delay_us)| *delay_us).max().unwrap_or(0)
     }
 }

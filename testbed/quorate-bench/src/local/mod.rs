@@ -30,6 +30,7 @@ use self::monitor::Measurements;
 use self::run_directory::RunDirectory;
 use crate::support::{RESEND_TIMEOUT, register_cancellation, sleep_until, write_json};
 
+const DROPPED_SUBMISSIONS_FILE_NAME: &str = "dropped-submissions";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// After the load, an executor gets one more second to become ready for this many intents that it may have to copy.
 const MIN_REFILL_RATE: f64 = 100_000.0;
@@ -114,7 +115,8 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let (history_path, sign_us) = (directory.get_path().join("load.history"), quorate_transaction::measure_sign_us());
     let machine_cpus = CpuList::from_thread()?;
     let cluster_options = create_cluster_options(workload, options, directory.get_path(), &machine_cpus)?;
-    let cpu_plan = cluster_options.cpu_plan.clone();
+    let (cpu_plan, dropped_submissions_path) =
+        (cluster_options.cpu_plan.clone(), cluster_options.dropped_submissions_path.clone());
     let (topology, pinning) = (workload.topology.get_name(), if cpu_plan.is_some() { "pinned" } else { "unpinned" });
     eprintln!("Starting a cluster on {topology} in {}, with {pinning} threads", directory.get_path().display());
     let cluster = LocalCluster::start(cluster_options)?;
@@ -148,6 +150,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
         faults: timeline::list_faults(&events, &workload.topology),
         restarts: measurements.restarts.clone(),
         emulator_stalls: measurements.emulator_stalls.clone(),
+        dropped_submissions_path,
         ..Timeline::default()
     };
     write_json(&directory.get_path().join("timeline.json"), &timeline)?;
@@ -179,6 +182,7 @@ fn create_cluster_options(
     cpus: &CpuList,
 ) -> anyhow::Result<ClusterOptions> {
     let mut cluster = ClusterOptions::new(directory.join("cluster"), workload.topology.clone());
+    cluster.dropped_submissions_path = Some(std::path::absolute(directory.join(DROPPED_SUBMISSIONS_FILE_NAME))?);
     cluster.seed = workload.seed;
     cluster.account_count = workload.load.account_count;
     cluster.input_skew_fraction = workload.load.input_skew_fraction;

@@ -10,13 +10,11 @@ use quorate_cluster::{NetworkCounters, ProcessUsage, TimelineEventKind, TrafficC
 use serde::Serialize;
 
 use super::Session;
-use super::timeline::convert_ns_to_ms;
+use super::timeline::{convert_ns_to_ms, convert_stall};
 use crate::support::sleep_until;
 
 const READINESS_INTERVAL_US: i64 = 20_000;
 const LATENESS_INTERVAL_US: i64 = 250_000;
-/// Less than this is inside the margin of a late send.
-const MIN_STALL_US: u64 = 500;
 const MAX_SAMPLE_COUNT: f64 = 200.0;
 const MAX_PROGRESS_LINE_COUNT: f64 = 10.0;
 
@@ -119,12 +117,10 @@ fn watch_emulator(
         let is_running = sleep_until(session.clock, start_us + LATENESS_INTERVAL_US, is_finished);
         session.cluster.check_emulator()?;
         let next_start_us = session.clock.get_time_us();
+        stalls.extend(
+            session.cluster.take_stalls()?.iter().map(|stall| convert_stall(stall, &session.workload.topology)),
+        );
         for (class, lateness) in session.cluster.take_lateness()? {
-            if class == TrafficClass::Ledger && lateness.max_us >= MIN_STALL_US {
-                // A delivery is recorded when its system call returns, which is up to its lateness after the arrival.
-                let (delay_ms, end_ms) = (lateness.max_us as f64 / 1e3, session.clock.get_time_us() as f64 / 1e3);
-                stalls.push(EmulatorStall { start_ms: start_us as f64 / 1e3 - delay_ms, end_ms, delay_ms });
-            }
             if lateness.delivery_count > 0
                 && (session.origin_us..session.to_unix_us(session.workload.duration_s)).contains(&start_us)
             {

@@ -11,7 +11,7 @@ use crate::scenario::*;
 const REFUSED: Response = Response::Refused(RefusalReason::QuorumTimeout);
 
 /// A liquidation fired in us-east at 1,000 ms, whose bytes `sender` lands at `time_ms`.
-fn create_landed_scenario(sender: u8, time_ms: f64) -> Scenario {
+pub fn create_landed_scenario(sender: u8, time_ms: f64) -> Scenario {
     let mut scenario = Scenario::new();
     scenario.add_landing(create_trigger(0, US_EAST, 1000.0), sender, time_ms);
     scenario

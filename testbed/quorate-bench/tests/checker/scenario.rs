@@ -11,7 +11,7 @@ use quorate_bench::load::history::{
     Attempt, Header, HistoryWriter, Purpose, Record, RequestContent, Response, SignaturePrefix,
 };
 use quorate_bench::load::workload::{ActionKind, Workload};
-use quorate_cluster::{Fault, FaultKind};
+use quorate_cluster::{DroppedSubmission, Fault, FaultKind};
 use quorate_protocol::{IntentKey, Request, RequestFlags, Slot};
 use quorate_simulated_ledger::market::{Market, corrupt_prices, get_testbed_limits};
 use quorate_transaction::{
@@ -30,6 +30,8 @@ pub struct Scenario {
     pub header: Header,
     pub attempts: Vec<Attempt>,
     pub arrivals: Vec<Arrival>,
+    /// Copies that the emulator dropped, each with the time of its send.
+    pub dropped: Vec<Arrival>,
     pub timeline: Timeline,
     /// If set, each region has its own history, on a clock that is this far ahead of the ledger's.
     pub clock_leads_ms: Option<[f64; 3]>,
@@ -70,6 +72,7 @@ impl Scenario {
             header: Header { run_id: 1, origin_us: to_unix_us(0.0), market_seed: 5, workload, region_name: None },
             attempts: Vec::new(),
             arrivals: Vec::new(),
+            dropped: Vec::new(),
             timeline: Timeline::default(),
             clock_leads_ms: None,
             market: Market::new(5, 20),
@@ -119,8 +122,14 @@ impl Scenario {
         self.timeline.faults.push(AppliedFault { fault: Fault::new(kind, targets), start_ms, end_ms });
     }
 
+    /// The stall is on the path of eu-central-1.
     pub fn add_stall(&mut self, start_ms: f64, end_ms: f64, delay_ms: f64) {
-        let stall = EmulatorStall { start_ms: ORIGIN_MS + start_ms, end_ms: ORIGIN_MS + end_ms, delay_ms };
+        let stall = EmulatorStall {
+            executor: Some("eu-central-1".into()),
+            start_ms: ORIGIN_MS + start_ms,
+            end_ms: ORIGIN_MS + end_ms,
+            delay_ms,
+        };
         self.timeline.emulator_stalls.push(stall);
     }
 
@@ -159,9 +168,16 @@ impl Scenario {
         let slot_end_times_us =
             (0..400).map(|slot| to_unix_us((f64::from(slot) - ORIGIN_SLOT as f64) * 400.0)).collect();
         let builder = self.builder.get_message_builder().clone();
+        let (dropped_path, mut bytes) =
+            (directory.path().join("dropped"), DroppedSubmission::get_file_header().to_vec());
+        for &Arrival { key, time_us, sender, signature, digest, .. } in &self.dropped {
+            DroppedSubmission { sent_at_ns: time_us as u64 * 1000, sender_index: sender, key, digest, signature }
+                .encode(&mut bytes);
+        }
+        std::fs::write(&dropped_path, bytes).unwrap();
         let options = CheckOptions {
             history_paths: &history_paths,
-            timeline: &self.timeline,
+            timeline: &Timeline { dropped_submissions_path: Some(dropped_path), ..self.timeline.clone() },
             temporary_directory: directory.path(),
             has_all_requests: true,
             clock_tolerance_ms: 0.0,

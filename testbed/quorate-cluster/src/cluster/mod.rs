@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::emulator::{Lateness, TrafficClass};
+use crate::emulator::{Lateness, SubmissionStall, TrafficClass};
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use quorate_config::{ClientConfig, ExecutorConfig, Topology};
@@ -58,7 +58,8 @@ impl LocalCluster {
         let directory = ClusterDirectory::new(&options.directory)?;
         let directory_lock = directory.lock_exclusively()?;
         ignore_missing(fs::remove_file(directory.get_description_path()))?;
-        let network = NetworkLayout::allocate(&options.topology, directory.get_root(), options.seed)?;
+        let mut network = NetworkLayout::allocate(&options.topology, directory.get_root(), options.seed)?;
+        network.plan.dropped_submissions_path.clone_from(&options.dropped_submissions_path);
         let configs = directory.provision_cluster(&options, &network)?;
         let supervisor = Arc::new(Mutex::new(Supervisor::new(options, directory.clone(), network, &configs)?));
         let cluster =
@@ -152,6 +153,12 @@ impl LocalCluster {
     /// Returns how late the emulator's deliveries were since the previous call. It fails after the shutdown.
     pub fn take_lateness(&self) -> Result<BTreeMap<TrafficClass, Lateness>> {
         self.lock_supervisor().get_emulator_control()?.take_lateness()
+    }
+
+    /// Returns the emulator's late deliveries of submissions since the previous call, and completes its file of dropped
+    /// submissions. It fails after the shutdown.
+    pub fn take_stalls(&self) -> Result<Vec<SubmissionStall>> {
+        self.lock_supervisor().get_emulator_control()?.take_stalls()
     }
 
     /// Stops every process. The ledger's directory is complete afterwards.

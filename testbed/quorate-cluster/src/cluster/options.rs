@@ -31,6 +31,8 @@ pub struct ClusterOptions {
     pub load_shim: bool,
     /// Finished intents that every executor of a new cluster holds at its start.
     pub preloaded_intent_count: u64,
+    /// The file that records every submission that the emulator drops.
+    pub dropped_submissions_path: Option<PathBuf>,
     /// More arguments for `quorate ledger`.
     pub ledger_arguments: Vec<String>,
     /// Gives each process CPUs of its own. That shortens the tail if nothing else runs on the machine.
@@ -56,6 +58,7 @@ impl ClusterOptions {
             input_skew_fraction: 0.0,
             load_shim: false,
             preloaded_intent_count: 0,
+            dropped_submissions_path: None,
             ledger_arguments: Vec::new(),
             cpu_plan: None,
         }

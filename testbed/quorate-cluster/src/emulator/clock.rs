@@ -44,6 +44,10 @@ impl ClockReading {
         }
     }
 
+    pub fn to_unix_ns(&self, time_ns: u64) -> u64 {
+        (self.wall_ns + time_ns).saturating_sub(self.monotonic_ns)
+    }
+
     /// Returns the time of this reading if the kernel gave no timestamp.
     pub fn get_arrival_ns(&self, wall_timestamp_ns: Option<u64>) -> u64 {
         let age_ns = wall_timestamp_ns.map_or(0, |timestamp_ns| self.wall_ns.saturating_sub(timestamp_ns));

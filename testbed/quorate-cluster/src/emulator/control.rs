@@ -9,13 +9,14 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::emulator::{Conditions, Emulator, Lateness, PathCounters, Plan, TrafficClass};
+use crate::emulator::{Conditions, Emulator, Lateness, PathCounters, Plan, SubmissionStall, TrafficClass};
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     SetConditions(Vec<Conditions>),
     GetCounters,
     TakeLateness,
+    TakeStalls,
 }
 
 fn write_line(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
@@ -34,6 +35,7 @@ pub fn serve_control(input: impl BufRead, mut output: impl Write) -> Result<()> 
             Request::SetConditions(conditions) => write_line(&mut output, &emulator.set_conditions(&conditions)?)?,
             Request::GetCounters => write_line(&mut output, &emulator.get_counters())?,
             Request::TakeLateness => write_line(&mut output, &emulator.take_lateness())?,
+            Request::TakeStalls => write_line(&mut output, &emulator.take_stalls()?)?,
         }
     }
     Ok(())
@@ -67,6 +69,10 @@ impl ControlClient {
 
     pub fn take_lateness(&mut self) -> Result<BTreeMap<TrafficClass, Lateness>> {
         self.call(&Request::TakeLateness)
+    }
+
+    pub fn take_stalls(&mut self) -> Result<Vec<SubmissionStall>> {
+        self.call(&Request::TakeStalls)
     }
 
     fn call<Response: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<Response> {

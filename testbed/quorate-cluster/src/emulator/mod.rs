@@ -17,6 +17,7 @@ mod ports;
 mod service;
 mod socket;
 mod stream;
+mod submission_log;
 mod worker;
 
 pub use control::{ControlClient, serve_control};
@@ -25,3 +26,4 @@ pub use path::PathCounters;
 pub use plan::{Conditions, LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, StreamLink, TrafficClass};
 pub use ports::PortAllocator;
 pub use service::Emulator;
+pub use submission_log::{DroppedSubmission, SubmissionStall};

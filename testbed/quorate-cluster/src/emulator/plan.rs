@@ -1,6 +1,7 @@
 //! The description of an emulated network.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ pub struct Plan {
     pub peer_links: Vec<PeerLink>,
     pub ledger_links: Vec<LedgerLink>,
     pub stream_links: Vec<StreamLink>,
+    /// The file that records every submission that the emulator drops.
+    pub dropped_submissions_path: Option<PathBuf>,
 }
 
 impl Plan {

@@ -20,6 +20,7 @@ use crate::emulator::plan::{Conditions, Plan, TrafficClass};
 use crate::emulator::poller::Poller;
 use crate::emulator::socket::bind_datagram_socket;
 use crate::emulator::stream::{Acceptor, StreamRelay, StreamRelayHandle, StreamRoute};
+use crate::emulator::submission_log::{SubmissionLog, SubmissionStall};
 use crate::emulator::worker::Worker;
 
 /// A running emulator. Dropping it stops its threads and closes its ports.
@@ -28,6 +29,7 @@ pub struct Emulator {
     paths: Vec<Arc<Path>>,
     stream_relays: Vec<StreamRelayHandle>,
     recorders: Vec<LatenessRecorder>,
+    submission_log: Arc<SubmissionLog>,
     is_stopping: Arc<AtomicBool>,
     wakers: Vec<Arc<Waker>>,
     threads: Vec<JoinHandle<()>>,
@@ -53,6 +55,7 @@ impl Emulator {
         unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) };
         let mut emulator = Self::default();
         emulator.paths = Path::create_all(plan);
+        emulator.submission_log = Arc::new(SubmissionLog::create(plan.dropped_submissions_path.as_deref())?);
         let mut workers =
             (0..get_worker_count()).map(|_| emulator.create_worker(plan.seed)).collect::<io::Result<Vec<_>>>()?;
         emulator.add_datagram_links(plan, &mut workers)?;
@@ -80,6 +83,11 @@ impl Emulator {
     /// Returns the lateness of the deliveries since the previous call.
     pub fn take_lateness(&self) -> BTreeMap<TrafficClass, Lateness> {
         take_lateness(&self.recorders)
+    }
+
+    /// Returns the late deliveries of submissions since the previous call, and writes out the dropped submissions.
+    pub fn take_stalls(&self) -> Result<Vec<SubmissionStall>> {
+        self.submission_log.take_stalls()
     }
 
     /// Distributes the ports over `workers` in turn.
@@ -140,7 +148,7 @@ impl Emulator {
         let (streams, handle) = StreamRelay::new(waker, SmallRng::from_rng(&mut random), lateness.clone());
         self.stream_relays.push(handle);
         self.recorders.push(lateness.clone());
-        Ok(Worker { poller, datagrams: DatagramRelay::new(random, lateness), streams })
+        Ok(Worker { poller, datagrams: DatagramRelay::new(random, lateness, self.submission_log.clone()), streams })
     }
 
     /// A failure of `run` aborts the process: an emulator that lost some links would falsify every measurement.

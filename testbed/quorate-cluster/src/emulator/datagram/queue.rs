@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::io::IoSlice;
+use std::io::{self, IoSlice};
 use std::net::UdpSocket;
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use crate::emulator::ledger_traffic::is_probe;
 use crate::emulator::path::{IP_HEADER_BYTES, MTU_BYTES, Path, sample_loss};
 use crate::emulator::plan::{Conditions, TrafficClass};
 use crate::emulator::socket::send_segments;
+use crate::emulator::submission_log::SubmissionLog;
 
 const UDP_HEADER_BYTES: usize = 8;
 /// A capped interface drops datagrams that would wait longer than this.
@@ -87,11 +88,20 @@ pub struct DatagramQueue {
     next_sequence: u64,
     random: SmallRng,
     lateness: LatenessRecorder,
+    submission_log: Arc<SubmissionLog>,
 }
 
 impl DatagramQueue {
-    pub fn new(random: SmallRng, lateness: LatenessRecorder) -> Self {
-        Self { batches: BinaryHeap::new(), outgoing: Vec::new(), queued_bytes: 0, next_sequence: 0, random, lateness }
+    pub fn new(random: SmallRng, lateness: LatenessRecorder, submission_log: Arc<SubmissionLog>) -> Self {
+        Self {
+            batches: BinaryHeap::new(),
+            outgoing: Vec::new(),
+            queued_bytes: 0,
+            next_sequence: 0,
+            random,
+            lateness,
+            submission_log,
+        }
     }
 
     pub fn get_next_due_ns(&self) -> Option<u64> {
@@ -99,7 +109,7 @@ impl DatagramQueue {
     }
 
     /// Admits the datagrams of one received message.
-    pub fn admit(&mut self, route: &Arc<Route>, bytes: &[u8], segment_bytes: usize, arrival_ns: u64) {
+    pub fn admit(&mut self, route: &Arc<Route>, bytes: &[u8], segment_bytes: usize, arrival_ns: u64) -> io::Result<()> {
         let path = route.probe_path.as_ref().filter(|_| is_probe(bytes)).unwrap_or(&route.path);
         let conditions = path.get_conditions();
         let datagrams = || bytes.chunks(segment_bytes.max(1)).chain(bytes.is_empty().then_some(bytes));
@@ -107,10 +117,13 @@ impl DatagramQueue {
             .map(|datagram| measure_datagram(datagram.len()))
             .fold((0, 0), |total, size| (total.0 + size.0, total.1 + size.1));
         path.count_packets(packet_count, wire_bytes);
-        if conditions.is_blocked {
-            path.count_drops(packet_count);
-        } else if self.queued_bytes > MAX_QUEUED_BYTES {
-            path.count_overflows(packet_count);
+        if conditions.is_blocked || self.queued_bytes > MAX_QUEUED_BYTES {
+            if conditions.is_blocked {
+                path.count_drops(packet_count)
+            } else {
+                path.count_overflows(packet_count)
+            }
+            datagrams().try_for_each(|datagram| self.record_drop(route, datagram, arrival_ns))?;
         } else if conditions.loss_probability == 0.0
             && conditions.jitter_us == 0
             && conditions.sender_bits_per_s.is_none()
@@ -118,11 +131,17 @@ impl DatagramQueue {
             self.push_batch(route, bytes, segment_bytes, arrival_ns + path.get_delay_ns(&conditions));
         } else {
             for datagram in datagrams() {
-                if let Some(due_ns) = self.sample_due_ns(path, &conditions, datagram.len(), arrival_ns) {
-                    self.push_batch(route, datagram, datagram.len(), due_ns);
+                match self.sample_due_ns(path, &conditions, datagram.len(), arrival_ns) {
+                    Some(due_ns) => self.push_batch(route, datagram, datagram.len(), due_ns),
+                    None => self.record_drop(route, datagram, arrival_ns)?,
                 }
             }
         }
+        Ok(())
+    }
+
+    fn record_drop(&self, route: &Route, datagram: &[u8], arrival_ns: u64) -> io::Result<()> {
+        if route.class == TrafficClass::Ledger { self.submission_log.record_drop(datagram, arrival_ns) } else { Ok(()) }
     }
 
     /// Returns `None` if the datagram is lost.
@@ -177,13 +196,17 @@ impl DatagramQueue {
         let Some(first) = self.outgoing.first() else { return };
         let mut parts = [IoSlice::new(&[]); MAX_SEGMENTS_PER_SEND];
         parts.iter_mut().zip(&self.outgoing).for_each(|(part, batch)| *part = IoSlice::new(&batch.bytes));
-        let route = &first.route;
+        let (route, started_ns) = (&first.route, get_time_ns());
         if send_segments(&route.socket, route.destination.as_ref(), &parts[..self.outgoing.len()], first.segment_bytes)
             .is_err()
         {
             route.path.count_overflows(self.outgoing.iter().map(Batch::get_datagram_count).sum());
         }
         let delivered_ns = get_time_ns();
+        if route.class == TrafficClass::Ledger {
+            let datagram = &first.bytes[..first.segment_bytes.min(first.bytes.len())];
+            self.submission_log.record_delivery(datagram, first.due_ns, started_ns, delivered_ns);
+        }
         for batch in self.outgoing.drain(..) {
             self.lateness.record_delivery(batch.route.class, batch.due_ns, delivered_ns);
         }

@@ -17,6 +17,7 @@ use crate::emulator::path::Path;
 use crate::emulator::plan::{LedgerLink, TrafficClass};
 use crate::emulator::poller::{EventSource, Poller};
 use crate::emulator::socket::{RECEIVE_BATCH_SIZE, ReceiveBuffers, bind_datagram_socket};
+use crate::emulator::submission_log::SubmissionLog;
 
 /// A port whose path is at least twice this long is read at this interval instead of at each arrival. The timestamps
 /// keep the delay exact, and neither the sender nor the emulator pays for a wake-up per datagram.
@@ -67,7 +68,7 @@ pub struct DatagramRelay {
 }
 
 impl DatagramRelay {
-    pub fn new(random: SmallRng, lateness: LatenessRecorder) -> Self {
+    pub fn new(random: SmallRng, lateness: LatenessRecorder, submission_log: Arc<SubmissionLog>) -> Self {
         Self {
             ports: Slab::new(),
             readable_port_indexes: VecDeque::new(),
@@ -75,7 +76,7 @@ impl DatagramRelay {
             unread_port_indexes: VecDeque::new(),
             next_polling_ns: None,
             buffers: Some(ReceiveBuffers::new()),
-            queue: DatagramQueue::new(random, lateness),
+            queue: DatagramQueue::new(random, lateness, submission_log),
         }
     }
 
@@ -192,7 +193,7 @@ impl DatagramRelay {
             }
             // The conversion of timestamps is not exact, and must not reorder datagrams.
             port.last_arrival_ns = port.last_arrival_ns.max(message.arrival_ns);
-            self.queue.admit(&route, message.bytes, message.segment_bytes, port.last_arrival_ns);
+            self.queue.admit(&route, message.bytes, message.segment_bytes, port.last_arrival_ns)?;
         }
         Ok(message_count)
     }
