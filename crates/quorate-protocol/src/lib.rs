@@ -12,6 +12,7 @@ mod cluster;
 mod coordinator;
 mod health;
 mod incarnation;
+pub mod node;
 mod rules;
 mod shard;
 pub mod wire;

@@ -1,0 +1,45 @@
+//! Gives every landing in the ledger's final blocks an outcome.
+
+use super::{ControlInput, Driver, Node, ShardInput};
+use crate::{Event, Landing, Slot};
+
+/// A new block waits for the longest round trip and this long. By then its submitters' outcomes, which also name the
+/// voters and the action, are in the store, and the shards have nothing to do.
+const BLOCK_DELAY_MARGIN_US: u64 = 20_000;
+
+/// A shard gets this many landings at a time, so that live input passes between them.
+const LANDING_CHUNK_COUNT: usize = 128;
+
+impl<D: Driver> Node<D> {
+    /// Applies the final block of `slot`, whose transactions of the cluster's fee payers are `landings`. The driver
+    /// passes the blocks after [`Task::ScanBlocks`](super::Task::ScanBlocks) in order, and omits none that has a landing.
+    pub async fn scan_block(&self, slot: Slot, landings: impl Iterator<Item = Landing>) {
+        let delay_us = self.cluster.max_round_trip_us + BLOCK_DELAY_MARGIN_US;
+        if let Some(remaining_us) = delay_us.checked_sub(self.driver.get_slot_age_us(slot)) {
+            self.driver.sleep(remaining_us).await;
+        }
+        let mut unknown = self.create_shard_batches();
+        for landing in landings {
+            match self.driver.read_outcome(landing.key).await {
+                None => unknown.push(landing.key.to_prefix(), landing),
+                Some(outcome) if outcome.get_signature() == Some(&landing.signature) => {}
+                Some(_) => {
+                    self.driver.send_to_control(&mut vec![ControlInput::Event(landing.key, Event::Contradiction)])
+                }
+            }
+        }
+        let max_count = unknown.iter_mut().map(|(_, landings)| landings.len()).max().unwrap_or(0);
+        for chunk_index in 0..max_count.div_ceil(LANDING_CHUNK_COUNT) {
+            for (shard_index, landings) in unknown.iter_mut() {
+                let landings = landings.chunks(LANDING_CHUNK_COUNT).nth(chunk_index).unwrap_or_default().to_vec();
+                self.driver.send_to_shard(shard_index, &mut vec![ShardInput::Landings { slot, landings }]);
+            }
+            self.ask_shards(ShardInput::Flush).await;
+        }
+        self.broadcast_input(|| ShardInput::Block { slot });
+        if max_count > 0 {
+            // A replay of many blocks runs no faster than the disk.
+            self.driver.sync_log().await;
+        }
+    }
+}

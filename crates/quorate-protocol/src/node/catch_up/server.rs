@@ -1,0 +1,43 @@
+//! Serves a recovering peer.
+
+use std::io;
+
+use super::{CatchUpFrame, CatchUpStream};
+use crate::ExecutorIndex;
+use crate::node::{ControlInput, Driver, Node, ShardInput};
+
+impl<D: Driver> Node<D> {
+    /// Serves a stream that `peer` has opened.
+    pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
+        let CatchUpFrame::Request(request) = stream.receive_frame().await? else {
+            return Err(io::Error::other("expected a request frame"));
+        };
+        let create_error = || io::Error::other("this executor's disk is no source");
+        let first_sequence = self.ask_control(|reply| ControlInput::AcceptCatchUp(Box::new(request), reply)).await;
+        let first_sequence = first_sequence.ok_or_else(create_error)?;
+        self.driver.sync_log().await;
+        // The bulk goes first, so that the state below is recent when the stream ends.
+        let next_sequence = self.send_outcomes(stream, first_sequence).await?;
+        let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
+        let reply = reply.ok_or_else(create_error)?;
+        // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
+        let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
+        self.send_outcomes(stream, next_sequence).await?;
+        for intents in unfinished.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
+            stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
+        }
+        stream.send_frame(CatchUpFrame::Reply(reply)).await
+    }
+
+    /// Sends the outcomes from `sequence` to the store's present end, and returns the sequence number that follows them.
+    async fn send_outcomes(&self, stream: &mut impl CatchUpStream, mut sequence: u64) -> io::Result<u64> {
+        let end_sequence = self.driver.get_store_status().outcome_count;
+        sequence = sequence.min(end_sequence);
+        while sequence < end_sequence {
+            let outcomes;
+            (outcomes, sequence) = self.driver.scan_outcomes(sequence, CatchUpFrame::MAX_ITEM_COUNT).await;
+            stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
+        }
+        Ok(sequence)
+    }
+}

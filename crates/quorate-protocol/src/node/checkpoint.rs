@@ -1,0 +1,23 @@
+//! Keeps the log short by discarding records that the outcome store or a later record has replaced.
+
+use super::{ControlInput, Driver, Node, ShardInput};
+
+impl<D: Driver> Node<D> {
+    /// Runs for the life of the executor.
+    pub async fn run_checkpoints(&self) {
+        let mut previous_log_end = None;
+        loop {
+            self.driver.sleep(self.settings.checkpoint_interval_us).await;
+            let log_end = self.driver.get_log_end();
+            self.ask_shards(ShardInput::StartLogEpoch).await;
+            let outcome_count = self.driver.sync_store().await;
+            let retention_floor =
+                self.ask_control(|reply| ControlInput::AppendCheckpoint { outcome_count, reply }).await;
+            if let Some(ticket) = previous_log_end.replace(log_end) {
+                self.driver.truncate_log(ticket);
+            }
+            self.driver.sync_log().await;
+            self.driver.set_retention_floor(retention_floor);
+        }
+    }
+}

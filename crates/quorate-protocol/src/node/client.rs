@@ -1,0 +1,93 @@
+//! The calls of clients, and what they get back.
+
+use super::{Driver, Node, ShardInput};
+use crate::{Answer, IntentKey, Request, Slot};
+
+/// Past this many unfinished intents in all shards, new requests are rejected. They take about 2.5 KB each.
+const MAX_UNFINISHED_COUNT: u64 = 400_000;
+
+/// What clients need to know to make a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeState {
+    /// The newest slot that the fastest quorum holds.
+    pub pin_slot: Slot,
+    /// The newest slot that this executor or any peer holds.
+    pub newest_slot: Slot,
+    /// Outcomes of slot-bound ids below this slot may be gone, whatever the present retention.
+    pub retention_floor: Slot,
+    /// Recovery is complete, and the slots above are valid.
+    pub is_ready: bool,
+    /// This executor and the active peers that hear it form a quorum.
+    pub has_quorum: bool,
+    pub is_stopped: bool,
+}
+
+/// A call gets either `Accepted` (optional) and then one `Answer`, or one `Rejected`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The request has been forwarded to the peers.
+    Accepted,
+    Answer(Answer),
+    Rejected(Rejection),
+}
+
+/// Why an executor did not take a call. The call had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    Overloaded,
+    Recovering,
+    Stopped,
+}
+
+impl<D: Driver> Node<D> {
+    /// Starts or joins the intent of each request. Its waiter is answered after the given microseconds at the latest.
+    pub fn submit(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>) {
+        let mut batches = self.create_shard_batches();
+        for (request, waiter, timeout_us) in calls {
+            match self.check_admission(request.key) {
+                Ok(()) => {
+                    batches.push(request.key.to_prefix(), ShardInput::ClientRequest { request, waiter, timeout_us })
+                }
+                Err(rejection) => self.driver.send_reply(waiter, Reply::Rejected(rejection)),
+            }
+        }
+        self.send_to_shards(&mut batches);
+    }
+
+    /// Reads an intent. `bound_slot` is the slot of a slot-bound id.
+    pub fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: D::Waiter, timeout_us: u64) {
+        if let Err(rejection) = self.check_ready(key) {
+            return self.driver.send_reply(waiter, Reply::Rejected(rejection));
+        }
+        let mut batches = self.create_shard_batches();
+        batches.push(key.to_prefix(), ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us });
+        self.send_to_shards(&mut batches);
+    }
+
+    pub(super) fn get_max_unfinished_count_per_shard(&self) -> u64 {
+        MAX_UNFINISHED_COUNT / self.settings.shard_count as u64
+    }
+
+    fn check_ready(&self, key: IntentKey) -> Result<(), Rejection> {
+        let load = &self.shard_loads[key.to_prefix().to_shard_index(self.settings.shard_count)];
+        if !self.is_ready() {
+            Err(Rejection::Recovering)
+        } else if load.get_unfinished_count() > self.get_max_unfinished_count_per_shard() {
+            Err(Rejection::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_admission(&self, key: IntentKey) -> Result<(), Rejection> {
+        self.check_ready(key)?;
+        let load = &self.shard_loads[key.to_prefix().to_shard_index(self.settings.shard_count)];
+        if self.driver.is_stopped() {
+            Err(Rejection::Stopped)
+        } else if !self.admission.admits_request(key, load.get_build_delay_us()) {
+            Err(Rejection::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+}

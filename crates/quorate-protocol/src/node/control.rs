@@ -1,0 +1,250 @@
+//! Runs the [`Coordinator`], and passes messages between the peers and the shards.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+
+use super::admission::PeerDelays;
+use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
+use crate::wire::{Frame, LogRecord};
+use crate::{
+    CatchUpRequest, Coordinator, Effect, Event, ExecutorIndex, ExecutorSet, Incarnations, LocalStatus, LogSequence,
+    Slot,
+};
+
+/// Under load, the coordinator is advanced this often. An idle executor advances it for each heartbeat.
+const COORDINATOR_INTERVAL_US: u64 = 1_000;
+/// After a stall of this length the waiting packets are too old to matter, and answering them would burden the peers.
+const STALE_INPUT_US: u64 = 300_000;
+
+/// Work that the driver starts beside the control.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Connect to `peer`, and run [`Node::fetch_state`].
+    FetchState { peer: ExecutorIndex, request: Box<CatchUpRequest> },
+    /// Run [`Node::scan_block`] for every block after `followed_slot`.
+    ScanBlocks { followed_slot: Slot },
+    /// Run [`Node::activate`].
+    Activate,
+}
+
+pub struct Control<D: Driver, C> {
+    pub channel: C,
+    node: Arc<Node<D>>,
+    coordinator: Coordinator,
+    shard_batches: ShardBatches<ShardInput<D::Waiter>>,
+    followed_slots: Vec<Slot>,
+    /// The appended progress records that are not durable yet.
+    unsynced_records: VecDeque<(Ticket, LogSequence)>,
+    tasks: VecDeque<Task>,
+    state: NodeState,
+    advanced_us: u64,
+    is_superseded: bool,
+}
+
+impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
+    /// `nonce` is random, and tells this start from any other of the same disk.
+    pub fn new(node: Arc<Node<D>>, channel: C, replay: Replay, nonce: u64) -> Self {
+        let cluster = Arc::clone(&node.cluster);
+        let mut control = Self {
+            channel,
+            coordinator: Coordinator::new(cluster, replay.progress, replay.initial_outcome_count, nonce),
+            shard_batches: node.create_shard_batches(),
+            followed_slots: vec![0; node.settings.shard_count],
+            unsynced_records: VecDeque::new(),
+            tasks: VecDeque::new(),
+            state: NodeState::default(),
+            advanced_us: node.driver.get_monotonic_us(),
+            is_superseded: false,
+            node,
+        };
+        control.apply_effects();
+        control
+    }
+
+    pub fn get_coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
+    pub fn get_state(&self) -> NodeState {
+        self.state
+    }
+
+    /// Returns the slot through which every shard has appended the outcomes of all landings to the log.
+    pub fn get_followed_slot(&self) -> Slot {
+        self.followed_slots.iter().copied().min().unwrap_or(0)
+    }
+
+    /// Returns the monotonic time at which [`Control::finish_pass`] has work without new input.
+    pub fn get_next_timeout_us(&self) -> u64 {
+        self.coordinator.get_next_timeout_us()
+    }
+
+    /// Returns whether another process has taken this executor's identity. The driver must then end this one.
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
+    }
+
+    /// Returns whether the driver should discard the packets that have waited for this pass.
+    pub fn has_stalled(&self, now_us: u64) -> bool {
+        now_us.saturating_sub(self.advanced_us) > STALE_INPUT_US
+    }
+
+    pub fn poll_task(&mut self) -> Option<Task> {
+        self.tasks.pop_front()
+    }
+
+    /// Handles one packet, and consumes all of `frames`.
+    pub fn handle_packet(
+        &mut self,
+        now_us: u64,
+        sender: ExecutorIndex,
+        incarnations: &Incarnations,
+        frames: impl Iterator<Item = Frame>,
+    ) {
+        let is_current = self.coordinator.handle_packet(now_us, sender, incarnations);
+        self.apply_effects();
+        let is_accepted = is_current && !self.is_superseded;
+        for frame in frames.filter(|_| is_accepted) {
+            match frame {
+                Frame::Heartbeat(heartbeat) => self.coordinator.handle_heartbeat(now_us, sender, &heartbeat),
+                Frame::Message(message) => {
+                    self.shard_batches.push(message.get_prefix(), ShardInput::Message { sender, message });
+                }
+            }
+        }
+    }
+
+    /// Passes the packets' messages to the shards, drains `inputs`, and advances the coordinator if that is due.
+    /// Returns whether it was.
+    pub fn finish_pass(&mut self, now_us: u64, inputs: &mut Vec<ControlInput<D::Waiter>>) -> bool {
+        self.node.send_to_shards(&mut self.shard_batches);
+        inputs.drain(..).for_each(|input| self.handle_input(now_us, input));
+        let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + COORDINATOR_INTERVAL_US);
+        if is_due {
+            self.advance_coordinator();
+        }
+        self.apply_effects();
+        is_due
+    }
+
+    fn handle_input(&mut self, now_us: u64, input: ControlInput<D::Waiter>) {
+        match input {
+            ControlInput::Message { .. } if self.is_superseded => {}
+            ControlInput::Message { receivers, message } => {
+                self.channel.send_frame(now_us, receivers, &Frame::Message(message));
+            }
+            ControlInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
+            ControlInput::Event(_, Event::SplitVote) => self.coordinator.handle_split_votes(now_us, 1),
+            ControlInput::Event(_, Event::UnknownLanding { slot }) => self.coordinator.handle_unknown_landing(slot),
+            ControlInput::Event(..) => {}
+            ControlInput::Followed { shard_index, slot } => self.followed_slots[shard_index] = slot,
+            ControlInput::AppendCheckpoint { outcome_count, reply } => {
+                let retention_floor = self.append_checkpoint(outcome_count);
+                self.reply_to_task(reply, retention_floor);
+            }
+            ControlInput::AcceptCatchUp(request, reply) => {
+                let first_sequence = self.coordinator.accept_catch_up(&request).map(|(sequence, _)| sequence);
+                self.reply_to_task(reply, first_sequence);
+            }
+            ControlInput::CreateCatchUpReply(peer, reply) => {
+                self.reply_to_task(reply, self.coordinator.create_catch_up_reply(peer));
+            }
+            ControlInput::CatchUpResult(peer, reply) => {
+                self.coordinator.handle_catch_up_result(now_us, peer, reply.map(|reply| *reply));
+                self.apply_effects();
+            }
+        }
+    }
+
+    fn reply_to_task<R>(&mut self, reply: oneshot::Sender<R>, result: R) {
+        self.apply_effects();
+        // A task ends early only with the whole executor.
+        let _ = reply.send(result);
+    }
+
+    /// Appends the present progress, with the retention floor raised as far as the settings permit. Returns the floor.
+    fn append_checkpoint(&mut self, outcome_count: u64) -> Slot {
+        self.coordinator.raise_outcome_count(outcome_count);
+        let followed_slot = self.coordinator.get_progress().followed_slot;
+        let retention_slots = self.node.settings.retention_slots;
+        self.coordinator.raise_retention_floor(retention_slots.map_or(0, |count| followed_slot.saturating_sub(count)));
+        self.coordinator.append_progress();
+        self.coordinator.get_progress().retention_floor
+    }
+
+    fn advance_coordinator(&mut self) {
+        let (node, driver) = (&self.node, &self.node.driver);
+        let synced_ticket = driver.get_synced_ticket();
+        while let Some((_, sequence)) = self.unsynced_records.pop_front_if(|record| record.0 <= synced_ticket) {
+            self.coordinator.handle_synced(sequence);
+        }
+        let (ledger, store) = (driver.get_ledger_status(), driver.get_store_status());
+        let build_delay_us = node.get_max_build_delay_us();
+        let local = LocalStatus {
+            wall_offset_us: driver.measure_wall_offset_us(),
+            newest_slot: ledger.newest_slot,
+            followed_slot: self.get_followed_slot(),
+            is_activated: node.is_ready(),
+            is_ledger_reachable: ledger.is_reachable && !driver.is_stopped(),
+            backlog_us: build_delay_us + driver.get_log_backlog_us(),
+            build_delay_us,
+            outcome_count: store.synced_count,
+            highest_outcome_slot: store.highest_slot,
+        };
+        let previous_us = std::mem::replace(&mut self.advanced_us, driver.get_monotonic_us());
+        self.coordinator.advance(self.advanced_us, &local);
+        node.view.store(Arc::new(self.coordinator.get_view()));
+        let quorum_size = node.cluster.get_quorum_size();
+        let peer_delays = PeerDelays {
+            with_own_us: self.coordinator.find_peer_build_delay_us(quorum_size - 1).unwrap_or(0),
+            without_own_us: self.coordinator.find_peer_build_delay_us(quorum_size).unwrap_or(u64::MAX),
+        };
+        node.admission.record_delays(self.advanced_us.saturating_sub(previous_us), build_delay_us, peer_delays);
+        self.state = self.compute_state(local.newest_slot.unwrap_or(0));
+    }
+
+    fn compute_state(&self, own_slot: Slot) -> NodeState {
+        let (cluster, view) = (&self.node.cluster, self.coordinator.get_view());
+        let peer_slots = cluster.peers.iter().map(|peer| self.coordinator.get_peer_status(peer).heartbeat.newest_slot);
+        let unreached = cluster.peers.filter(|peer| view.silent_at[peer].contains(cluster.get_own_index()));
+        NodeState {
+            pin_slot: self.coordinator.choose_pin_slot(),
+            newest_slot: peer_slots.fold(own_slot, Slot::max),
+            retention_floor: self.coordinator.get_progress().retention_floor,
+            is_ready: self.node.is_ready(),
+            has_quorum: cluster.find_quorum_delay_us(view.inactive | unreached).is_some(),
+            is_stopped: self.node.driver.is_stopped(),
+        }
+    }
+
+    fn apply_effects(&mut self) {
+        while let Some(effect) = self.coordinator.poll_effect().filter(|_| !self.is_superseded) {
+            match effect {
+                Effect::MergeIncarnations(incarnations) => {
+                    self.node.send_to_shards(&mut self.shard_batches);
+                    self.node.broadcast_input(|| ShardInput::Incarnations(Box::new(incarnations)));
+                    self.channel.set_incarnations(&incarnations);
+                }
+                Effect::SendHeartbeat { peer, heartbeat } => {
+                    let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(heartbeat));
+                    self.channel.send_frame(self.advanced_us, receivers, &frame);
+                }
+                Effect::AppendProgress { sequence, progress } => {
+                    let ticket = self.node.driver.append_log(&[LogRecord::Progress(progress)]);
+                    self.unsynced_records.push_back((ticket, sequence));
+                }
+                Effect::FetchState { peer, request } => {
+                    self.tasks.push_back(Task::FetchState { peer, request: Box::new(request) });
+                }
+                Effect::StartFollower { followed_slot } => {
+                    self.node.broadcast_input(|| ShardInput::Block { slot: followed_slot });
+                    self.tasks.push_back(Task::ScanBlocks { followed_slot });
+                }
+                Effect::Activate => self.tasks.push_back(Task::Activate),
+                Effect::Stop => self.is_superseded = true,
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What a node needs from the process or the simulator that runs it.
+
+use super::{ControlInput, Reply, ShardInput};
+use crate::wire::{Frame, LogRecord};
+use crate::{
+    BuildError, BuiltTransaction, CertifiedTransaction, Event, ExecutorSet, Incarnations, IntentKey, LedgerDelay,
+    Lookup, Outcome, Request, Slot,
+};
+
+/// A position in the log. Later appends have higher tickets.
+pub type Ticket = u64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStatus {
+    /// The next sequence number.
+    pub outcome_count: u64,
+    pub synced_count: u64,
+    /// At least the highest slot in which one of the synced outcomes landed.
+    pub highest_slot: Slot,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LedgerStatus {
+    /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
+    pub newest_slot: Option<Slot>,
+    pub is_reachable: bool,
+}
+
+/// The clocks, queues, disk and ledger connection of one executor. A driver decides nothing.
+///
+/// A method that returns a future may wait, and only tasks call those. No other method blocks. The disk's methods
+/// return no error, because a driver ends the process when a write or a sync fails.
+pub trait Driver {
+    /// Identifies a waiting client.
+    type Waiter: Clone;
+
+    fn get_monotonic_us(&self) -> u64;
+
+    /// Returns the wall clock minus the monotonic clock.
+    fn measure_wall_offset_us(&self) -> i64;
+
+    fn sleep(&self, duration_us: u64) -> impl Future<Output = ()>;
+
+    /// Drains `inputs` into the shard's queue.
+    fn send_to_shard(&self, shard_index: usize, inputs: &mut Vec<ShardInput<Self::Waiter>>);
+
+    fn get_shard_queue_length(&self, shard_index: usize) -> usize;
+
+    /// Drains `inputs` into the control's queue.
+    fn send_to_control(&self, inputs: &mut Vec<ControlInput<Self::Waiter>>);
+
+    fn send_reply(&self, waiter: Self::Waiter, reply: Reply);
+
+    /// Drains a shard's `events`, which happened at cluster time `time_us`.
+    fn record_events(&self, shard_index: usize, time_us: u64, events: &mut Vec<(IntentKey, Event)>);
+
+    /// Starts to write `records`. Every shard gets [`ShardInput::Synced`] once they are durable.
+    fn append_log(&self, records: &[LogRecord]) -> Ticket;
+
+    fn get_log_end(&self) -> Ticket;
+
+    fn get_synced_ticket(&self) -> Ticket;
+
+    /// Returns how long the oldest record that is not durable has waited.
+    fn get_log_backlog_us(&self) -> u64;
+
+    /// Discards the records before `ticket`, once everything appended so far is durable.
+    fn truncate_log(&self, ticket: Ticket);
+
+    fn sync_log(&self) -> impl Future<Output = ()>;
+
+    /// After [`Lookup::Deferred`], the key's shard gets [`ShardInput::Lookup`].
+    fn find_outcome(&self, key: IntentKey) -> Lookup;
+
+    fn insert_outcome(&self, outcome: &Outcome);
+
+    fn get_store_status(&self) -> StoreStatus;
+
+    /// Permits the store to drop the slot-bound outcomes that are pinned below `slot`.
+    fn set_retention_floor(&self, slot: Slot);
+
+    fn read_outcome(&self, key: IntentKey) -> impl Future<Output = Option<Outcome>>;
+
+    /// Adds the outcomes whose keys are unknown, and returns their number.
+    fn import_outcomes(&self, outcomes: &[Outcome]) -> impl Future<Output = usize>;
+
+    /// Returns the outcomes of up to `limit` sequence numbers from `sequence`, and the number that follows them.
+    fn scan_outcomes(&self, sequence: u64, limit: usize) -> impl Future<Output = (Vec<Outcome>, u64)>;
+
+    /// Makes every outcome durable, and returns the synced count.
+    fn sync_store(&self) -> impl Future<Output = u64>;
+
+    /// Returns whether an operator has applied the emergency stop.
+    fn is_stopped(&self) -> bool;
+
+    fn build_transaction(&self, request: &Request) -> Result<BuiltTransaction, BuildError>;
+
+    /// Sends each transaction once, unless the monotonic clock plus `clock_offset_us` is past its last send time.
+    fn send_transactions(&self, transactions: &[CertifiedTransaction], clock_offset_us: i64);
+
+    fn get_ledger_status(&self) -> LedgerStatus;
+
+    fn get_ledger_delay(&self) -> LedgerDelay;
+
+    /// Returns how long ago the state of `slot` arrived, or zero if it has not.
+    fn get_slot_age_us(&self, slot: Slot) -> u64;
+}
+
+/// The control's connection to the peers.
+pub trait PeerChannel<W> {
+    /// Puts `incarnations` on every frame from now on.
+    fn set_incarnations(&mut self, incarnations: &Incarnations);
+
+    fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame);
+
+    /// Passes `reply` to the client after the frames so far have left.
+    fn send_reply(&mut self, now_us: u64, waiter: W, reply: Reply);
+}

@@ -1,0 +1,120 @@
+//! The content of the shards' and the control's queues.
+
+use futures::channel::oneshot;
+
+use super::{Driver, Rejection, Reply, Ticket};
+use crate::wire::Message;
+use crate::{
+    CatchUpReply, CatchUpRequest, Event, ExecutorIndex, ExecutorSet, Incarnations, IntentKey, KeyPrefix, Landing,
+    Outcome, Request, Slot, UnfinishedIntent,
+};
+
+/// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.
+pub(super) const MAX_QUEUE_LENGTH: usize = 200_000;
+
+pub enum ShardInput<W> {
+    /// `waiter` is answered after `timeout_us` at the latest.
+    ClientRequest {
+        request: Request,
+        waiter: W,
+        timeout_us: u64,
+    },
+    ClientQuery {
+        key: IntentKey,
+        bound_slot: Option<Slot>,
+        waiter: W,
+        timeout_us: u64,
+    },
+    Message {
+        sender: ExecutorIndex,
+        message: Message,
+    },
+    Incarnations(Box<Incarnations>),
+    /// The log is durable through this ticket.
+    Synced(Ticket),
+    Receipt {
+        key: IntentKey,
+        slot: Slot,
+    },
+    Lookup {
+        key: IntentKey,
+        stored: Option<Box<Outcome>>,
+    },
+    /// The state of a new slot is available for builds.
+    NewSlot,
+    Landings {
+        slot: Slot,
+        landings: Vec<Landing>,
+    },
+    /// Every landing through `slot` has been passed on.
+    Block {
+        slot: Slot,
+    },
+    Restore(UnfinishedIntent),
+    Flush(oneshot::Sender<()>),
+    StartLogEpoch(oneshot::Sender<()>),
+    ListUnfinished(oneshot::Sender<Vec<UnfinishedIntent>>),
+    Activate(oneshot::Sender<()>),
+}
+
+impl<W> ShardInput<W> {
+    /// Returns the prefix of the intent, if the input is for one that is probably in memory.
+    pub(super) fn find_prefix(&self) -> Option<KeyPrefix> {
+        match self {
+            Self::Message { message: Message::Request { .. }, .. } => None,
+            Self::Message { message, .. } => Some(message.get_prefix()),
+            Self::Receipt { key, .. } => Some(key.to_prefix()),
+            _ => None,
+        }
+    }
+
+    /// Drops input for which there is no room. A client is told so; a peer repeats its message.
+    pub(super) fn reject(self, driver: &impl Driver<Waiter = W>) {
+        if let Self::ClientRequest { waiter, .. } | Self::ClientQuery { waiter, .. } = self {
+            driver.send_reply(waiter, Reply::Rejected(Rejection::Overloaded));
+        }
+    }
+}
+
+pub enum ControlInput<W> {
+    Message {
+        receivers: ExecutorSet,
+        message: Message,
+    },
+    /// It follows the earlier messages, so `Accepted` means that the peers get the request.
+    Reply(W, Reply),
+    /// An event that concerns the whole executor.
+    Event(IntentKey, Event),
+    /// The shard has appended the outcomes of all landings through `slot` to the log, and has reported their events.
+    Followed {
+        shard_index: usize,
+        slot: Slot,
+    },
+    /// Appends the present progress. The reply is its retention floor.
+    AppendCheckpoint {
+        outcome_count: u64,
+        reply: oneshot::Sender<Slot>,
+    },
+    /// The reply is the sequence number of the first outcome to send, unless this executor is no source.
+    AcceptCatchUp(Box<CatchUpRequest>, oneshot::Sender<Option<u64>>),
+    CreateCatchUpReply(ExecutorIndex, oneshot::Sender<Option<CatchUpReply>>),
+    CatchUpResult(ExecutorIndex, Option<Box<CatchUpReply>>),
+}
+
+/// Items sorted by shard, so that each shard's queue is locked once.
+pub struct ShardBatches<T>(Vec<Vec<T>>);
+
+impl<T> ShardBatches<T> {
+    pub(super) fn new(shard_count: usize) -> Self {
+        Self((0..shard_count).map(|_| Vec::new()).collect())
+    }
+
+    pub fn push(&mut self, prefix: KeyPrefix, item: T) {
+        let shard_index = prefix.to_shard_index(self.0.len());
+        self.0[shard_index].push(item);
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut Vec<T>)> {
+        self.0.iter_mut().enumerate()
+    }
+}

@@ -1,0 +1,157 @@
+//! One executor without I/O. The process and the simulator run this code through a [`Driver`].
+//!
+//! ```text
+//! clients ──▶ Node::submit ──▶ ShardWorker ◀──▶ Control ◀──▶ peers
+//!                                 ▲  ▲             │
+//!             log, store, ledger ─┘  └── tasks ◀───┘
+//! ```
+//!
+//! A driver gives each [`ShardWorker`] and the [`Control`] a queue, and calls them with its content. It also runs the
+//! tasks: checkpoints, both ends of a catch-up, the activation and the block scanner. They are `async` only so that
+//! the simulator can suspend them; the process runs each to completion on a thread of its own.
+
+mod admission;
+mod block_scanner;
+mod catch_up;
+mod checkpoint;
+mod client;
+mod control;
+mod driver;
+mod input;
+mod replay;
+mod worker;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use arc_swap::ArcSwap;
+pub use catch_up::{CatchUpFrame, CatchUpStream, CopyCounts};
+pub use client::{NodeState, Rejection, Reply};
+pub use control::{Control, Task};
+pub use driver::{Driver, LedgerStatus, PeerChannel, StoreStatus, Ticket};
+use futures::channel::oneshot;
+pub use input::{ControlInput, ShardBatches, ShardInput};
+pub use replay::{Replay, replay_log};
+pub use worker::{ShardLoad, ShardWorker};
+
+use self::admission::Admission;
+use crate::{Cluster, UnfinishedIntent, View};
+
+#[derive(Clone, Copy, Debug)]
+pub struct NodeSettings {
+    pub shard_count: usize,
+    pub checkpoint_interval_us: u64,
+    /// How many slots the outcomes of slot-bound ids are kept. `None` keeps them forever.
+    pub retention_slots: Option<u64>,
+}
+
+/// The state that the workers, the control and the tasks of one executor publish to each other.
+pub struct Node<D> {
+    driver: D,
+    cluster: Arc<Cluster>,
+    settings: NodeSettings,
+    view: ArcSwap<View>,
+    shard_loads: Vec<ShardLoad>,
+    admission: Admission,
+    /// Recovery is complete, and the process is not shutting down.
+    is_ready: AtomicBool,
+    /// A copy from a peer holds this for reading while it changes local state. The activation sets it to false.
+    is_import_allowed: async_lock::RwLock<bool>,
+}
+
+impl<D: Driver> Node<D> {
+    /// `unfinished` comes from [`replay_log`]. It is the first input of the shards, so no peer can copy them without it.
+    pub fn new(driver: D, cluster: Arc<Cluster>, settings: NodeSettings, unfinished: &[UnfinishedIntent]) -> Self {
+        let view = View { clock_offset_us: driver.measure_wall_offset_us(), ..View::default() };
+        let node = Self {
+            driver,
+            cluster,
+            settings,
+            view: ArcSwap::from_pointee(view),
+            shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
+            admission: Admission::default(),
+            is_ready: AtomicBool::new(false),
+            is_import_allowed: async_lock::RwLock::new(true),
+        };
+        node.restore_intents(unfinished);
+        node
+    }
+
+    pub fn get_driver(&self) -> &D {
+        &self.driver
+    }
+
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn get_view(&self) -> View {
+        **self.view.load()
+    }
+
+    /// Returns Unix time on the cluster's clock.
+    pub fn get_cluster_time_us(&self) -> u64 {
+        self.driver.get_monotonic_us().saturating_add_signed(self.view.load().clock_offset_us)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_ready.load(Ordering::Acquire)
+    }
+
+    /// Rejects all further calls of clients. Returns whether any were accepted before.
+    pub fn begin_shutdown(&self) -> bool {
+        self.is_ready.swap(false, Ordering::Release)
+    }
+
+    pub fn get_unfinished_count(&self) -> u64 {
+        self.shard_loads.iter().map(ShardLoad::get_unfinished_count).sum()
+    }
+
+    pub fn get_max_build_delay_us(&self) -> u64 {
+        self.shard_loads.iter().map(ShardLoad::get_build_delay_us).max().unwrap_or(0)
+    }
+
+    /// Creates empty batches for [`Node::send_to_shards`].
+    pub fn create_shard_batches<T>(&self) -> ShardBatches<T> {
+        ShardBatches::new(self.settings.shard_count)
+    }
+
+    /// Drains `batches` into the shards' queues. Input for a full queue counts as lost, and a client is told so.
+    pub fn send_to_shards(&self, batches: &mut ShardBatches<ShardInput<D::Waiter>>) {
+        for (shard_index, batch) in batches.iter_mut().filter(|(_, batch)| !batch.is_empty()) {
+            if self.driver.get_shard_queue_length(shard_index) < input::MAX_QUEUE_LENGTH {
+                self.driver.send_to_shard(shard_index, batch);
+            }
+            batch.drain(..).for_each(|input| input.reject(&self.driver));
+        }
+    }
+
+    /// Gives every shard one input, whatever the length of its queue.
+    pub fn broadcast_input(&self, mut create_input: impl FnMut() -> ShardInput<D::Waiter>) {
+        (0..self.settings.shard_count).for_each(|index| self.driver.send_to_shard(index, &mut vec![create_input()]));
+    }
+
+    fn restore_intents(&self, intents: &[UnfinishedIntent]) {
+        let mut batches = self.create_shard_batches();
+        intents.iter().for_each(|intent| batches.push(intent.key.to_prefix(), ShardInput::Restore(*intent)));
+        batches.iter_mut().for_each(|(shard_index, batch)| self.driver.send_to_shard(shard_index, batch));
+    }
+
+    /// Returns the reply of every shard. A shard replies once the log records of all its earlier input are appended.
+    async fn ask_shards<R>(&self, create_input: fn(oneshot::Sender<R>) -> ShardInput<D::Waiter>) -> Vec<R> {
+        let mut receivers = Vec::new();
+        self.broadcast_input(|| {
+            let (sender, receiver) = oneshot::channel();
+            receivers.push(receiver);
+            create_input(sender)
+        });
+        futures::future::try_join_all(receivers).await.expect("a shard replies to every request")
+    }
+
+    /// Returns the control's reply, which follows the effects of the input.
+    async fn ask_control<R>(&self, create_input: impl FnOnce(oneshot::Sender<R>) -> ControlInput<D::Waiter>) -> R {
+        let (sender, receiver) = oneshot::channel();
+        self.driver.send_to_control(&mut vec![create_input(sender)]);
+        receiver.await.expect("the control replies to every request")
+    }
+}

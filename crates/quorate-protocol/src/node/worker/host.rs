@@ -1,0 +1,75 @@
+//! A shard's effects. They are collected here and carried out in batches by the worker.
+
+use std::sync::Arc;
+
+use crate::node::{ControlInput, Driver, Node, Reply};
+use crate::wire::{LogRecord, Message};
+use crate::{
+    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Event, ExecutorSet, Host, IntentKey, LogSequence,
+    Lookup, RefusalReason, Request,
+};
+
+pub(super) struct BufferedHost<D: Driver> {
+    node: Arc<Node<D>>,
+    pub log_batch: Vec<LogRecord>,
+    /// The sequence of `log_batch`.
+    pub log_sequence: LogSequence,
+    pub outgoing: Vec<ControlInput<D::Waiter>>,
+    pub transactions: Vec<CertifiedTransaction>,
+    pub events: Vec<(IntentKey, Event)>,
+}
+
+impl<D: Driver> BufferedHost<D> {
+    pub fn new(node: Arc<Node<D>>) -> Self {
+        Self {
+            node,
+            log_batch: Vec::new(),
+            log_sequence: 1,
+            outgoing: Vec::new(),
+            transactions: Vec::new(),
+            events: Vec::new(),
+        }
+    }
+}
+
+impl<D: Driver> Host for BufferedHost<D> {
+    type Waiter = D::Waiter;
+
+    fn find_outcome(&mut self, key: IntentKey) -> Lookup {
+        self.node.driver.find_outcome(key)
+    }
+
+    fn build_transaction(&mut self, request: &Request) -> Result<BuiltTransaction, BuildError> {
+        if self.node.driver.is_stopped() {
+            return Err(BuildError::Refused(RefusalReason::Stopped));
+        }
+        self.node.driver.build_transaction(request)
+    }
+
+    fn append_log(&mut self, record: LogRecord) -> LogSequence {
+        if let LogRecord::Outcome(outcome) = &record {
+            self.node.driver.insert_outcome(outcome);
+        }
+        self.log_batch.push(record);
+        self.log_sequence
+    }
+
+    fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
+        self.outgoing.push(ControlInput::Message { receivers, message });
+    }
+
+    fn submit_transaction(&mut self, transaction: CertifiedTransaction) {
+        self.transactions.push(transaction);
+    }
+
+    fn answer_client(&mut self, waiter: D::Waiter, answer: Answer) {
+        self.outgoing.push(ControlInput::Reply(waiter, Reply::Answer(answer)));
+    }
+
+    fn report_event(&mut self, key: IntentKey, event: Event) {
+        if matches!(event, Event::SplitVote | Event::UnknownLanding { .. } | Event::Contradiction) {
+            self.outgoing.push(ControlInput::Event(key, event));
+        }
+        self.events.push((key, event));
+    }
+}

@@ -1,0 +1,203 @@
+//! Runs one [`Shard`]: orders its input, interleaves it with builds, and carries out its effects in batches.
+
+mod deferred;
+mod host;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::channel::oneshot;
+
+use self::deferred::DeferredInputs;
+use self::host::BufferedHost;
+use super::{ControlInput, Driver, Node, Reply, ShardInput, Ticket};
+use crate::wire::Message;
+use crate::{LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot};
+
+/// The most builds in one pass. A vote that completes a certificate waits for at most this many.
+const BUILD_BATCH_COUNT: usize = 4;
+/// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
+const DEFERRED_BATCH_COUNT: usize = 32;
+const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
+/// An upper estimate of one build's cost. It tells a long queue from a short one that is old because of a stall.
+const BUILD_COST_US: u64 = 50;
+
+/// What a shard publishes after each pass.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct ShardLoad {
+    build_delay_us: AtomicU64,
+    unfinished_count: AtomicU64,
+}
+
+impl ShardLoad {
+    /// Returns how long a new request waits before it is built.
+    pub fn get_build_delay_us(&self) -> u64 {
+        self.build_delay_us.load(Ordering::Relaxed)
+    }
+
+    pub fn get_unfinished_count(&self) -> u64 {
+        self.unfinished_count.load(Ordering::Relaxed)
+    }
+}
+
+pub struct ShardWorker<D: Driver> {
+    node: Arc<Node<D>>,
+    shard: Shard<BufferedHost<D>>,
+    shard_index: usize,
+    clock_offset_us: i64,
+    /// The cluster time of the present step.
+    time_us: u64,
+    deferred_inputs: DeferredInputs<D::Waiter>,
+    /// The appended batches that are not durable yet.
+    unsynced_batches: VecDeque<(Ticket, LogSequence)>,
+    reported_slot: Slot,
+}
+
+impl<D: Driver> ShardWorker<D> {
+    pub fn new(node: Arc<Node<D>>, shard_index: usize) -> Self {
+        Self {
+            shard: Shard::new(Arc::clone(&node.cluster), BufferedHost::new(Arc::clone(&node))),
+            node,
+            shard_index,
+            clock_offset_us: 0,
+            time_us: 0,
+            deferred_inputs: DeferredInputs::new(),
+            unsynced_batches: VecDeque::new(),
+            reported_slot: 0,
+        }
+    }
+
+    /// Returns the monotonic time at which [`ShardWorker::run_pass`] has work without new input.
+    pub fn find_next_timeout_us(&self) -> Option<u64> {
+        let has_work = self.shard.get_build_queue_length() > 0 || !self.deferred_inputs.is_empty();
+        if has_work { Some(0) } else { self.shard.find_next_timeout_us() }
+    }
+
+    /// Drains `inputs`, which are all that the shard's queue held, and then runs a few builds.
+    pub fn run_pass(&mut self, inputs: &mut Vec<ShardInput<D::Waiter>>) {
+        let view = self.node.get_view();
+        self.clock_offset_us = view.clock_offset_us;
+        self.shard.set_view(view);
+        self.shard.set_ledger_delay(self.node.driver.get_ledger_delay());
+        self.update_time();
+        self.admit_inputs(inputs);
+        self.handle_deferred_inputs();
+        self.shard.advance();
+        // Requests and certified bytes go out before the builds, which are slow.
+        self.flush_effects();
+        if (0..BUILD_BATCH_COUNT).take_while(|_| self.shard.build_next()).count() > 0 {
+            self.update_time();
+            self.shard.advance();
+            self.flush_effects();
+        }
+        self.publish_state();
+    }
+
+    fn update_time(&mut self) {
+        let now_us = self.node.driver.get_monotonic_us();
+        self.shard.set_time(now_us);
+        self.time_us = now_us.saturating_add_signed(self.clock_offset_us);
+    }
+
+    fn admit_inputs(&mut self, inputs: &mut Vec<ShardInput<D::Waiter>>) {
+        let mut inputs = inputs.drain(..);
+        while inputs.len() > 0 {
+            self.shard.prefetch_intents(
+                inputs.as_slice().iter().take(PREFETCH_BATCH_COUNT).filter_map(ShardInput::find_prefix),
+            );
+            inputs.by_ref().take(PREFETCH_BATCH_COUNT).for_each(|input| self.admit_input(input));
+        }
+    }
+
+    fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
+        let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
+        if is_deferred && self.deferred_inputs.is_full() {
+            return input.reject(&self.node.driver);
+        }
+        if let ShardInput::ClientRequest { waiter, .. } = &input {
+            self.shard.host.outgoing.push(ControlInput::Reply(waiter.clone(), Reply::Accepted));
+        }
+        if is_deferred { self.deferred_inputs.push(input) } else { self.handle_input(input) }
+    }
+
+    fn handle_deferred_inputs(&mut self) {
+        let has_time = self.shard.get_build_delay_us() < MAX_BUILD_DELAY_FOR_DEFERRED_US;
+        for _ in 0..if has_time { DEFERRED_BATCH_COUNT } else { 1 } {
+            let Some(input) = self.deferred_inputs.pop() else { return };
+            self.handle_input(input);
+        }
+    }
+
+    fn handle_input(&mut self, input: ShardInput<D::Waiter>) {
+        match input {
+            ShardInput::ClientRequest { request, waiter, timeout_us } => {
+                self.shard.handle_client_request(request, waiter, timeout_us);
+            }
+            ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us } => {
+                self.shard.handle_client_query(key, bound_slot, waiter, timeout_us);
+            }
+            ShardInput::Message { message: Message::Request { .. }, .. } if self.is_full() => {}
+            ShardInput::Message { sender, message } => self.shard.handle_message(sender, message),
+            ShardInput::Incarnations(incarnations) => {
+                self.deferred_inputs.discard_messages();
+                self.shard.merge_incarnations(&incarnations);
+            }
+            ShardInput::Synced(ticket) => {
+                while let Some((_, sequence)) = self.unsynced_batches.pop_front_if(|batch| batch.0 <= ticket) {
+                    self.shard.handle_synced(sequence);
+                }
+            }
+            ShardInput::Receipt { key, slot } => self.shard.handle_receipt(key, slot),
+            ShardInput::Lookup { key, stored } => self.shard.handle_lookup(key, stored.map(|outcome| *outcome)),
+            ShardInput::NewSlot => self.shard.handle_new_slot(),
+            ShardInput::Landings { slot, landings } => self.shard.handle_landings(slot, &landings),
+            ShardInput::Block { slot } => self.shard.handle_block(slot),
+            ShardInput::Restore(unfinished) => self.shard.restore_intent(&unfinished),
+            ShardInput::Flush(reply) => self.reply_to_task(reply, |_| ()),
+            ShardInput::StartLogEpoch(reply) => self.reply_to_task(reply, Shard::start_log_epoch),
+            ShardInput::ListUnfinished(reply) => self.reply_to_task(reply, Shard::list_unfinished_intents),
+            ShardInput::Activate(reply) => self.reply_to_task(reply, Shard::activate),
+        }
+    }
+
+    fn reply_to_task<R>(&mut self, reply: oneshot::Sender<R>, call: fn(&mut Shard<BufferedHost<D>>) -> R) {
+        let result = call(&mut self.shard);
+        self.flush_effects();
+        // A task ends early only with the whole executor.
+        let _ = reply.send(result);
+    }
+
+    /// Returns whether peers' requests count as lost. Clients are rejected at half this number.
+    fn is_full(&self) -> bool {
+        self.shard.get_unfinished_count() as u64 > 2 * self.node.get_max_unfinished_count_per_shard()
+    }
+
+    /// Carries out the collected effects, the most urgent first.
+    fn flush_effects(&mut self) {
+        let (driver, host) = (&self.node.driver, &mut self.shard.host);
+        driver.record_events(self.shard_index, self.time_us, &mut host.events);
+        if !host.transactions.is_empty() && !driver.is_stopped() {
+            driver.send_transactions(&host.transactions, self.clock_offset_us);
+        }
+        host.transactions.clear();
+        driver.send_to_control(&mut host.outgoing);
+        if !host.log_batch.is_empty() {
+            self.unsynced_batches.push_back((driver.append_log(&host.log_batch), host.log_sequence));
+            host.log_batch.clear();
+            host.log_sequence += 1;
+        }
+    }
+
+    fn publish_state(&mut self) {
+        let load = &self.node.shard_loads[self.shard_index];
+        let build_work_us = self.shard.get_build_queue_length() as u64 * BUILD_COST_US;
+        load.build_delay_us.store(self.shard.get_build_delay_us().min(build_work_us), Ordering::Relaxed);
+        load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
+        let slot = self.shard.get_followed_slot();
+        if std::mem::replace(&mut self.reported_slot, slot) != slot {
+            self.node.driver.send_to_control(&mut vec![ControlInput::Followed { shard_index: self.shard_index, slot }]);
+        }
+    }
+}
