@@ -361,7 +361,7 @@ components:
     Submitted:
       type: object
       additionalProperties: false
-      required: [intent_id, status, signature, pinned_slot, slot, voters, conflict]
+      required: [intent_id, status, signature, pinned_slot, slot, voters, conflict, has_failed]
       properties:
         intent_id: { $ref: "#/components/schemas/IntentId" }
         status: { const: submitted }
@@ -374,6 +374,12 @@ components:
         conflict:
           description: The action that ran differs from this request's. Null, for unknown, if pinned_slot is null.
           type: [boolean, "null"]
+        has_failed:
+          description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.
+          type: boolean
+        execution_error: { type: [string, "null"], description: The JSON text of Solana's `meta.err`. }
+        fee_lamports: { type: [integer, "null"], minimum: 0 }
+        solana_slot: { type: [integer, "null"], description: "On Solana, where `slot` is the block height." }
     Refused:
       type: object
       additionalProperties: false
@@ -440,6 +446,12 @@ components:
         pinned_slot: { type: [integer, "null"], minimum: 0 }
         voters: { type: array, items: { type: string } }
         reason: { type: [string, "null"] }
+        has_failed:
+          description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.
+          type: boolean
+        execution_error: { type: [string, "null"], description: The JSON text of Solana's `meta.err`. }
+        fee_lamports: { type: [integer, "null"], minimum: 0 }
+        solana_slot: { type: [integer, "null"], description: "On Solana, where `slot` is the block height." }
     Explanation:
       type: object
       additionalProperties: false

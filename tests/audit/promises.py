@@ -11,8 +11,10 @@ from history import Exchange, History, Json, Landing, compute_intent_key
 SLOT_TIME_TOLERANCE_S = 0.4
 # The error of cluster time, and the path of a submission that was sent just before a fault ended.
 DEADLINE_TOLERANCE_S = 0.002
+EXECUTION_KEYS = {"has_failed", "execution_error", "fee_lamports", "solana_slot"}
+SUBMITTED_KEYS = {"intent_id", "status", "signature", "pinned_slot", "slot", "voters", "conflict"} | EXECUTION_KEYS
 RESPONSE_KEYS = {
-    "submitted": (200, {"intent_id", "status", "signature", "pinned_slot", "slot", "voters", "conflict"}),
+    "submitted": (200, SUBMITTED_KEYS),
     "refused": (200, {"intent_id", "status", "reason"}),
     "pending": (202, {"intent_id", "status", "reason"}),
 }

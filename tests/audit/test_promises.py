@@ -31,6 +31,7 @@ def create_history() -> History:
     request = {"intent_id": "x", "action": LIQUIDATION, "triggered_at_ms": 10_100, "window_ms": 300, "pinned_slot": 10}
     answer = {"intent_id": "x", "status": "submitted", "signature": "s", "pinned_slot": 10, "slot": 11}
     answer |= {"voters": NAMES[:3], "conflict": False}
+    answer |= {"has_failed": False, "execution_error": None, "fee_lamports": 5000, "solana_slot": None}
     return History(
         NAMES,
         [

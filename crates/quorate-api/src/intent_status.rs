@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, Signature, Slot};
+use quorate_types::{Answer, Execution, ExecutorSet, Outcome, OutcomeStatus, Signature, Slot};
 use serde_json::{Value, json};
 
 use crate::error::{ApiError, ErrorCode};
@@ -22,6 +22,11 @@ pub enum IntentStatus {
         voters: ExecutorSet,
         /// The action that ran differs from this request's. Without a `pinned_slot` that is unknown, and it is false.
         is_conflict: bool,
+        /// If the ledger executed the transaction with an error: the JSON text of Solana's `meta.err`.
+        execution_error: Option<String>,
+        fee_lamports: Option<u64>,
+        /// On Solana, where `slot` is the block height.
+        solana_slot: Option<Slot>,
     },
     /// Final: the intent never lands, and the action may be fired under a new id.
     Refused { reason: Cow<'static, str> },
@@ -37,12 +42,25 @@ impl IntentStatus {
     /// Returns `None` for [`Answer::Unknown`].
     pub fn from_answer(answer: Answer) -> Option<Self> {
         Some(match answer {
-            Answer::Final { outcome: Outcome { status, pinned_slot, voters, .. }, is_conflict } => match status {
-                OutcomeStatus::Submitted { signature, slot } => {
-                    Self::Submitted { signature, pinned_slot, slot, voters, is_conflict }
+            Answer::Final { outcome: Outcome { status, pinned_slot, voters, details, .. }, is_conflict } => {
+                match status {
+                    OutcomeStatus::Submitted { signature, slot } => {
+                        let Execution { error, fee_lamports, solana_slot } = details.execution;
+                        let execution_error = error.map(|error| error.to_string());
+                        Self::Submitted {
+                            signature,
+                            pinned_slot,
+                            slot,
+                            voters,
+                            is_conflict,
+                            execution_error,
+                            fee_lamports,
+                            solana_slot,
+                        }
+                    }
+                    OutcomeStatus::Refused { reason } => Self::Refused { reason: reason.to_code().into() },
                 }
-                OutcomeStatus::Refused { reason } => Self::Refused { reason: reason.to_code().into() },
-            },
+            }
             Answer::DryRunCertified { pinned_slot, voters } => Self::Certified { pinned_slot, voters },
             Answer::Pending(reason) => Self::Pending { reason: reason.to_code().into() },
             Answer::Unknown => return None,
@@ -51,6 +69,11 @@ impl IntentStatus {
 
     pub fn is_final(&self) -> bool {
         !matches!(self, Self::Pending { .. })
+    }
+
+    /// Returns whether the transaction landed, and the ledger executed it with an error.
+    pub fn has_failed(&self) -> bool {
+        matches!(self, Self::Submitted { execution_error: Some(_), .. })
     }
 
     /// Returns the index of this status in [`Self::NAMES`].
@@ -66,13 +89,26 @@ impl IntentStatus {
     /// Returns the body of the HTTP API's answer.
     pub fn to_json(&self, intent_id: &str, executor_names: &[String]) -> Value {
         let mut json = match self {
-            Self::Submitted { signature, pinned_slot, slot, voters, is_conflict } => json!({
+            Self::Submitted {
+                signature,
+                pinned_slot,
+                slot,
+                voters,
+                is_conflict,
+                execution_error,
+                fee_lamports,
+                solana_slot,
+            } => json!({
                 "signature": format_signature(signature),
                 "pinned_slot": pinned_slot,
                 "slot": slot,
                 "voters": list_names(*voters, executor_names),
                 // A block names neither the pin nor the action.
                 "conflict": pinned_slot.map(|_| is_conflict),
+                "has_failed": execution_error.is_some(),
+                "execution_error": execution_error,
+                "fee_lamports": fee_lamports,
+                "solana_slot": solana_slot,
             }),
             Self::Refused { reason } | Self::Pending { reason } => json!({"reason": reason}),
             Self::Certified { pinned_slot, voters } => {
@@ -101,6 +137,7 @@ impl proto::StoredOutcome {
             OutcomeStatus::Submitted { slot, .. } => ("submitted", Some(slot), None),
             OutcomeStatus::Refused { reason } => ("refused", None, Some(reason.to_string())),
         };
+        let Execution { error, fee_lamports, solana_slot } = outcome.details.execution;
         Self {
             intent_key: outcome.key.to_string(),
             status: status.to_owned(),
@@ -109,6 +146,10 @@ impl proto::StoredOutcome {
             pinned_slot: outcome.pinned_slot,
             voters: list_names(outcome.voters, executor_names),
             reason,
+            has_failed: error.is_some(),
+            execution_error: error.map(|error| error.to_string()),
+            fee_lamports,
+            solana_slot,
         }
     }
 }
@@ -116,15 +157,26 @@ impl proto::StoredOutcome {
 impl From<IntentStatus> for proto::IntentAnswer {
     fn from(status: IntentStatus) -> Self {
         let status = match status {
-            IntentStatus::Submitted { signature, pinned_slot, slot, voters, is_conflict } => {
-                Status::Submitted(proto::Submitted {
-                    signature: Bytes::copy_from_slice(&signature.0),
-                    pinned_slot,
-                    slot,
-                    voter_mask: voters.0.into(),
-                    conflict: is_conflict,
-                })
-            }
+            IntentStatus::Submitted {
+                signature,
+                pinned_slot,
+                slot,
+                voters,
+                is_conflict,
+                execution_error,
+                fee_lamports,
+                solana_slot,
+            } => Status::Submitted(proto::Submitted {
+                signature: Bytes::copy_from_slice(&signature.0),
+                pinned_slot,
+                slot,
+                voter_mask: voters.0.into(),
+                conflict: is_conflict,
+                has_failed: execution_error.is_some(),
+                execution_error,
+                fee_lamports,
+                solana_slot,
+            }),
             IntentStatus::Refused { reason } => Status::Refused(proto::Refused { reason: reason.into_owned() }),
             IntentStatus::Pending { reason } => Status::Pending(proto::Pending { reason: reason.into_owned() }),
             IntentStatus::Certified { pinned_slot, voters } => {
@@ -148,6 +200,9 @@ impl TryFrom<proto::IntentAnswer> for IntentStatus {
                 slot: submitted.slot,
                 voters: decode_voters(submitted.voter_mask)?,
                 is_conflict: submitted.conflict,
+                execution_error: submitted.execution_error,
+                fee_lamports: submitted.fee_lamports,
+                solana_slot: submitted.solana_slot,
             },
             Status::Refused(refused) => Self::Refused { reason: refused.reason.into() },
             Status::Pending(pending) => Self::Pending { reason: pending.reason.into() },

@@ -108,9 +108,15 @@ fn call_and_answer_match_golden_vectors() {
         slot: 1235,
         voters: ExecutorSet(0b1101),
         is_conflict: true,
+        execution_error: Some("1".into()),
+        fee_lamports: Some(2),
+        solana_slot: Some(3),
     };
     let answer = proto::IntentAnswer::from(status.clone());
-    assert_eq!(hex::encode(answer.encode_to_vec()), format!("0a4c0a40{}10d20918d309200d2801", "09".repeat(64)));
+    assert_eq!(
+        hex::encode(answer.encode_to_vec()),
+        format!("0a550a40{}10d20918d309200d280130013a013140024803", "09".repeat(64))
+    );
     assert_eq!(IntentStatus::try_from(answer), Ok(status));
 }
 
@@ -118,7 +124,16 @@ fn call_and_answer_match_golden_vectors() {
 fn conflict_is_null_for_a_landing_that_is_known_only_from_a_block() {
     let format_conflict = |pinned_slot| {
         let (signature, voters) = (Signature([9; 64]), ExecutorSet::EMPTY);
-        let status = IntentStatus::Submitted { signature, pinned_slot, slot: 1235, voters, is_conflict: false };
+        let status = IntentStatus::Submitted {
+            signature,
+            pinned_slot,
+            slot: 1235,
+            voters,
+            is_conflict: false,
+            execution_error: None,
+            fee_lamports: None,
+            solana_slot: None,
+        };
         status.to_json("a", &[])["conflict"].to_string()
     };
     assert_eq!([format_conflict(Some(1234)), format_conflict(None)], ["false", "null"]);

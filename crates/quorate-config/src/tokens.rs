@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::Path;
 
+use quorate_protocol::TokenId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -155,6 +156,7 @@ impl TokenSet {
         check_version(tokens.version)?;
         tokens.records.iter().try_for_each(validate_record)?;
         check_unique("token.name", tokens.records.iter().map(|record| &record.name))?;
+        check_unique("the hash of token.name", tokens.records.iter().map(|record| TokenId::from_name(&record.name)))?;
         check_unique("token.sha256", tokens.records.iter().map(|record| record.sha256))?;
         Ok(tokens)
     }
@@ -166,8 +168,8 @@ impl TokenSet {
     /// Generates a token for `grant` and records its hash.
     pub fn issue_token(&mut self, grant: &TokenGrant) -> Result<Token, ConfigError> {
         let TokenGrant { name, scopes, max_requests_per_s } = grant.clone();
-        let is_new = self.records.iter().all(|record| record.name != name);
-        check_value(is_new, "token.name", &name, "a token with this name exists")?;
+        let is_new = self.records.iter().all(|record| TokenId::from_name(&record.name) != TokenId::from_name(&name));
+        check_value(is_new, "token.name", &name, "a token with this name exists, or one whose name has the same hash")?;
         let token = Token::generate();
         let record = TokenRecord { name, sha256: token.to_hash(), scopes, max_requests_per_s };
         validate_record(&record)?;

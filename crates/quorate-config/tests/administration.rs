@@ -99,7 +99,14 @@ fn executors_at_adjacent_steps_of_a_rotation_build_equal_bytes() {
         let builder = config.create_transaction_builder(StrategyRegistry::default()).unwrap();
         let action = market.generate_action(ActionKind::Liquidation, 0, pinned_slot);
         let body = builder.validate(&action, &Default::default()).unwrap();
-        let request = Request { key: IntentKey([1; 16]), pinned_slot, deadline_ms: 0, flags: Default::default(), body };
+        let request = Request {
+            key: IntentKey([1; 16]),
+            pinned_slot,
+            deadline_ms: 0,
+            flags: Default::default(),
+            token: None,
+            body,
+        };
         builder.build(&request, &SlotWindow::from_snapshot(&market.get_snapshot(pinned_slot))).unwrap().bytes
     };
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();

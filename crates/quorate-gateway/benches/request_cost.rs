@@ -98,7 +98,15 @@ fn run_engine(batches: mpsc::Receiver<Vec<(Request, Waiter)>>, state: watch::Sen
             for (key, waiter) in waiting.drain(..) {
                 let status = OutcomeStatus::Submitted { signature: Signature([1; 64]), slot: 1 };
                 let (voters, pinned_slot) = (ExecutorSet(0b111), Some(1));
-                let outcome = Outcome { key, status, pinned_slot, action_hash: None, voters, is_slot_bound: false };
+                let outcome = Outcome {
+                    key,
+                    status,
+                    pinned_slot,
+                    action_hash: None,
+                    voters,
+                    is_slot_bound: false,
+                    details: Default::default(),
+                };
                 waiter.send_reply(Reply::Answer(Answer::Final { outcome, is_conflict: false }));
             }
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
-use quorate_protocol::{IntentKey, Request, RequestFlags, Slot};
+use quorate_protocol::{IntentKey, Request, RequestFlags, Slot, TokenId};
 use quorate_transaction::TransactionBuilder;
 use tokio::sync::watch;
 
@@ -44,7 +44,7 @@ pub(crate) struct Admission<'a> {
 }
 
 impl Admission<'_> {
-    pub fn admit_intent(&self, intent: &Intent) -> Result<Request, ApiError> {
+    pub fn admit_intent(&self, intent: &Intent, token: TokenId) -> Result<Request, ApiError> {
         if !(1..=MAX_WINDOW_MS).contains(&intent.window_ms) {
             return Err(ApiError::from_field("window_ms", intent.window_ms, format_args!("1 to {MAX_WINDOW_MS}")));
         }
@@ -68,6 +68,7 @@ impl Admission<'_> {
             pinned_slot,
             deadline_ms: triggered_at_ms.min(self.time_ms) + u64::from(intent.window_ms),
             flags: RequestFlags { is_slot_bound: bound_slot.is_some(), is_dry_run: intent.is_dry_run },
+            token: Some(token),
             body,
         })
     }

@@ -105,7 +105,7 @@ impl CallTable {
         wait_ms: Option<u32>,
     ) -> Result<(), ApiError> {
         let timeout_ms = resolve_wait_ms(wait_ms)?;
-        let request = admission.admit_intent(intent)?;
+        let request = admission.admit_intent(intent, self.sink.usage.token_id)?;
         let is_in_window = request.deadline_ms >= admission.time_ms;
         let triggered_at_ms = is_in_window.then(|| request.deadline_ms - u64::from(intent.window_ms));
         let waiter = self.add_call(WaitingCall { tag, triggered_at_ms, key: request.key }, timeout_ms);

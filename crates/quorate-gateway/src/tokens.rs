@@ -12,6 +12,7 @@ use axum::http::{HeaderMap, header};
 use quorate_api::limits::MAX_WAITING_CALL_COUNT;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet};
+use quorate_protocol::TokenId;
 use tokio::signal::unix::Signal;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,6 +20,7 @@ const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
 /// What a token has consumed. It survives a reload.
 pub(crate) struct Usage {
+    pub token_id: TokenId,
     epoch: Instant,
     /// The generic cell rate algorithm's theoretical arrival time, in nanoseconds after `epoch`.
     arrival_time_ns: AtomicU64,
@@ -89,10 +91,20 @@ impl TokenTable {
             return Ok(false);
         }
         let callers = records.into_iter().map(|record| {
-            let usage = previous.get(&record.sha256).map(|caller| caller.usage.clone()).unwrap_or_else(|| {
-                let (arrival_time_ns, call_count, waiting_call_count) = Default::default();
-                Arc::new(Usage { epoch: Instant::now(), arrival_time_ns, call_count, waiting_call_count })
-            });
+            let usage = previous
+                .get(&record.sha256)
+                .filter(|caller| caller.record.name == record.name)
+                .map(|caller| caller.usage.clone())
+                .unwrap_or_else(|| {
+                    let (arrival_time_ns, call_count, waiting_call_count) = Default::default();
+                    Arc::new(Usage {
+                        token_id: TokenId::from_name(&record.name),
+                        epoch: Instant::now(),
+                        arrival_time_ns,
+                        call_count,
+                        waiting_call_count,
+                    })
+                });
             (record.sha256, Arc::new(Caller { record, usage }))
         });
         self.callers.store(Arc::new(callers.collect()));

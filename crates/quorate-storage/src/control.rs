@@ -1,7 +1,7 @@
 //! Control files: a few integers that are replaced atomically with one write and one sync.
 //!
-//! A control file holds two equal copies in separate 512-byte sectors, so neither a torn write nor a flipped bit
-//! destroys it. A copy is, little-endian: magic (4 bytes), format version (4), update count (8), the values (8 each),
+//! A control file holds two equal copies in separate 4 KiB sectors, so neither a torn write nor a flipped bit
+//! destroys it. A copy is 512 bytes, little-endian: magic (4 bytes), format version (4), update count (8), the values (8 each),
 //! zeros, and the CRC-32 of all that in the last 4 bytes.
 
 use std::path::Path;
@@ -11,10 +11,12 @@ use bytes::{Buf, BufMut};
 use crate::error::{DecodeError, Result, StorageError};
 use crate::file::StorageFile;
 
-/// The version of every format in a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of a data directory. Opening one of version 1 upgrades it.
+pub const FORMAT_VERSION: u32 = 2;
 
 const COPY_BYTES: usize = 512;
+/// The offset of the second copy. Version 1 had it at [`COPY_BYTES`].
+const SECTOR_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ControlRecord<const N: usize> {
@@ -34,6 +36,12 @@ impl<const N: usize> ControlRecord<N> {
         self.values.iter().for_each(|&value| output.put_u64_le(value));
         write_checksum(&mut bytes, 0);
         bytes
+    }
+
+    fn encode_file(&self) -> Vec<u8> {
+        let mut sector = self.encode().to_vec();
+        sector.resize(SECTOR_BYTES, 0);
+        sector.repeat(2)
     }
 
     pub fn decode(bytes: &[u8], magic: [u8; 4]) -> Result<Self, DecodeError> {
@@ -73,19 +81,24 @@ impl<const N: usize> ControlFile<N> {
     pub fn create(path: &Path, magic: [u8; 4], values: [u64; N]) -> Result<()> {
         let record = ControlRecord { magic, version: FORMAT_VERSION, update_count: 0, values };
         let file = StorageFile::create_temporary(path)?;
-        file.write_at(&record.encode().repeat(2), 0)?;
+        file.write_at(&record.encode_file(), 0)?;
         file.publish(path)
     }
 
     pub fn open(path: &Path, magic: [u8; 4]) -> Result<Self> {
         let file = StorageFile::open_writable(path, 0)?;
-        let mut bytes = [0; 2 * COPY_BYTES];
+        let second_offset = if file.get_length()? == 2 * COPY_BYTES as u64 { COPY_BYTES } else { SECTOR_BYTES };
+        let mut bytes = vec![0; 2 * second_offset];
         file.read_at(&mut bytes, 0)?;
-        let record = match [0, COPY_BYTES].map(|offset| ControlRecord::decode(&bytes[offset..], magic)) {
+        let record = match [0, second_offset].map(|offset| ControlRecord::decode(&bytes[offset..], magic)) {
             [Ok(first), Ok(second)] => std::cmp::max_by_key(first, second, |record| record.update_count),
             [Ok(record), Err(_)] | [Err(_), Ok(record)] => record,
             [Err(cause), Err(_)] => return Err(cause.into_corrupt(path, 0)),
         };
+        if record.version == 1 {
+            Self::create(path, magic, record.values)?;
+            return Self::open(path, magic);
+        }
         if record.version != FORMAT_VERSION {
             let path = path.to_owned();
             return Err(StorageError::UnsupportedVersion { path, expected: FORMAT_VERSION, actual: record.version });
@@ -102,7 +115,7 @@ impl<const N: usize> ControlFile<N> {
     /// Durably replaces the values.
     pub fn write_values(&mut self, values: [u64; N]) -> Result<()> {
         self.record = ControlRecord { update_count: self.record.update_count + 1, values, ..self.record };
-        self.file.write_at(&self.record.encode().repeat(2), 0)?;
+        self.file.write_at(&self.record.encode_file(), 0)?;
         self.file.sync()
     }
 }

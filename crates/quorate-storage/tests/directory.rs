@@ -39,15 +39,15 @@ fn empty_state_survives_restarts_until_recovery_completes() {
 }
 
 #[test]
-fn identity_survives_one_damaged_copy_and_is_never_guessed() {
+fn identity_survives_one_damaged_4_kib_sector_and_is_never_guessed() {
     let root = tempfile::tempdir().unwrap();
     DataDirectory::format(root.path(), CLUSTER_ID, 0).unwrap();
     let path = root.path().join("identity");
     let mut bytes = fs::read(&path).unwrap();
-    bytes[20] ^= 1;
+    bytes[..4096].fill(0xff);
     fs::write(&path, &bytes).unwrap();
     assert_eq!(DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap().get_state(), DirectoryState::Formatted);
-    bytes[532] ^= 1;
+    bytes[4096 + 20] ^= 1;
     fs::write(&path, &bytes).unwrap();
     assert!(DataDirectory::open(root.path(), CLUSTER_ID, 0).err().unwrap().is_corrupt());
     fs::remove_file(&path).unwrap();
@@ -57,8 +57,8 @@ fn identity_survives_one_damaged_copy_and_is_never_guessed() {
 #[test]
 fn another_format_version_is_not_corruption() {
     let root = tempfile::tempdir().unwrap();
-    let record = ControlRecord { magic: *b"QRID", version: 2, update_count: 0, values: [0; 4] };
+    let record = ControlRecord { magic: *b"QRID", version: 3, update_count: 0, values: [0; 4] };
     fs::write(root.path().join("identity"), record.encode().repeat(2)).unwrap();
     let result = DataDirectory::open(root.path(), CLUSTER_ID, 0);
-    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 1, actual: 2, .. })));
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 2, actual: 3, .. })));
 }

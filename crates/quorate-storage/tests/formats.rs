@@ -23,11 +23,12 @@ fn headers_match_their_golden_vectors() {
         hex::encode(encode_record(&create_outcome(1).to_bytes(), 1)),
     ];
     let expected = [
-        "51524f5301000000020000000000000003000000000000000400000000000000f3cefb94",
+        "51524f5302000000020000000000000003000000000000000400000000000000d4d1aa80",
         "010000000000000002000000000000000300000000000000040000000500000000000000e0a01857",
-        "51525347070000003d09b5aa",
+        "51525332070000008266879b",
         "ffd77a2f8cf5251d723b093474b9286dc865e0247eb1fc2fae9e8836b69d46780a93aef0dd54aaf7f19469e01eaab75d4919be6f\
-         8374675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff0200000000000100000000000200000000000000070002005f6f628a",
+         8374675b6f045c071de87a7d6e9c8af8cfc74daeb00af10a774ec8ff0200000000000100000000000200000000000000070002\
+         01505c18a301990cb8eb000000000000000000000000000000000000004787496b",
     ];
     assert_eq!(actual, expected);
 }
@@ -45,7 +46,7 @@ fn files_match_their_golden_checksums() {
         ["identity", "log/000000000001.segment", "outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"];
     let actual =
         names.map(|name| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&fs::read(root.path().join(name)).unwrap())));
-    let expected = ["7e7684dc19a5213e", "fc91161c322dcb83", "a687afc2de976f2e", "2686c489ba9a21a2"];
+    let expected = ["8fe21d023b74d446", "fc91161c322dcb83", "42911e5dbc9d21b2", "2686c489ba9a21a2"];
     assert_eq!(actual, expected);
 }
 
@@ -79,8 +80,10 @@ fn values_round_trip_and_damage_is_rejected() {
         };
         check_codec(random, &frame.encode(address), frame, |bytes| FrameHeader::decode(bytes, a, address).ok());
         let segment_header = encode_segment_header(a as u32, address);
-        check_codec(random, &segment_header, a as u32, |bytes| decode_segment_header(bytes, address).ok());
-        let outcome = create_outcome(a >> 17);
+        check_codec(random, &segment_header, (a as u32, RECORD_BYTES), |bytes| {
+            decode_segment_header(bytes, address).ok()
+        });
+        let outcome = create_outcome(a >> 25);
         let record = encode_record(&outcome.to_bytes(), address);
         check_codec(random, &record, outcome, |bytes| decode_record(bytes, address).ok());
         let run = RunHeader {

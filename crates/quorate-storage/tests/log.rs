@@ -100,7 +100,7 @@ fn truncation_is_exact_and_bounds_the_segment_count() {
     log.truncate_before(log.get_mark());
     assert!(list_files(&root.path().join("log"), "segment").len() <= 5);
     drop(log);
-    assert_eq!(open_log(root.path()).unwrap().indexes, []);
+    assert_eq!(open_log(root.path()).unwrap().indexes, [0_u64; 0]);
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn missing_truncated_or_zeroed_file_is_corruption_until_discarded() {
     }
     erase_frame(&frames[3]);
     open_directory(root.path()).discard_log().unwrap();
-    assert_eq!(open_log(root.path()).unwrap().indexes, []);
+    assert_eq!(open_log(root.path()).unwrap().indexes, [0_u64; 0]);
 }
 
 #[test]

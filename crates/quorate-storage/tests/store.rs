@@ -135,7 +135,7 @@ fn retention_drops_only_slot_bound_outcomes_below_the_floor() {
     drop(store);
     let directory = root.path().join("outcomes");
     let segment_bytes: u64 = list_files(&directory, "segment").iter().map(|path| path.metadata().unwrap().len()).sum();
-    assert!(segment_bytes < 110 * expected.len() as u64, "segment_bytes={segment_bytes}");
+    assert!(segment_bytes < 138 * expected.len() as u64, "segment_bytes={segment_bytes}");
     // The second pass uses an index that is rebuilt from the sparse segments.
     for _ in 0..2 {
         let store = open_store(root.path()).unwrap();

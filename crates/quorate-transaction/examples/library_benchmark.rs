@@ -61,7 +61,14 @@ fn compare_compilers() -> Result<(), Box<dyn std::error::Error>> {
     for instructions in &plans {
         let action = Action::Instructions { instructions: instructions.to_vec(), lookup_tables: Vec::new() };
         let (key, body) = (IntentKey([0; 16]), builder.validate(&action, &TransactionOptions::default())?);
-        requests.push(Request { key, pinned_slot: 0, deadline_ms: 0, flags: RequestFlags::default(), body });
+        requests.push(Request {
+            key,
+            pinned_slot: 0,
+            deadline_ms: 0,
+            flags: RequestFlags::default(),
+            token: None,
+            body,
+        });
     }
     compare_candidates(&[
         ("compile, solana-message", &|index| {

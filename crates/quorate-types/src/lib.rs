@@ -1,15 +1,19 @@
 //! The values that every layer shares.
 
+mod execution;
 mod executor_set;
+mod identifiers;
 mod intent_key;
 mod outcome;
 mod refusal_reason;
 mod request;
 mod transaction;
 
+pub use execution::{Execution, ExecutionError};
 pub use executor_set::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+pub use identifiers::{FeePayerId, TokenId};
 pub use intent_key::{IntentKey, KeyPrefix};
-pub use outcome::{Answer, Outcome, OutcomeStatus, PendingReason};
+pub use outcome::{Answer, Outcome, OutcomeDetails, OutcomeStatus, PendingReason};
 pub use refusal_reason::RefusalReason;
 pub use request::{ActionHash, Request, RequestFlags, RequestHash};
 pub use transaction::{BuildError, BuiltTransaction, Digest, Fingerprint, Signature};

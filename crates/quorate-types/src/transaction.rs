@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{RefusalReason, Slot, hash_parts};
+use super::{FeePayerId, RefusalReason, Slot, hash_parts};
 
 /// The first 16 bytes of the SHA-256 of a signed transaction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,6 +67,9 @@ pub struct BuiltTransaction {
     /// The last slot in which the ledger accepts `bytes`.
     pub expiry_slot: Slot,
     pub fingerprint: Fingerprint,
+    pub fee_payer: FeePayerId,
+    /// What the ledger charges if `bytes` land.
+    pub fee_lamports: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]

@@ -60,7 +60,8 @@ fn write_history(
             let key = IntentKey::from_intent_id(&header.to_intent_id(attempt));
             let body = encode_body(&attempt.content.to_action(market), &TransactionOptions::default())
                 .expect("a valid action");
-            let request = Request { key, pinned_slot, deadline_ms: 0, flags: RequestFlags::default(), body };
+            let request =
+                Request { key, pinned_slot, deadline_ms: 0, flags: RequestFlags::default(), token: None, body };
             (key, builder.build_message(&request, &state).expect("a valid request").attach_signature(SIGNATURE).digest)
         }));
         let history = writer.get_sender();

@@ -68,6 +68,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             pinned_slot: SLOT,
             deadline_ms: 0,
             flags: RequestFlags::default(),
+            token: None,
             body: builder.validate(action, &options).expect("generated actions are valid"),
         };
         let build_transaction = |request: &Request| builder.build(request, &window).expect("generated actions build");

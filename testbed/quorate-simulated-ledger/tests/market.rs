@@ -23,6 +23,7 @@ fn build_action(action: &Action, window: &SlotWindow) -> Result<BuiltTransaction
         pinned_slot: window.get_newest_slot(),
         deadline_ms: 0,
         flags: RequestFlags::default(),
+        token: None,
         body: builder.validate(action, &TransactionOptions::default()).unwrap(),
     };
     builder.build(&request, window)

@@ -166,6 +166,7 @@ impl Clients {
             pinned_slot: default_slot,
             deadline_ms: (EPOCH_US + now_us) / MS + trigger.window_ms,
             flags: first.map_or(trigger.flags, |first| first.flags),
+            token: None,
             body: trigger.action.to_body(),
         };
         match (trigger.pin, first) {

@@ -1,6 +1,6 @@
 //! The ledger. It rejects a duplicate signature and expired bytes, and accepts everything else.
 
-use quorate_protocol::{Landing, Slot};
+use quorate_protocol::{FeePayerId, Landing, Slot};
 
 use crate::transaction::Transaction;
 
@@ -53,6 +53,11 @@ impl Ledger {
     pub(crate) fn read_block(&self, slot: Slot) -> impl Iterator<Item = Landing> {
         let start = self.landings.partition_point(|landing| landing.slot < slot);
         let block = self.landings[start..].iter().take_while(move |landing| landing.slot == slot);
-        block.map(|landing| Landing { key: landing.transaction.key, signature: landing.transaction.to_signature() })
+        block.map(|landing| Landing {
+            key: landing.transaction.key,
+            signature: landing.transaction.to_signature(),
+            fee_payer: FeePayerId::from_address(&[1; 32]),
+            execution: Default::default(),
+        })
     }
 }

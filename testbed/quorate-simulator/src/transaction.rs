@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 use quorate_protocol::{
-    BuildError, BuiltTransaction, Digest, Fingerprint, IntentKey, RefusalReason, Request, Signature, Slot,
+    BuildError, BuiltTransaction, Digest, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request, Signature, Slot,
 };
 
 const ADDRESS_BYTES: usize = 32;
@@ -71,6 +71,8 @@ impl BuildInputs {
             digest: transaction.to_digest(),
             expiry_slot: request.pinned_slot + self.lifetime_slots,
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
+            fee_payer: FeePayerId::from_address(&[1; 32]),
+            fee_lamports: 5_000,
         })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_ledger::Block;
-use quorate_protocol::{Landing, Slot};
+use quorate_protocol::{FeePayerId, Landing, Slot};
 use quorate_scheduling::Placement;
 
 use super::run_subscription;
@@ -53,7 +53,15 @@ fn apply_block(shared: &Shared, block: &Block) -> anyhow::Result<()> {
     for entry in block.transactions.iter().filter(|entry| fee_payers.contains(&entry.fee_payer)) {
         let Some(key) = entry.intent_key else { continue };
         match shared.disk.store.read(key)? {
-            None => landings.push(key.to_prefix(), Landing { key, signature: entry.signature }),
+            None => landings.push(
+                key.to_prefix(),
+                Landing {
+                    key,
+                    signature: entry.signature,
+                    fee_payer: FeePayerId::from_address(entry.fee_payer.as_array()),
+                    execution: Default::default(),
+                },
+            ),
             Some(outcome) if outcome.get_signature() == Some(&entry.signature) => {}
             Some(_) => shared.network.push(NetworkInput::Contradiction(key)),
         }

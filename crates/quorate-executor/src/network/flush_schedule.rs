@@ -98,6 +98,7 @@ mod tests {
             pinned_slot: 0,
             deadline_ms: 0,
             flags: Default::default(),
+            token: None,
             body: Default::default(),
         };
         let mut schedule = FlushSchedule::new(&cluster);

@@ -55,6 +55,7 @@ pub fn create_outcome(key: IntentKey) -> Outcome {
         action_hash: None,
         voters: ExecutorSet(0b11),
         is_slot_bound: false,
+        details: Default::default(),
     }
 }
 

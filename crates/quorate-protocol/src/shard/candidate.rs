@@ -1,8 +1,8 @@
 //! One request for an intent, and this executor's build of it.
 
 use crate::{
-    ActionHash, BuiltTransaction, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request,
-    RequestHash, Slot, Version,
+    ActionHash, BuiltTransaction, Execution, ExecutorIndex, ExecutorSet, Outcome, OutcomeDetails, OutcomeStatus,
+    RefusalReason, Request, RequestHash, Slot, Version,
 };
 
 pub(super) enum Build {
@@ -42,13 +42,21 @@ impl Candidate {
 
     /// Returns the outcome that results if the built transaction lands in `slot`.
     pub fn to_outcome(&self, slot: Slot, voters: ExecutorSet) -> Option<Outcome> {
+        let transaction = self.get_transaction()?;
+        let execution = Execution { fee_lamports: Some(transaction.fee_lamports), ..Execution::default() };
         Some(Outcome {
             key: self.request.key,
-            status: OutcomeStatus::Submitted { signature: self.get_transaction()?.signature, slot },
+            status: OutcomeStatus::Submitted { signature: transaction.signature, slot },
             pinned_slot: Some(self.request.pinned_slot),
             action_hash: Some(self.action_hash),
             voters,
             is_slot_bound: self.request.flags.is_slot_bound,
+            details: OutcomeDetails {
+                time_ms: None,
+                token: self.request.token,
+                fee_payer: Some(transaction.fee_payer),
+                execution,
+            },
         })
     }
 

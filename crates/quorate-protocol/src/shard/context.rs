@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::ledger_link::LedgerLink;
 use super::retry_budget::RetryBudget;
+use super::unfinished_counts::UnfinishedCounts;
 use super::{Event, Host, LogSequence};
 use crate::wire::{LogRecord, Message};
 use crate::{Cluster, ExecutorSet, Incarnations, IntentKey, Slot, View};
@@ -35,7 +36,7 @@ pub(super) struct SharedState {
     pub log_epoch: u64,
     /// The number of unfinished intents whose newest log record is from an even and from an odd epoch.
     pub epoch_intent_counts: [usize; 2],
-    pub unfinished_count: usize,
+    pub unfinished: UnfinishedCounts,
     /// Intents with a request to build, and the time at which each entered the queue.
     pub build_queue: VecDeque<(u64, IntentKey)>,
     pub sync_waiters: VecDeque<(LogSequence, IntentKey)>,
@@ -70,6 +71,11 @@ impl<'a, H: Host> Context<'a, H> {
     /// Converts a deadline in cluster time to the monotonic clock.
     pub fn to_monotonic_us(&self, deadline_ms: u64) -> u64 {
         deadline_ms.saturating_mul(1000).saturating_add_signed(-self.shared.view.clock_offset_us)
+    }
+
+    /// Returns Unix time on the cluster's clock.
+    pub fn get_cluster_time_ms(&self) -> u64 {
+        self.now_us.saturating_add_signed(self.shared.view.clock_offset_us) / 1000
     }
 
     /// Returns the time within which the nearest healthy quorum answers a message.

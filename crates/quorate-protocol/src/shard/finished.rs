@@ -4,7 +4,7 @@ use super::context::{Backoff, Context};
 use super::voting::Voting;
 use super::{Event, Host, LogSequence, OutcomeSource};
 use crate::wire::{LogRecord, Message, VoteCheck};
-use crate::{ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, Record, Version};
+use crate::{Execution, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, Record, Version};
 
 /// How long the policy expects further mismatches after one.
 const MISMATCH_HOLD_US: u64 = 2_000_000;
@@ -50,8 +50,14 @@ impl Finished {
         });
         if let (Some(candidate), OutcomeStatus::Submitted { slot, .. }) = (landed, outcome.status) {
             let voters = certificate.filter(|_| outcome.voters.is_empty()).map_or(outcome.voters, |known| known.voters);
+            let mut details = outcome.details;
             outcome = candidate.to_outcome(slot, voters).unwrap_or(outcome);
+            // The ledger's fee takes precedence over the computed one.
+            details.merge(&outcome.details);
+            outcome.details = details;
         }
+        outcome.details.token = outcome.details.token.or(voting.token);
+        outcome.details.time_ms = outcome.details.time_ms.or(context.get_cluster_time_ms().try_into().ok());
         let refusal = match outcome.status {
             OutcomeStatus::Submitted { .. } => None,
             OutcomeStatus::Refused { reason } => Some(reason),
@@ -85,6 +91,8 @@ impl Finished {
 
     fn to_compact_outcome(&self) -> Option<Message> {
         let OutcomeStatus::Submitted { slot, .. } = self.outcome.status else { return None };
+        // The receiver derives the fee from its own build, but cannot derive these.
+        let Execution { error: None, solana_slot: None, .. } = self.outcome.details.execution else { return None };
         Some(Message::CompactOutcome {
             prefix: self.outcome.key.to_prefix(),
             check: VoteCheck::new(&self.own_version?, 0),
@@ -109,6 +117,7 @@ impl Finished {
         }
         self.outcome.pinned_slot = self.outcome.pinned_slot.or(other.pinned_slot);
         self.outcome.action_hash = self.outcome.action_hash.or(other.action_hash);
+        self.outcome.details.merge(&other.details);
         if self.outcome.voters.is_empty() {
             self.outcome.voters = other.voters;
         }

@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{CertifiedTransaction, Event};
 use crate::wire::{LogRecord, Message};
-use crate::{Answer, BuildError, BuiltTransaction, ExecutorSet, IntentKey, Outcome, Record, Request, Signature, Slot};
+use crate::{
+    Answer, BuildError, BuiltTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, Record, Request,
+    Signature, Slot,
+};
 
 /// Orders the log appends of one shard or coordinator. It starts above zero and never decreases.
 pub type LogSequence = u64;
@@ -22,6 +25,8 @@ pub enum Lookup {
 pub struct Landing {
     pub key: IntentKey,
     pub signature: Signature,
+    pub fee_payer: FeePayerId,
+    pub execution: Execution,
 }
 
 /// What recovery needs to close an intent that has no outcome.

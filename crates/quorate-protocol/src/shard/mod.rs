@@ -19,6 +19,7 @@ mod retry_budget;
 mod submission;
 mod table;
 mod timer_wheel;
+mod unfinished_counts;
 mod voting;
 
 use std::sync::Arc;
@@ -37,7 +38,10 @@ use self::retry_budget::RetryBudget;
 use self::table::IntentTable;
 use self::timer_wheel::{Tick, TimerWheel};
 use crate::wire::Message;
-use crate::{Cluster, ExecutorSet, Incarnations, IntentKey, KeyPrefix, Outcome, OutcomeStatus, Request, Slot, View};
+use crate::{
+    Cluster, ExecutorSet, Incarnations, IntentKey, KeyPrefix, Outcome, OutcomeDetails, OutcomeStatus, Request, Slot,
+    TokenId, View,
+};
 
 /// Enough to repair what the transport's redundancy leaves. One repetition costs the cluster as much as five intents.
 const VOTING_RETRIES_PER_S: u64 = 250;
@@ -74,7 +78,7 @@ impl<H: Host> Shard<H> {
             ledger_link: Default::default(),
             log_epoch: 0,
             epoch_intent_counts: [0; 2],
-            unfinished_count: 0,
+            unfinished: Default::default(),
             build_queue: Default::default(),
             sync_waiters: Default::default(),
             slot_waiters: Vec::new(),
@@ -251,7 +255,7 @@ impl<H: Host> Shard<H> {
 
     /// Handles some of this shard's landings in the block of `slot`, ahead of [`Shard::handle_block`].
     pub fn handle_landings(&mut self, slot: Slot, landings: &[Landing]) {
-        for &Landing { key, signature } in landings {
+        for &Landing { key, signature, fee_payer, execution } in landings {
             let outcome = Outcome {
                 key,
                 status: OutcomeStatus::Submitted { signature, slot },
@@ -259,6 +263,7 @@ impl<H: Host> Shard<H> {
                 action_hash: None,
                 voters: ExecutorSet::EMPTY,
                 is_slot_bound: false,
+                details: OutcomeDetails { fee_payer: Some(fee_payer), execution, ..OutcomeDetails::default() },
             };
             self.update_intent(key, |intent, context| {
                 intent.learn_outcome(context, outcome, OutcomeSource::Block);
@@ -316,7 +321,9 @@ impl<H: Host> Shard<H> {
             let mut context = Context::new(&mut self.host, &mut self.shared, key, self.now_us);
             intent.is_dirty = false;
             if !intent.advance(&mut context) {
-                self.shared.unfinished_count -= usize::from(intent.get_voting().is_some());
+                if let Some(voting) = intent.get_voting() {
+                    self.shared.unfinished.remove_intent(voting.token);
+                }
                 self.intents.remove(key);
             } else if context.wake_us != u64::MAX && self.timers.to_tick(context.wake_us) < intent.wake_tick {
                 intent.wake_tick = self.timers.to_tick(context.wake_us);
@@ -345,7 +352,12 @@ impl<H: Host> Shard<H> {
     }
 
     pub fn get_unfinished_count(&self) -> usize {
-        self.shared.unfinished_count
+        self.shared.unfinished.total_count
+    }
+
+    /// Returns how many of the unfinished intents began with a request of `token`, at any ingress.
+    pub fn get_token_unfinished_count(&self, token: Option<TokenId>) -> usize {
+        self.shared.unfinished.get_token_count(token)
     }
 
     /// Returns the time at which [`Shard::advance`] has work without new input.

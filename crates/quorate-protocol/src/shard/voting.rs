@@ -11,7 +11,7 @@ use super::{Event, Host, LogSequence, OutcomeSource, UnfinishedIntent};
 use crate::wire::{LogRecord, Message};
 use crate::{
     BuildError, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Record, RefusalReason, Tally,
-    UnsyncedRecord,
+    TokenId, UnsyncedRecord,
 };
 
 /// Past this many requests for one intent, only those with a vote are kept.
@@ -19,6 +19,8 @@ const MAX_CANDIDATE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Voting {
+    /// The API token of the first request.
+    pub token: Option<TokenId>,
     pub pending_lookup_count: u8,
     /// The earliest deadline known. `None` if only a query has named the intent.
     pub deadline_ms: Option<u64>,
@@ -79,6 +81,10 @@ impl Voting {
             pinned_slot: request.pinned_slot,
             deadline_ms: request.deadline_ms,
         });
+        if let (None, Some(token)) = (self.token, request.token) {
+            self.token = Some(token);
+            context.shared.unfinished.assign_intent(token);
+        }
         context.shared.build_queue.push_back((context.now_us, context.key));
         self.candidates.push(candidate);
         self.candidates.last_mut()

@@ -2,7 +2,8 @@
 //!
 //! | field | encoding |
 //! | --- | --- |
-//! | tag | [`REQUEST_TAG`] and four flags |
+//! | tag | [`REQUEST_TAG`] and five flags |
+//! | token | a varint (zero for none), unless it equals that of the packet's previous request |
 //! | pinned slot, base index | a varint each, unless both equal those of the packet's previous request |
 //! | deadline | the difference from that of the packet's previous request, or from zero, as a signed varint |
 //! | key | 16 bytes |
@@ -10,18 +11,21 @@
 //! | each address | [`LITERAL_TAG`] and 32 bytes, or the base index minus its entry's index (big-endian `u16`) |
 //! | the rest of the body | unchanged |
 
+use std::num::NonZeroU32;
+
 use smallvec::SmallVec;
 
 use super::dictionary::{Address, Dictionary, EntryIndex, EntryIndexes, Replica, WINDOW_LENGTH};
 use super::{DecodeError, Message, check_range, decode_value, encode_value, take_bytes};
-use crate::{IntentKey, Request, RequestFlags, Slot};
+use crate::{IntentKey, Request, RequestFlags, Slot, TokenId};
 
 pub const REQUEST_TAG: u8 = 0x40;
-pub const LAST_REQUEST_TAG: u8 = REQUEST_TAG | 0xf;
+pub const LAST_REQUEST_TAG: u8 = REQUEST_TAG | 0x1f;
 const INGRESS_FLAG: u8 = 1;
 const SLOT_BOUND_FLAG: u8 = 2;
 const DRY_RUN_FLAG: u8 = 4;
 const NEW_BASE_FLAG: u8 = 8;
+const NEW_TOKEN_FLAG: u8 = 16;
 
 const LITERAL_TAG: u8 = 0xff;
 const _: () = assert!(WINDOW_LENGTH >> 8 < LITERAL_TAG as u64);
@@ -32,6 +36,7 @@ pub struct RequestContext {
     pinned_slot: Slot,
     base_index: EntryIndex,
     deadline_ms: u64,
+    token: Option<TokenId>,
 }
 
 /// A request whose addresses have been looked up, ready to be encoded for each receiver.
@@ -56,16 +61,20 @@ impl<'a> IndexedRequest<'a> {
 
     /// `base_index` is the index that the receiver has acknowledged, at most the end of the dictionary's window.
     pub fn encode(&self, base_index: EntryIndex, context: &mut RequestContext, output: &mut Vec<u8>) {
-        let Request { key, pinned_slot, deadline_ms, flags, .. } = *self.request;
-        let previous = std::mem::replace(context, RequestContext { pinned_slot, base_index, deadline_ms });
+        let Request { key, pinned_slot, deadline_ms, flags, token, .. } = *self.request;
+        let previous = std::mem::replace(context, RequestContext { pinned_slot, base_index, deadline_ms, token });
         let has_new_base = (pinned_slot, base_index) != (previous.pinned_slot, previous.base_index);
         output.push(
             REQUEST_TAG
                 + u8::from(self.is_ingress) * INGRESS_FLAG
                 + u8::from(flags.is_slot_bound) * SLOT_BOUND_FLAG
                 + u8::from(flags.is_dry_run) * DRY_RUN_FLAG
-                + u8::from(has_new_base) * NEW_BASE_FLAG,
+                + u8::from(has_new_base) * NEW_BASE_FLAG
+                + u8::from(token != previous.token) * NEW_TOKEN_FLAG,
         );
+        if token != previous.token {
+            encode_value(&token.map_or(0, |id| id.0.get()), output);
+        }
         if has_new_base {
             encode_value(&(pinned_slot, base_index), output);
         }
@@ -92,6 +101,9 @@ pub fn decode_request(
     context: &mut RequestContext,
     replica: Option<&Replica>,
 ) -> Result<Option<Message>, DecodeError> {
+    if tag & NEW_TOKEN_FLAG != 0 {
+        context.token = NonZeroU32::new(decode_value(input)?).map(TokenId);
+    }
     if tag & NEW_BASE_FLAG != 0 {
         (context.pinned_slot, context.base_index) = decode_value(input)?;
     }
@@ -115,9 +127,9 @@ pub fn decode_request(
     }
     body.extend_from_slice(take_bytes(input, rest_bytes)?);
     let flags = RequestFlags { is_slot_bound: tag & SLOT_BOUND_FLAG != 0, is_dry_run: tag & DRY_RUN_FLAG != 0 };
-    let RequestContext { pinned_slot, deadline_ms, .. } = *context;
+    let RequestContext { pinned_slot, deadline_ms, token, .. } = *context;
     Ok((body.len() == body_bytes).then(|| Message::Request {
-        request: Request { key, pinned_slot, deadline_ms, flags, body: body.into() },
+        request: Request { key, pinned_slot, deadline_ms, flags, token, body: body.into() },
         is_ingress: tag & INGRESS_FLAG != 0,
     }))
 }

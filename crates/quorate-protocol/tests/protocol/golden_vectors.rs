@@ -1,10 +1,12 @@
 //! Fixed encodings. A change to `golden_vectors.txt` needs a new format version.
 
+use std::num::{NonZeroU32, NonZeroU64};
+
 use quorate_protocol::wire::{Frame, HeaderCodec, LogRecord, Message, VoteCheck, decode_frame, encode_value};
 use quorate_protocol::{
-    ActionHash, CatchUpReply, CatchUpRequest, ExecutorSet, Heartbeat, Incarnation, Incarnations, IntentKey,
-    LogPosition, Outcome, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags, Signature,
-    StorePosition,
+    ActionHash, CatchUpReply, CatchUpRequest, Execution, ExecutionError, ExecutorSet, FeePayerId, Heartbeat,
+    Incarnation, Incarnations, IntentKey, LogPosition, Outcome, OutcomeDetails, OutcomeStatus, Phase, Progress, Record,
+    RefusalReason, Request, RequestFlags, Signature, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -23,11 +25,28 @@ const OUTCOME: Outcome = Outcome {
     action_hash: Some(ActionHash(6)),
     voters: ExecutorSet(0b1011),
     is_slot_bound: true,
+    details: OutcomeDetails {
+        time_ms: NonZeroU64::new(DEADLINE_MS),
+        token: Some(TokenId(NonZeroU32::MIN)),
+        fee_payer: Some(FeePayerId(NonZeroU32::MAX)),
+        execution: Execution {
+            error: Some(ExecutionError::UNKNOWN),
+            fee_lamports: Some(5_000),
+            solana_slot: Some(1_301),
+        },
+    },
 };
 
 fn create_request() -> Request {
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
-    Request { key: KEY, pinned_slot: 300, deadline_ms: DEADLINE_MS, flags, body: b"\0body"[..].into() }
+    Request {
+        key: KEY,
+        pinned_slot: 300,
+        deadline_ms: DEADLINE_MS,
+        flags,
+        token: OUTCOME.details.token,
+        body: b"\0body"[..].into(),
+    }
 }
 
 fn create_record() -> Record {

@@ -85,7 +85,8 @@ fn create_request(address_numbers: &[u32]) -> Frame {
     let addresses = address_numbers.iter().flat_map(|number| number.to_le_bytes().repeat(8));
     let body = [address_numbers.len() as u8].into_iter().chain(addresses).chain(*b"rest").collect();
     let flags = RequestFlags::default();
-    let request = Request { key: IntentKey([7; 16]), pinned_slot: 300, deadline_ms: 1_800_000_000_300, flags, body };
+    let request =
+        Request { key: IntentKey([7; 16]), pinned_slot: 300, deadline_ms: 1_800_000_000_300, flags, token: None, body };
     Frame::Message(Message::Request { request, is_ingress: true })
 }
 
@@ -181,7 +182,14 @@ fn generate_frame() -> impl Strategy<Value = Frame> {
     let request =
         fields.prop_map(|((key, deadline_ms, [is_ingress, is_slot_bound, is_dry_run]), pinned_slot, body)| {
             let flags = RequestFlags { is_slot_bound, is_dry_run };
-            let request = Request { key: IntentKey(key), pinned_slot, deadline_ms, flags, body: body.into() };
+            let request = Request {
+                key: IntentKey(key),
+                pinned_slot,
+                deadline_ms,
+                flags,
+                token: std::num::NonZeroU32::new(u32::from(key[0] % 3) << 30).map(quorate_protocol::TokenId),
+                body: body.into(),
+            };
             Frame::Message(Message::Request { request, is_ingress })
         });
     prop_oneof![request, prop::sample::select(list_frames())]

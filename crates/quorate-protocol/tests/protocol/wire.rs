@@ -23,6 +23,7 @@ fn generate_outcome() -> impl Strategy<Value = Outcome> {
         action_hash: action_hash.map(ActionHash),
         voters: ExecutorSet(voters),
         is_slot_bound,
+        details: Default::default(),
     })
 }
 
@@ -77,7 +78,7 @@ fn value_that_a_shard_uses_as_an_index_is_checked() {
         Message::Record { key, deadline_ms: 0, author: Some((author, Incarnation::default())), record }
     };
     let body = vec![0; Request::MAX_BODY_BYTES + 1].into();
-    let request = Request { key, pinned_slot: 0, deadline_ms: 0, flags: Default::default(), body };
+    let request = Request { key, pinned_slot: 0, deadline_ms: 0, flags: Default::default(), token: None, body };
     for (message, field, value) in [
         (create_message(5, 1), "author", 5),
         (create_message(4, MAX_ROUND_COUNT + 1), "round_count", MAX_ROUND_COUNT + 1),

@@ -58,6 +58,7 @@ fn create_outcome(index: u64) -> Outcome {
         action_hash: Some(quorate_types::ActionHash(xxh3_64(&words[0]) | 1)),
         voters: ExecutorSet::from_count(3),
         is_slot_bound: false,
+        details: Default::default(),
     }
 }
 

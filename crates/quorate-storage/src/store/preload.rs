@@ -8,14 +8,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreOptions;
 use super::appender::Checkpoint;
-use super::output::{FileOutput, Pace};
+use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
 use super::recovery::recover_runs;
 use super::run_builder::merge_runs;
-use super::segment::{Layout, encode_record, encode_segment_header};
+use super::segment::Layout;
 use crate::DataDirectory;
 use crate::error::{IoContext, Result, StorageError};
-use crate::file::{self, StorageFile};
+use crate::file;
 
 const THREAD_COUNT: usize = 8;
 
@@ -38,6 +38,7 @@ pub fn create_preloaded_outcome(index: u64) -> Outcome {
         action_hash: Some(ActionHash(index + 1)),
         voters: ExecutorSet::from_count(3),
         is_slot_bound: false,
+        details: Default::default(),
     }
 }
 
@@ -99,13 +100,6 @@ fn write_segment(
     outcome_count: u64,
     create_outcome: impl Fn(u64) -> Outcome,
 ) -> Result<()> {
-    let path = layout.get_segment_path(number);
-    let file = StorageFile::create_temporary(&path)?;
-    let mut output = FileOutput::new(&file, 0, Pace::Unlimited);
-    output.write(&encode_segment_header(0, number))?;
-    for sequence in number * layout.segment_capacity..outcome_count.min((number + 1) * layout.segment_capacity) {
-        output.write(&encode_record(&create_outcome(sequence).to_bytes(), sequence))?;
-    }
-    output.finish()?;
-    file.publish(&path)
+    let sequences = number * layout.segment_capacity..outcome_count.min((number + 1) * layout.segment_capacity);
+    super::segment::write_segment(layout, number, sequences.map(create_outcome))
 }

@@ -10,7 +10,7 @@ use super::appender::Checkpoint;
 use super::output::Pace;
 use super::run::Run;
 use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
-use super::segment::{Layout, RECORD_BYTES, SEGMENT_HEADER_BYTES, SegmentReader};
+use super::segment::{Layout, RECORD_BYTES, SEGMENT_HEADER_BYTES, SegmentReader, write_segment};
 use crate::error::{DecodeError, Result, StorageError};
 use crate::file::{self, StorageFile};
 
@@ -88,14 +88,15 @@ fn check_full_segment(layout: &Layout, segment_number: u64) -> Result<u32> {
 fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Result<Vec<Outcome>> {
     let path = layout.get_segment_path(segment_number);
     let required_count = synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
-    let mut outcomes = Vec::new();
+    let (mut outcomes, mut record_bytes) = (Vec::new(), RECORD_BYTES);
     let result = SegmentReader::open(layout, segment_number).and_then(|reader| {
         DecodeError::check_equal("dropped count", 0, reader.dropped_count.into())
             .map_err(|cause| cause.into_corrupt(&path, 0))?;
-        let stored_count = reader.file.get_length()?.saturating_sub(SEGMENT_HEADER_BYTES as u64) / RECORD_BYTES as u64;
+        record_bytes = reader.record_bytes;
+        let stored_count = reader.file.get_length()?.saturating_sub(SEGMENT_HEADER_BYTES as u64) / record_bytes as u64;
         reader.read_records(0..stored_count.min(layout.segment_capacity) as usize, |_, outcome| outcomes.push(outcome))
     });
-    let valid_length = Layout::get_record_offset(outcomes.len());
+    let valid_length = (SEGMENT_HEADER_BYTES + outcomes.len() * record_bytes) as u64;
     match result {
         Err(error) if !error.is_corrupt() || outcomes.len() < required_count => return Err(error),
         Ok(()) if outcomes.len() < required_count => {
@@ -103,7 +104,10 @@ fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Resu
         }
         _ => {}
     }
-    if !outcomes.is_empty() {
+    if record_bytes != RECORD_BYTES {
+        // New outcomes are appended in the present format.
+        write_segment(layout, segment_number, outcomes.iter().copied())?;
+    } else if !outcomes.is_empty() {
         let file = StorageFile::open_writable(&path, 0)?;
         file.truncate(valid_length)?;
         file.sync()?;

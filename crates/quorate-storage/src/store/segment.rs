@@ -2,6 +2,8 @@
 //!
 //! Segment `n` covers the sequence numbers from `n * capacity`. A full segment never changes, except that retention
 //! replaces it with a sparse one, which has a bitmap of the retained records in front of them.
+//!
+//! The magic tells the format version. Full segments of version 1, whose records are shorter, are read as they are.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -9,6 +11,7 @@ use std::path::PathBuf;
 use bytes::{Buf, BufMut};
 use quorate_types::Outcome;
 
+use super::output::{FileOutput, Pace};
 use super::table::OutcomeBytes;
 use crate::control::{verify_checksum, write_checksum};
 use crate::error::{DecodeError, Result};
@@ -16,7 +19,9 @@ use crate::file::StorageFile;
 
 pub const RECORD_BYTES: usize = Outcome::ENCODED_BYTES + 4;
 pub const SEGMENT_HEADER_BYTES: usize = 12;
-const SEGMENT_MAGIC: [u8; 4] = *b"QRSG";
+const SEGMENT_MAGIC: [u8; 4] = *b"QRS2";
+const VERSION_1_MAGIC: [u8; 4] = *b"QRSG";
+pub(super) const VERSION_1_RECORD_BYTES: usize = Outcome::VERSION_1_BYTES + 4;
 /// Long reads go in pieces of this many records.
 const READ_RECORD_COUNT: usize = 2048;
 
@@ -28,9 +33,12 @@ pub fn encode_record(outcome: &OutcomeBytes, sequence: u64) -> [u8; RECORD_BYTES
     record
 }
 
-pub fn decode_record(bytes: &[u8], sequence: u64) -> Result<Outcome, DecodeError> {
-    let content = verify_checksum(bytes.get(..RECORD_BYTES).ok_or(DecodeError::Truncated)?, sequence)?;
-    let content: &OutcomeBytes = content.try_into().expect("a record is an outcome and a checksum");
+/// `record` is one whole record of either format version.
+pub fn decode_record(record: &[u8], sequence: u64) -> Result<Outcome, DecodeError> {
+    if ![RECORD_BYTES, VERSION_1_RECORD_BYTES].contains(&record.len()) {
+        return Err(DecodeError::Truncated);
+    }
+    let content = verify_checksum(record, sequence)?;
     Outcome::from_bytes(content).ok_or(DecodeError::OutOfRange { field: "refusal reason", value: content[101].into() })
 }
 
@@ -44,11 +52,28 @@ pub fn encode_segment_header(dropped_count: u32, segment_number: u64) -> [u8; SE
     bytes
 }
 
-/// Returns the number of dropped records.
-pub fn decode_segment_header(bytes: &[u8], segment_number: u64) -> Result<u32, DecodeError> {
+/// Returns the number of dropped records and the length of a record.
+pub fn decode_segment_header(bytes: &[u8], segment_number: u64) -> Result<(u32, usize), DecodeError> {
     let mut input = verify_checksum(bytes.get(..SEGMENT_HEADER_BYTES).ok_or(DecodeError::Truncated)?, segment_number)?;
-    DecodeError::check_equal("magic", u32::from_be_bytes(SEGMENT_MAGIC).into(), input.get_u32().into())?;
-    Ok(input.get_u32_le())
+    let (magic, dropped_count) = (input.get_u32(), input.get_u32_le());
+    if magic.to_be_bytes() == VERSION_1_MAGIC {
+        return Ok((dropped_count, VERSION_1_RECORD_BYTES));
+    }
+    DecodeError::check_equal("magic", u32::from_be_bytes(SEGMENT_MAGIC).into(), magic.into())?;
+    Ok((dropped_count, RECORD_BYTES))
+}
+
+/// Atomically replaces a segment with one that holds `outcomes` from its first index on.
+pub(super) fn write_segment(layout: &Layout, number: u64, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
+    let path = layout.get_segment_path(number);
+    let file = StorageFile::create_temporary(&path)?;
+    let mut output = FileOutput::new(&file, 0, Pace::Unlimited);
+    output.write(&encode_segment_header(0, number))?;
+    for (sequence, outcome) in (number * layout.segment_capacity..).zip(outcomes) {
+        output.write(&encode_record(&outcome.to_bytes(), sequence))?;
+    }
+    output.finish()?;
+    file.publish(&path)
 }
 
 /// Where the store's files are, and how sequence numbers map to them.
@@ -82,7 +107,7 @@ impl Layout {
         (sequence >> self.segment_capacity.trailing_zeros(), (sequence & (self.segment_capacity - 1)) as usize)
     }
 
-    /// Returns the offset of record `index` in a segment without dropped records.
+    /// Returns the offset of record `index` in a segment of the present version without dropped records.
     pub fn get_record_offset(index: usize) -> u64 {
         (SEGMENT_HEADER_BYTES + index * RECORD_BYTES) as u64
     }
@@ -122,6 +147,7 @@ pub(super) struct SegmentReader {
     pub segment_number: u64,
     pub dropped_count: u32,
     pub retained: RetainedSet,
+    pub record_bytes: usize,
     first_sequence: u64,
     records_offset: u64,
 }
@@ -132,9 +158,9 @@ impl SegmentReader {
         let file = StorageFile::open_read_only(&path)?;
         let mut header = [0; SEGMENT_HEADER_BYTES];
         file.read_at(&mut header, 0)?;
-        let dropped_count = decode_segment_header(&header, segment_number)
-            .and_then(|count| {
-                DecodeError::check_range("dropped count", count.into(), layout.segment_capacity).map(|()| count)
+        let (dropped_count, record_bytes) = decode_segment_header(&header, segment_number)
+            .and_then(|fields| {
+                DecodeError::check_range("dropped count", fields.0.into(), layout.segment_capacity).map(|()| fields)
             })
             .map_err(|cause| cause.into_corrupt(&path, 0))?;
         let mut records_offset = SEGMENT_HEADER_BYTES as u64;
@@ -150,28 +176,28 @@ impl SegmentReader {
             }
         };
         let first_sequence = segment_number * layout.segment_capacity;
-        Ok(Self { file, segment_number, dropped_count, retained, first_sequence, records_offset })
+        Ok(Self { file, segment_number, dropped_count, retained, record_bytes, first_sequence, records_offset })
     }
 
     /// Reports corruption unless the file has the length of a full segment.
     pub fn check_full_length(&self, layout: &Layout) -> Result<()> {
         let record_count = layout.segment_capacity - u64::from(self.dropped_count);
-        self.file.check_length(self.records_offset + record_count * RECORD_BYTES as u64)
+        self.file.check_length(self.records_offset + record_count * self.record_bytes as u64)
     }
 
     /// Verifies the retained records among `indexes`, and calls `visit` with the sequence number and outcome of each.
     pub fn read_records(&self, indexes: Range<usize>, mut visit: impl FnMut(u64, Outcome)) -> Result<()> {
-        let mut offset = self.records_offset + (self.retained.count_before(indexes.start) * RECORD_BYTES) as u64;
+        let mut offset = self.records_offset + (self.retained.count_before(indexes.start) * self.record_bytes) as u64;
         let mut buffer = Vec::new();
         for start in indexes.clone().step_by(READ_RECORD_COUNT) {
             let piece = (start..indexes.end.min(start + READ_RECORD_COUNT)).filter(|&i| self.retained.contains(i));
-            buffer.resize(piece.clone().count() * RECORD_BYTES, 0);
+            buffer.resize(piece.clone().count() * self.record_bytes, 0);
             self.file.read_at(&mut buffer, offset)?;
-            for (index, record) in piece.zip(buffer.chunks(RECORD_BYTES)) {
+            for (index, record) in piece.zip(buffer.chunks(self.record_bytes)) {
                 let sequence = self.first_sequence + index as u64;
                 let outcome = decode_record(record, sequence);
                 visit(sequence, outcome.map_err(|cause| cause.into_corrupt(self.file.get_path(), offset))?);
-                offset += RECORD_BYTES as u64;
+                offset += self.record_bytes as u64;
             }
         }
         Ok(())

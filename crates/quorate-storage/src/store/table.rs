@@ -8,7 +8,7 @@ use super::memory::allocate_array;
 
 pub(super) type OutcomeBytes = [u8; Outcome::ENCODED_BYTES];
 
-const WORDS_PER_OUTCOME: usize = Outcome::ENCODED_BYTES / 8;
+const WORDS_PER_OUTCOME: usize = Outcome::ENCODED_BYTES.div_ceil(8);
 /// A bucket holds the outcome's index plus one in these bits, and bits of the key's hash in the others.
 const INDEX_MASK: u32 = (1 << 19) - 1;
 
@@ -59,7 +59,9 @@ impl MemoryTable {
 
     /// Stores an outcome at an unused `index`. The caller excludes other writers.
     pub fn insert(&self, index: usize, bytes: &OutcomeBytes, hash: u64) {
-        for (word, chunk) in self.outcomes[index].iter().zip(bytes.as_chunks().0) {
+        let mut padded = [0; 8 * WORDS_PER_OUTCOME];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        for (word, chunk) in self.outcomes[index].iter().zip(padded.as_chunks().0) {
             word.store(u64::from_le_bytes(*chunk), Ordering::Relaxed);
         }
         let bucket = self.iterate_buckets(hash).find(|bucket| bucket.load(Ordering::Relaxed) == 0);
@@ -68,7 +70,7 @@ impl MemoryTable {
     }
 
     pub fn get_bytes(&self, index: usize) -> OutcomeBytes {
-        self.load_prefix(index)
+        *self.load_prefix::<{ 8 * WORDS_PER_OUTCOME }>(index).first_chunk().expect("the words cover an outcome")
     }
 
     pub fn get_outcome(&self, index: usize) -> Outcome {

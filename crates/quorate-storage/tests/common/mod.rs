@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use quorate_storage::{DataDirectory, OutcomeStore, StorageError, StoreOptions, create_preloaded_outcome};
-use quorate_types::{Outcome, OutcomeStatus, RefusalReason};
+use quorate_types::{Outcome, OutcomeDetails, OutcomeStatus, RefusalReason, TokenId};
 
 pub const SEGMENT_CAPACITY: u64 = 256;
+pub const FIRST_TIME_MS: u64 = 1_800_000_000_000;
 
 pub fn open_directory(path: &Path) -> DataDirectory {
     DataDirectory::open(path, [7; 16], 0).unwrap()
@@ -32,7 +33,12 @@ pub fn create_outcome(index: u64) -> Outcome {
         2 => OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout },
         _ => OutcomeStatus::Submitted { signature: *template.get_signature().unwrap(), slot: index + 1 },
     };
-    Outcome { status, pinned_slot: Some(index), ..template }
+    let details = OutcomeDetails {
+        time_ms: (FIRST_TIME_MS + index).try_into().ok(),
+        token: Some(TokenId::from_name(["even", "odd"][index as usize % 2])),
+        ..OutcomeDetails::default()
+    };
+    Outcome { status, pinned_slot: Some(index), details, ..template }
 }
 
 pub fn insert_outcomes(store: &OutcomeStore, indexes: std::ops::Range<u64>) {

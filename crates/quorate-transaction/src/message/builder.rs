@@ -1,7 +1,7 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, Fingerprint, IntentKey, RefusalReason, Request, Slot};
+use quorate_types::{BuildError, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request, Slot};
 use smallvec::SmallVec;
 use solana_address::Address;
 use solana_hash::Hash;
@@ -145,7 +145,14 @@ impl MessageBuilder {
             0,
         ];
         let fingerprint = Fingerprint(field_hashes.map(|hash| hash as u16));
-        Ok(UnsignedTransaction { bytes: compiled.bytes, fingerprint, fee_payer_index, expiry_slot })
+        Ok(UnsignedTransaction {
+            bytes: compiled.bytes,
+            fingerprint,
+            fee_payer: FeePayerId::from_address(fee_payer.as_array()),
+            fee_lamports: crate::compute_fee_lamports(1, compute_unit_limit, compute_unit_price),
+            fee_payer_index,
+            expiry_slot,
+        })
     }
 
     fn find_fee_payer_index(&self, address: &Address) -> Option<usize> {

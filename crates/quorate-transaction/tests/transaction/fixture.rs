@@ -109,7 +109,7 @@ pub fn create_builder(limits: Limits) -> TransactionBuilder {
 
 pub fn create_request(action: &Action, options: &TransactionOptions) -> Request {
     let (key, body) = (IntentKey::from_intent_id(INTENT_ID), encode_body(action, options).unwrap());
-    Request { key, pinned_slot: SLOT, deadline_ms: 0, flags: RequestFlags::default(), body }
+    Request { key, pinned_slot: SLOT, deadline_ms: 0, flags: RequestFlags::default(), token: None, body }
 }
 
 /// Builds `action` with the default limits and options.

@@ -86,8 +86,14 @@ impl ExpectedTransactions {
         };
         let state = base_state.derive_next(&update).expect("a base state precedes its slot");
         let body = encode_body(&action, &TransactionOptions::default()).expect("generated actions are valid");
-        let request =
-            Request { key: arrival.key, pinned_slot: slot, deadline_ms: 0, flags: RequestFlags::default(), body };
+        let request = Request {
+            key: arrival.key,
+            pinned_slot: slot,
+            deadline_ms: 0,
+            flags: RequestFlags::default(),
+            token: None,
+            body,
+        };
         let message = self.builder.build_message(&request, &state);
         message.is_ok_and(|message| message.attach_signature(arrival.signature).digest == arrival.digest)
     }

@@ -90,8 +90,14 @@ impl Scenario {
         }
         let key = IntentKey::from_intent_id(&self.header.to_intent_id(attempt));
         let body = encode_body(&attempt.content.to_action(&self.market), &TransactionOptions::default()).unwrap();
-        let request =
-            Request { key, pinned_slot, deadline_ms: attempt.deadline_ms, flags: RequestFlags::default(), body };
+        let request = Request {
+            key,
+            pinned_slot,
+            deadline_ms: attempt.deadline_ms,
+            flags: RequestFlags::default(),
+            token: None,
+            body,
+        };
         let built = self.builder.build(&request, &SlotWindow::from_snapshot(&snapshot)).unwrap();
         Arrival {
             key,

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_protocol::wire::{LogRecord, Message};
 use quorate_protocol::{
-    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Digest, Event, ExecutorIndex, ExecutorSet, Fingerprint,
-    Host, Incarnation, Incarnations, IntentKey, LogSequence, Lookup, Record, Request, Shard, Signature, Version, Vote,
+    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Digest, Event, ExecutorIndex, ExecutorSet, FeePayerId,
+    Fingerprint, Host, Incarnation, Incarnations, IntentKey, LogSequence, Lookup, Record, Request, Shard, Signature,
+    Version, Vote,
 };
 use quorate_simulator::{FaultKind, MS, SECOND};
 
@@ -56,12 +57,21 @@ fn build_transaction(request: &Request) -> BuiltTransaction {
         digest: Digest::from_transaction(&request.body),
         expiry_slot: 8,
         fingerprint: Fingerprint::default(),
+        fee_payer: FeePayerId::from_address(&[1; 32]),
+        fee_lamports: 5_000,
     }
 }
 
 fn create_request(body: &'static [u8]) -> (Message, Version) {
     let body = Bytes::from_static(body);
-    let request = Request { key: get_key(), pinned_slot: 0, deadline_ms: DEADLINE_MS, flags: Default::default(), body };
+    let request = Request {
+        key: get_key(),
+        pinned_slot: 0,
+        deadline_ms: DEADLINE_MS,
+        flags: Default::default(),
+        token: None,
+        body,
+    };
     let version = Version::from_build(request.compute_hashes().0, &build_transaction(&request));
     (Message::Request { request, is_ingress: false }, version)
 }

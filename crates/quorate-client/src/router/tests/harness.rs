@@ -40,7 +40,16 @@ pub struct Harness {
 
 fn create_submitted() -> IntentStatus {
     let (signature, voters) = (Signature([1; 64]), ExecutorSet(0b111));
-    IntentStatus::Submitted { signature, pinned_slot: Some(100), slot: 101, voters, is_conflict: false }
+    IntentStatus::Submitted {
+        signature,
+        pinned_slot: Some(100),
+        slot: 101,
+        voters,
+        execution_error: None,
+        fee_lamports: Some(5_000),
+        solana_slot: None,
+        is_conflict: false,
+    }
 }
 
 impl Harness {

@@ -57,6 +57,7 @@ impl<W> Intent<W> {
                 action_hash: None,
                 voters: ExecutorSet::EMPTY,
                 is_slot_bound: self.bound_slot.is_some(),
+                details: Default::default(),
             };
             self.learn_outcome(context, outcome, OutcomeSource::RefusalProof);
             return None;

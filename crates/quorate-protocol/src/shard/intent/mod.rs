@@ -56,7 +56,7 @@ impl<W> Intent<W> {
         let stage = match context.host.find_outcome(context.key) {
             Lookup::Found(outcome) => Stage::Finished(Finished::from_store(outcome, context.now_us)),
             lookup => {
-                context.shared.unfinished_count += 1;
+                context.shared.unfinished.total_count += 1;
                 let pending_lookup_count = u8::from(lookup == Lookup::Deferred);
                 Stage::Voting(Box::new(Voting { pending_lookup_count, unmatched_messages, ..Voting::default() }))
             }
@@ -269,7 +269,7 @@ impl<W> Intent<W> {
     fn enter_finished<H: Host>(&mut self, context: &mut Context<H>, finished: Finished) {
         if let Stage::Voting(mut voting) = std::mem::replace(&mut self.stage, Stage::Finished(finished)) {
             voting.leave_log_epoch(context);
-            context.shared.unfinished_count -= 1;
+            context.shared.unfinished.remove_intent(voting.token);
         }
     }
 }

@@ -113,18 +113,26 @@ class IntentAnswer(_message.Message):
     def __init__(self, submitted: _Optional[_Union[Submitted, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., pending: _Optional[_Union[Pending, _Mapping]] = ..., certified: _Optional[_Union[Certified, _Mapping]] = ...) -> None: ...
 
 class Submitted(_message.Message):
-    __slots__ = ("signature", "pinned_slot", "slot", "voter_mask", "conflict")
+    __slots__ = ("signature", "pinned_slot", "slot", "voter_mask", "conflict", "has_failed", "execution_error", "fee_lamports", "solana_slot")
     SIGNATURE_FIELD_NUMBER: _ClassVar[int]
     PINNED_SLOT_FIELD_NUMBER: _ClassVar[int]
     SLOT_FIELD_NUMBER: _ClassVar[int]
     VOTER_MASK_FIELD_NUMBER: _ClassVar[int]
     CONFLICT_FIELD_NUMBER: _ClassVar[int]
+    HAS_FAILED_FIELD_NUMBER: _ClassVar[int]
+    EXECUTION_ERROR_FIELD_NUMBER: _ClassVar[int]
+    FEE_LAMPORTS_FIELD_NUMBER: _ClassVar[int]
+    SOLANA_SLOT_FIELD_NUMBER: _ClassVar[int]
     signature: bytes
     pinned_slot: int
     slot: int
     voter_mask: int
     conflict: bool
-    def __init__(self, signature: _Optional[bytes] = ..., pinned_slot: _Optional[int] = ..., slot: _Optional[int] = ..., voter_mask: _Optional[int] = ..., conflict: _Optional[bool] = ...) -> None: ...
+    has_failed: bool
+    execution_error: str
+    fee_lamports: int
+    solana_slot: int
+    def __init__(self, signature: _Optional[bytes] = ..., pinned_slot: _Optional[int] = ..., slot: _Optional[int] = ..., voter_mask: _Optional[int] = ..., conflict: _Optional[bool] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
 
 class Refused(_message.Message):
     __slots__ = ("reason",)

@@ -164,7 +164,7 @@ class TimelineEvent(_message.Message):
     def __init__(self, time_us: _Optional[int] = ..., event: _Optional[str] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class StoredOutcome(_message.Message):
-    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason")
+    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot")
     INTENT_KEY_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURE_FIELD_NUMBER: _ClassVar[int]
@@ -172,6 +172,10 @@ class StoredOutcome(_message.Message):
     PINNED_SLOT_FIELD_NUMBER: _ClassVar[int]
     VOTERS_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    HAS_FAILED_FIELD_NUMBER: _ClassVar[int]
+    EXECUTION_ERROR_FIELD_NUMBER: _ClassVar[int]
+    FEE_LAMPORTS_FIELD_NUMBER: _ClassVar[int]
+    SOLANA_SLOT_FIELD_NUMBER: _ClassVar[int]
     intent_key: str
     status: str
     signature: str
@@ -179,7 +183,11 @@ class StoredOutcome(_message.Message):
     pinned_slot: int
     voters: _containers.RepeatedScalarFieldContainer[str]
     reason: str
-    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ...) -> None: ...
+    has_failed: bool
+    execution_error: str
+    fee_lamports: int
+    solana_slot: int
+    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
 
 class OutcomePage(_message.Message):
     __slots__ = ("outcomes", "next_cursor")
