@@ -18,6 +18,7 @@ use crate::shards::{ShardInput, Shards};
 use crate::shared::ExitSender;
 
 pub struct Disk {
+    pub directory: DataDirectory,
     pub stop: EmergencyStop,
     pub log: Log,
     pub store: OutcomeStore,
@@ -99,7 +100,7 @@ impl Disk {
         }
         let unfinished = replay_records(&records, &store)?;
         let stop = EmergencyStop::open(directory.get_path()).context("cannot read the emergency stop")?;
-        let disk = Self { stop, log, store, sync_count: listener.sync_count };
+        let disk = Self { directory, stop, log, store, sync_count: listener.sync_count };
         Ok((disk, Replay { progress, initial_outcome_count, unfinished }))
     }
 }

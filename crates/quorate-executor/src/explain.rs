@@ -38,6 +38,7 @@ pub fn explain_intent(shared: &Shared, key: IntentKey) -> Explanation {
                 ("certified", format!("{} in round {round}", get_names(voters).join(", ")))
             }
             Event::Sent => ("sent", "to the ledger".to_owned()),
+            Event::NotSent { cause } => ("not_sent", cause.to_owned()),
             Event::Finished { source, refusal } => {
                 let status = refusal.map_or("submitted".to_owned(), |reason| format!("refused ({reason})"));
                 ("final", format!("{status}, from {}", describe_source(source)))

@@ -29,4 +29,5 @@ mod startup;
 mod status;
 
 pub use catch_up::CatchUpFrame;
+pub use ledger::connect_ledger;
 pub use startup::run_executor;

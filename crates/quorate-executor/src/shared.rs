@@ -8,7 +8,6 @@ use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::EngineState;
-use quorate_ledger::LedgerConnection;
 use quorate_protocol::{Cluster, View};
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::ActiveBuilder;
@@ -34,7 +33,6 @@ pub struct Shared {
     pub shards: Arc<Shards>,
     pub network: Mailbox<NetworkInput>,
     pub streams: StreamEndpoint,
-    pub ledger: Box<dyn LedgerConnection>,
     pub ledger_state: LedgerState,
     pub view: ArcSwap<View>,
     pub engine_state: watch::Sender<EngineState>,

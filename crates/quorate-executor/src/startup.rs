@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{EngineState, GatewaySettings};
-use quorate_ledger::{LedgerAddresses, RemoteLedger};
+use quorate_ledger::LedgerConnection;
 use quorate_protocol::{Coordinator, View};
 use quorate_scheduling::{Placement, get_process_cpu_count, start_threads};
 use quorate_transaction::{ActiveBuilder, StrategyRegistry};
@@ -21,6 +20,7 @@ use tokio::sync::watch;
 use crate::clock::measure_wall_offset_us;
 use crate::disk::Disk;
 use crate::engine::ExecutorEngine;
+use crate::ledger::LedgerState;
 use crate::mailbox::Mailbox;
 use crate::network::Network;
 use crate::panic_hook::abort_on_panic;
@@ -35,7 +35,11 @@ const DRAIN_TIME: Duration = Duration::from_millis(400);
 const SHARDS_PER_GATEWAY_THREAD: usize = 3;
 
 /// Runs an executor until SIGINT, SIGTERM or a failure. The caller must then end the process: its threads never stop.
-pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> anyhow::Result<()> {
+pub fn run_executor(
+    config: ExecutorConfig,
+    strategies: StrategyRegistry,
+    ledger: Box<dyn LedgerConnection>,
+) -> anyhow::Result<()> {
     abort_on_panic();
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let (exit_sender, exit_receiver) = crossbeam_channel::bounded(1);
@@ -50,10 +54,7 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
     let transport = PeerNetwork::bind(&config)?;
     let streams = StreamEndpoint::new(&config)?;
     let listener = streams.listen()?;
-    let ledger_addresses =
-        LedgerAddresses { submission: config.ledger.submission_address, feed: config.ledger.feed_address };
-    let ledger = RemoteLedger::connect(ledger_addresses, config.get_own_index() as u8)
-        .context("cannot open the ledger socket")?;
+    let ledger_state = LedgerState::new(ledger, disk.directory.clone(), config.settings.max_blockhash_age)?;
     tracing::info!(name = config.name, shard_count, unfinished_count = replay.unfinished.len(), "recovering");
 
     let shared = Arc::new(Shared {
@@ -64,8 +65,7 @@ pub fn run_executor(config: ExecutorConfig, strategies: StrategyRegistry) -> any
         shards,
         network: Mailbox::new_pollable()?,
         streams,
-        ledger: Box::new(ledger),
-        ledger_state: Default::default(),
+        ledger_state,
         view: ArcSwap::from_pointee(View { clock_offset_us: measure_wall_offset_us(), ..View::default() }),
         engine_state: watch::Sender::new(EngineState::default()),
         is_ready: AtomicBool::new(false),

@@ -35,7 +35,7 @@ pub fn collect_status(shared: &Arc<Shared>) -> ExecutorStatus {
         newest_slot: shared.ledger_state.get_newest_slot().unwrap_or(0),
         followed_slot: shared.shards.get_followed_slot(),
         clock_offset_ms: view.is_clock_bounded.then(|| to_ms(measure_wall_offset_us() - view.clock_offset_us)),
-        ledger_round_trip_ms: shared.ledger_state.get_round_trip().map(|round_trip| round_trip.as_secs_f64() * 1e3),
+        ledger_round_trip_ms: shared.ledger_state.get_report().link.round_trip_us.map(|time_us| to_ms(time_us as i64)),
         open_intent_count: shared.shards.iter().map(|handle| handle.get_unfinished_count()).sum(),
         outcome_count: shared.disk.store.get_count(),
         submitted_count: counters.submitted_count,

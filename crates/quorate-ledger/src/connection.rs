@@ -1,11 +1,30 @@
 //! The interface between an executor and a ledger.
 
 use std::io;
-use std::time::{Duration, Instant};
 
-use quorate_types::{IntentKey, Slot};
+use quorate_protocol::LedgerDelay;
+use quorate_transaction::{Address, Hash, SlotUpdate, Snapshot};
+use quorate_types::{IntentKey, Signature, Slot};
 
-use crate::wire::{Block, Receipt, StateMessage};
+use crate::Receipt;
+
+/// The properties on which a refusal's proof depends. A ledger states them at every connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerIdentity {
+    pub genesis_hash: Hash,
+    /// The blockhash of height `h` lands up to and including the height `h + max_blockhash_age`.
+    pub max_blockhash_age: Slot,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    /// A later attempt can succeed.
+    #[error(transparent)]
+    Unavailable(#[from] io::Error),
+    /// This endpoint cannot prove what became of the executor's transactions, so the executor must stop.
+    #[error("{0}")]
+    Unusable(String),
+}
 
 /// A signed transaction to send.
 #[derive(Clone, Copy, Debug)]
@@ -17,50 +36,103 @@ pub struct Submission<'a> {
     pub deadline_us: u64,
 }
 
-/// The result of one [`LedgerConnection::send_transactions`] call. The counts sum to the size of the batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Why a submission was not handed to the transport.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SendFailure {
+    DeadlinePassed,
+    /// The socket's buffer or the connection's stream credit is exhausted.
+    NoCapacity,
+    NoConnection,
+    TransportError,
+}
+
+impl SendFailure {
+    pub const ALL: [Self; 4] = [Self::DeadlinePassed, Self::NoCapacity, Self::NoConnection, Self::TransportError];
+
+    pub fn to_code(self) -> &'static str {
+        match self {
+            Self::DeadlinePassed => "deadline_passed",
+            Self::NoCapacity => "no_capacity",
+            Self::NoConnection => "no_connection",
+            Self::TransportError => "transport_error",
+        }
+    }
+}
+
+/// The result of one [`LedgerConnection::send_transactions`] call. Each submission is either sent or unsent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SendReport {
-    /// Accepted by the kernel. Only a receipt or a block proves a landing.
+    /// Handed to the transport. Only a receipt or a block proves a landing.
     pub sent_count: usize,
-    /// Not sent because the deadline had passed.
-    pub expired_count: usize,
-    /// Not sent because of a full socket buffer, a socket error or an oversized transaction.
-    pub failed_count: usize,
+    pub unsent: Vec<(IntentKey, SendFailure)>,
+    /// The text of the last [`SendFailure::TransportError`].
+    pub error: Option<String>,
     /// The longest time by which a system call returned after the deadline of a submission that it sent.
     pub overrun_us: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LedgerReply {
-    Receipt(Receipt),
-    /// The reply to a ping of this connection, so `newest_slot` was read after the connection was created.
-    Pong {
-        /// Until the kernel received the pong.
-        round_trip: Duration,
-        sent_at: Instant,
-        newest_slot: Slot,
-        ledger_time_ns: u64,
-    },
+/// What a connection has measured of its link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkStatus {
+    pub delay: LedgerDelay,
+    /// `None` while the ledger is unreachable.
+    pub round_trip_us: Option<u64>,
+    /// A full-size transaction can reach the ledger.
+    pub accepts_submissions: bool,
+    /// The newest slot whose state the ledger offers, read after the connection was created.
+    pub newest_slot: Option<Slot>,
+    /// The newest final slot. It equals `newest_slot` on a ledger whose blocks are final at once.
+    pub final_slot: Slot,
+    /// The identity of the ledger that receives the submissions.
+    pub identity: Option<LedgerIdentity>,
 }
 
-/// A blocking stream of feed messages. It yields one error (a read timeout, a closed connection, a malformed frame or
-/// a gap in the slots) and then ends; the caller subscribes again.
-pub type Subscription<T> = Box<dyn Iterator<Item = io::Result<T>> + Send>;
+/// The transactions that landed at one height, in the order of execution.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub slot: Slot,
+    pub transactions: Vec<BlockEntry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockEntry {
+    pub signature: Signature,
+    pub fee_payer: Address,
+    /// `None` if the transaction has no intent address.
+    pub intent_key: Option<IntentKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StateMessage {
+    Snapshot(Snapshot),
+    Update(SlotUpdate),
+}
+
+/// A blocking stream of messages. It yields one error and then ends; the caller subscribes again.
+pub struct Subscription<T> {
+    pub identity: LedgerIdentity,
+    pub messages: Box<dyn Iterator<Item = Result<T, LedgerError>> + Send>,
+}
 
 pub trait LedgerConnection: Send + Sync {
-    /// Sends each submission at most once, and only if `clock()` (Unix microseconds) is at most its deadline directly
-    /// before the system call. Never blocks, queues or retransmits.
+    /// Returns the ledger's kind and address, for messages. It holds no credential.
+    fn get_name(&self) -> String;
+
+    /// Returns whether the connection itself rejects every ledger but a configured one.
+    fn has_configured_identity(&self) -> bool;
+
+    /// Hands each submission to the transport at most once, and only if `clock()` (Unix microseconds) is at most its
+    /// deadline directly before. It never blocks.
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport;
 
-    /// Waits at most `timeout` for replies, and passes each to `handle_reply`. An unreachable ledger is not an error.
-    fn receive_receipts(&self, timeout: Duration, handle_reply: &mut dyn FnMut(LedgerReply)) -> io::Result<()>;
+    /// Maintains the link, and blocks until it has news or for some milliseconds. One thread calls it in a loop. A
+    /// receipt that names a slot is final. An unreachable ledger is not an error.
+    fn poll_link(&self, handle_receipt: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError>;
 
-    /// Requests a [`LedgerReply::Pong`]. Either datagram may be lost.
-    fn send_ping(&self);
+    /// Yields a snapshot of a recent slot, then the update of every later one. These blocks need not be final yet.
+    fn subscribe_state(&self) -> Result<Subscription<StateMessage>, LedgerError>;
 
-    /// Yields a snapshot of the slot four before the newest, then the update of every later slot.
-    fn subscribe_state(&self, timeout: Duration) -> io::Result<Subscription<StateMessage>>;
-
-    /// Yields the block of `from_slot` and of every later slot. Blocks before the ledger's first slot are empty.
-    fn subscribe_blocks(&self, from_slot: Slot, timeout: Duration) -> io::Result<Subscription<Block>>;
+    /// Yields the final blocks from `from_slot` on, without a gap. If the blocks before some later slot cannot hold a
+    /// transaction of the cluster, the first block may be an empty one that stands for all of them.
+    fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
 }

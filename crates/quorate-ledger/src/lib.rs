@@ -1,17 +1,15 @@
-//! The simulated ledger's wire formats, and an executor's connection to it.
+//! The interface between an executor and a ledger, and its implementations.
 //!
-//! Submissions, receipts and pings are UDP datagrams. State updates and blocks are two TCP subscriptions.
+//! A [`Slot`](quorate_types::Slot) is a block height: heights have no gaps, and a transaction's expiry counts them.
 
 mod connection;
-mod deadline_send;
-mod delay_estimator;
-mod remote_ledger;
-mod socket;
-mod subscription;
-pub mod wire;
+mod simulated;
 
-pub use connection::{LedgerConnection, LedgerReply, SendReport, Submission, Subscription};
-pub use delay_estimator::DelayEstimator;
-pub use remote_ledger::{LedgerAddresses, RemoteLedger};
-pub use socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
-pub use wire::{Block, BlockEntry, Receipt, RejectionCause, StateMessage, Verdict};
+pub use connection::{
+    Block, BlockEntry, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure, SendReport,
+    StateMessage, Submission, Subscription,
+};
+pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
+pub use simulated::{
+    DatagramSocket, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection, get_unix_time_ns,
+};

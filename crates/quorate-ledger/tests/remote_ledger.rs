@@ -5,7 +5,7 @@ use std::io::Write;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
 
-use quorate_ledger::wire::{Datagram, FeedFrame, Ping, SUBMISSION_BYTES, read_frame};
+use quorate_ledger::wire::{Datagram, FeedFrame, Hello, Ping, SUBMISSION_BYTES, read_frame};
 use quorate_ledger::*;
 use quorate_types::IntentKey;
 
@@ -40,7 +40,9 @@ fn deadline_that_passes_during_encoding_withholds_only_that_submission() {
     let submissions = [create_submission(1, 99), create_submission(2, 150), create_submission(3, 200), oversized];
     let now_us = Cell::new(100);
     let report = ledger.send_transactions(&submissions, &|| now_us.replace(200));
-    assert_eq!(report, SendReport { sent_count: 1, expired_count: 2, failed_count: 1, overrun_us: 0 });
+    let unsent = [(1, SendFailure::DeadlinePassed), (2, SendFailure::DeadlinePassed), (4, SendFailure::TransportError)];
+    let unsent = unsent.map(|(tag, failure)| (IntentKey([tag; 16]), failure)).into();
+    assert_eq!(report, SendReport { sent_count: 1, unsent, error: None, overrun_us: 0 });
     assert_eq!(receive_tag(&socket), 3);
 }
 
@@ -80,16 +82,36 @@ fn pong_for_another_connection_is_ignored() {
     assert!(matches!(replies[..], [LedgerReply::Pong { newest_slot: 2, .. }]), "replies={replies:?}");
 }
 
+/// Answers the subscription from slot 5 with a hello and the blocks of `slots`, each `delay` after the previous frame.
+fn serve_blocks(listener: TcpListener, slots: &'static [u64], delay: Duration) {
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        assert_eq!(read_frame(&mut stream, 64).unwrap(), FeedFrame::SubscribeBlocks { from_slot: 5 });
+        let identity = LedgerIdentity { genesis_hash: Default::default(), max_blockhash_age: 150 };
+        std::thread::sleep(2 * delay);
+        let hello = Hello { identity, newest_slot: 8, finality_slots: 0, has_receipts: true };
+        stream.write_all(&FeedFrame::Hello(hello).encode()).unwrap();
+        for &slot in slots {
+            std::thread::sleep(delay);
+            stream.write_all(&FeedFrame::Block(Block { slot, transactions: Vec::new() }).encode()).unwrap();
+        }
+    });
+}
+
 #[test]
 fn gap_in_the_blocks_ends_the_subscription_with_an_error() {
     let (ledger, _, listener) = connect_to_mock();
+    serve_blocks(listener, &[5, 7], Duration::ZERO);
     let mut blocks = ledger.subscribe_blocks(5, TIMEOUT).unwrap();
-    let (mut stream, _) = listener.accept().unwrap();
-    assert_eq!(read_frame(&mut stream, 64).unwrap(), FeedFrame::SubscribeBlocks { from_slot: 5 });
-    for slot in [5, 7, 8] {
-        stream.write_all(&FeedFrame::Block(Block { slot, transactions: Vec::new() }).encode()).unwrap();
-    }
     assert_eq!(blocks.next().unwrap().unwrap().slot, 5);
     assert!(blocks.next().unwrap().unwrap_err().to_string().contains("expected_slot=6, actual_slot=7"));
     assert!(blocks.next().is_none());
+}
+
+#[test]
+fn feed_whose_delay_exceeds_the_timeout_is_followed() {
+    let (ledger, _, listener) = connect_to_mock();
+    serve_blocks(listener, &[5, 6], Duration::from_millis(500));
+    let blocks = ledger.subscribe_blocks(5, Duration::from_millis(200)).unwrap();
+    assert_eq!(blocks.take(2).map(|block| block.unwrap().slot).collect::<Vec<_>>(), [5, 6]);
 }

@@ -1,6 +1,7 @@
 //! Golden vectors and seeded property tests of the wire formats.
 
 use quorate_ledger::wire::*;
+use quorate_ledger::{Block, BlockEntry, LedgerIdentity};
 use quorate_transaction::{Account, Address, Hash, MAX_TRANSACTION_BYTES, SlotUpdate, Snapshot};
 use quorate_types::{IntentKey, Signature};
 use rand::{Rng, SeedableRng};
@@ -20,6 +21,8 @@ fn repeat_hex(byte: u8, count: usize) -> String {
 fn datagrams_match_golden_vectors() {
     let (tag, tag_hex) = (IntentKey([0xaa; 16]), repeat_hex(0xaa, 16));
     let ping = Ping { nonce: 1, sent_at_ns: 2 };
+    let identity = LedgerIdentity { genesis_hash: Hash::new_from_array([9; 32]), max_blockhash_age: 150 };
+    let hello = Hello { identity, newest_slot: 3, finality_slots: 32, has_receipts: true };
     let receipts = [Verdict::AlreadyProcessed { slot: 0x0102 }, Verdict::Rejected(RejectionCause::BlockhashNotFound)]
         .map(|verdict| Receipt { tag, verdict });
     let cases = [
@@ -28,6 +31,11 @@ fn datagrams_match_golden_vectors() {
             format!("010103{tag_hex}02000708{}", repeat_hex(0, 1230)),
         ),
         (Datagram::Receipts(receipts[..].into()), format!("010202{tag_hex}01020100000000{tag_hex}05000000000000")),
+        (Datagram::Probe { nonce: 1 }, format!("010501{}", repeat_hex(0, 1250))),
+        (
+            Datagram::ProbeReply { nonce: 1, hello },
+            format!("01060100000000000000{}96000000000000000300000000000000200001", repeat_hex(9, 32)),
+        ),
         (Datagram::Ping(ping), format!("010301000000000000000200000000000000{}", repeat_hex(0, 16))),
         (
             Datagram::Pong { ping, newest_slot: 3, ledger_time_ns: 4 },

@@ -14,6 +14,8 @@ use crate::{log, store};
 
 const IDENTITY_FILE_NAME: &str = "identity";
 const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
+const LEDGER_FILE_NAME: &str = "ledger";
+const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DirectoryState {
@@ -94,6 +96,24 @@ impl DataDirectory {
 
     pub fn get_path(&self) -> &Path {
         &self.0.path
+    }
+
+    /// Returns the genesis hash of the ledger to which the outcomes refer, unless none is stored or the file is corrupt.
+    pub fn read_ledger_identity(&self) -> Result<Option<[u8; 32]>> {
+        let path = self.0.path.join(LEDGER_FILE_NAME);
+        if !path.exists() {
+            return Ok(None);
+        }
+        match ControlFile::<4>::open(&path, LEDGER_MAGIC) {
+            Ok(file) => Ok(file.get_values().map(u64::to_le_bytes).as_flattened().try_into().ok()),
+            Err(error) if error.is_corrupt() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn write_ledger_identity(&self, genesis_hash: [u8; 32]) -> Result<()> {
+        let values: [u64; 4] = std::array::from_fn(|index| u64::from_le_bytes(genesis_hash.as_chunks().0[index]));
+        ControlFile::create(&self.0.path.join(LEDGER_FILE_NAME), LEDGER_MAGIC, values)
     }
 
     pub fn get_state(&self) -> DirectoryState {

@@ -284,3 +284,67 @@ fn submit_waits_for_a_starting_cluster_and_reports_a_conflict() {
     assert_eq!(create_submit_command("--example liquidation").status().unwrap().code(), Some(0));
     assert_eq!(create_submit_command("--example rebalance").status().unwrap().code(), Some(5));
 }
+
+/// Starts `dev` on a stopped cluster, and expects it to fail with `expected` in the executor's log that it quotes.
+fn assert_ledger_is_rejected(data_dir: &Path, expected: &str) {
+    let output = create_command(data_dir, "dev --account-count 100").output().unwrap();
+    assert_failure(output.clone(), "cannot use the simulated ledger (submission_address=");
+    assert_failure(output, expected);
+}
+
+#[test]
+fn executors_reject_a_replaced_ledger_and_resume_with_their_own() {
+    let directory = create_directory();
+    let mut cluster = DevCluster::create(directory.path());
+    let signature = cluster.land_transfer(0, "before");
+    let (description, data_dir) = (cluster.get_description(), cluster.data_dir.clone());
+    send_signal(cluster.supervisor.id(), libc::SIGTERM);
+    cluster.supervisor.wait().unwrap();
+    let (ledger_directory, original) = (&description.ledger.data_dir, directory.path().join("original"));
+    std::fs::rename(ledger_directory, &original).unwrap();
+    assert_ledger_is_rejected(&data_dir, "belongs to the ledger with the genesis hash");
+
+    // Version 0.1.0 stored no identity.
+    description.executors.iter().for_each(|executor| std::fs::remove_file(executor.data_dir.join("ledger")).unwrap());
+    assert_ledger_is_rejected(&data_dir, "but the cluster has followed slot");
+    let mut ledger = Command::new(PROGRAM);
+    ledger.args(["ledger", "--slot-ms=1", "--data-dir"]).arg(ledger_directory).stderr(Stdio::null());
+    let ledger = ledger.args(["submission", "feed", "rpc"].map(|name| format!("--{name}-address=127.0.0.1:0")));
+    let mut ledger = ledger.spawn().unwrap();
+    let get_index_bytes = |directory: &Path| directory.join("slots.index").metadata().unwrap().len();
+    wait_until("the new ledger is ahead", || {
+        (get_index_bytes(ledger_directory) > 2 * get_index_bytes(&original)).then_some(())
+    });
+    send_signal(ledger.id(), libc::SIGTERM);
+    ledger.wait().unwrap();
+    assert_ledger_is_rejected(&data_dir, "lacks a transaction that landed there");
+
+    std::fs::remove_dir_all(ledger_directory).unwrap();
+    std::fs::rename(&original, ledger_directory).unwrap();
+    let cluster = DevCluster::start(directory.path(), "dev");
+    assert_eq!(cluster.read_signature(1, "before"), signature);
+    cluster.land_transfer(2, "after");
+    assert!(description.executors.iter().all(|executor| executor.data_dir.join("ledger").exists()));
+}
+
+#[test]
+fn executor_with_another_age_limit_than_the_ledger_exits() {
+    let directory = create_directory();
+    let cluster = DevCluster::create(directory.path());
+    let executor = &cluster.get_description().executors[2];
+    cluster.run_command("fault kill west");
+    let config = std::fs::read_to_string(&executor.config).unwrap();
+    std::fs::write(&executor.config, config.replace("max_blockhash_age = 150", "max_blockhash_age = 149")).unwrap();
+    let output = Command::new(PROGRAM).args(["executor", "--config"]).arg(&executor.config).output().unwrap();
+    assert_failure(output, "its blockhash age limit is 150, but settings.max_blockhash_age is 149");
+}
+
+#[test]
+fn feed_that_is_delayed_beyond_its_timeout_goes_on() {
+    let directory = create_directory();
+    let cluster = DevCluster::create(directory.path());
+    let get_slot = || cluster.send_request(0, "GET /v1/status", "").unwrap().1["newest_slot"].as_u64().unwrap();
+    cluster.run_command("fault feed_lag east west --delay-ms 2500");
+    let slot = get_slot();
+    wait_until("the delayed feed advances", || (get_slot() > slot + 15).then_some(()));
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use quorate_ledger::Block;
-use quorate_ledger::wire::{FRAME_HEADER_BYTES, FeedFrame, get_frame_length};
+use quorate_ledger::wire::{FRAME_HEADER_BYTES, FeedFrame, Hello, get_frame_length};
 use quorate_protocol::Slot;
 use quorate_transaction::MAX_PIN_AGE_SLOTS;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -60,7 +60,10 @@ pub async fn serve_feed(listener: TcpListener, view: Arc<LedgerView>) {
 impl FeedServer {
     async fn serve_subscriber(&self, mut stream: TcpStream) -> Result<()> {
         stream.set_nodelay(true)?;
-        match timeout(REQUEST_TIMEOUT, read_request(&mut stream)).await?? {
+        let request = timeout(REQUEST_TIMEOUT, read_request(&mut stream)).await??;
+        let hello = Hello { newest_slot: self.view.updates.borrow().slot, ..self.view.hello };
+        timeout(WRITE_TIMEOUT, stream.write_all(&FeedFrame::Hello(hello).encode())).await??;
+        match request {
             FeedFrame::SubscribeState => {
                 let (slot, frame) = self.get_snapshot().await?;
                 timeout(WRITE_TIMEOUT, stream.write_all(&frame)).await??;

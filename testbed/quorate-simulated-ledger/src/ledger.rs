@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 
 use crate::market::Market;
 use anyhow::{Context, Result, anyhow};
+use quorate_ledger::wire::Hello;
 use quorate_ledger::{DatagramSocket, LedgerAddresses};
 use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
 use tokio::net::TcpListener;
@@ -32,6 +33,8 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 /// What the feed and JSON-RPC read.
 pub(crate) struct LedgerView {
     pub genesis: Genesis,
+    /// Its `newest_slot` is that of the start.
+    pub hello: Hello,
     pub market: Arc<Market>,
     pub history: Arc<History>,
     pub updates: watch::Receiver<Publication>,
@@ -97,7 +100,10 @@ impl Ledger {
             updates: watch::Sender::new(Publication { slot, frame: None }),
             blocks: watch::Sender::new(Publication { slot, frame: None }),
         };
+        let identity = genesis.to_identity(history.get_index().read_entry(0)?.ended_at_ns);
+        let hello = Hello { identity, newest_slot: slot, finality_slots: 0, has_receipts: true };
         let view = Arc::new(LedgerView {
+            hello,
             genesis,
             market: market.clone(),
             history: history.clone(),
@@ -132,7 +138,7 @@ impl Ledger {
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {
-            run_receiver(&socket, datagram_batch_sender, &newest_slot, &is_stopping)
+            run_receiver(&socket, datagram_batch_sender, hello, &newest_slot, &is_stopping)
         })?;
 
         let _runtime_context = runtime_handle.enter();

@@ -1,6 +1,5 @@
 //! Follows the ledger's blocks without gaps, so that every landing gets an outcome.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +7,6 @@ use quorate_ledger::Block;
 use quorate_protocol::{FeePayerId, Landing, Slot};
 use quorate_scheduling::Placement;
 
-use super::run_subscription;
 use crate::clock::get_monotonic_us;
 use crate::network::NetworkInput;
 use crate::shards::{ShardBatches, ShardInput};
@@ -24,13 +22,9 @@ const LANDING_CHUNK_COUNT: usize = 128;
 pub fn start_follower(shared: &Arc<Shared>, followed_slot: Slot) {
     shared.spawn_thread("follower", Placement::Idle, move |shared| {
         shared.shards.broadcast(|| ShardInput::Block { slot: followed_slot });
-        let followed_slot = Cell::new(followed_slot);
-        let subscribe = |timeout| shared.ledger.subscribe_blocks(followed_slot.get() + 1, timeout);
-        run_subscription(shared, subscribe, |block| {
+        shared.ledger_state.follow_blocks(followed_slot, &shared.disk.store, |block| {
             std::thread::sleep(compute_block_delay(shared, block.slot));
-            apply_block(shared, &block)?;
-            followed_slot.set(block.slot);
-            Ok(())
+            apply_block(shared, &block)
         })
     });
 }

@@ -1,96 +1,146 @@
-//! The threads that read from the ledger: receipts, slot state and blocks.
+//! The executor's use of its ledger connection: the link, the slot state and the final blocks.
+//!
+//! [`LedgerState`] passes on nothing from a ledger that fails the identity check; the executor exits instead.
 
 mod follower;
-mod receipts;
+mod identity;
+mod link;
 mod state_feed;
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
 pub use follower::start_follower;
 use parking_lot::Mutex;
-use quorate_ledger::Subscription;
+use quorate_config::ExecutorConfig;
+use quorate_ledger::{Block, LedgerAddresses, LedgerConnection, LedgerError, SimulatedConnection, Subscription};
 use quorate_protocol::{LedgerDelay, Slot};
 use quorate_scheduling::Placement;
-use quorate_transaction::SlotWindow;
+use quorate_storage::{DataDirectory, OutcomeStore};
 
-use crate::clock::get_monotonic_us;
+use self::identity::IdentityCheck;
+use self::link::LedgerReport;
+use self::state_feed::Feed;
+use crate::shards::{ShardBatches, ShardInput};
 use crate::shared::Shared;
 
-/// The ledger counts as unreachable after this long without a pong.
-const PONG_TIMEOUT_US: u64 = 100_000;
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
-/// A subscription is renewed after this many silent slots, and this time more.
-const FEED_TIMEOUT_SLOTS: u64 = 3;
-const FEED_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
-/// The recent slots' state.
-pub struct Feed {
-    pub window: SlotWindow,
-    /// When the newest slot arrived.
-    pub updated_us: u64,
+/// Returns the connection that `config` names. The ledger need not be running.
+pub fn connect_ledger(config: &ExecutorConfig) -> anyhow::Result<Box<dyn LedgerConnection>> {
+    let addresses = LedgerAddresses { submission: config.ledger.submission_address, feed: config.ledger.feed_address };
+    let own_index = config.get_own_index();
+    let round_trip_us = 2 * (config.topology.get_ledger_delay_ms(own_index) * 1000.0) as u64;
+    let slot_duration = Duration::from_millis(config.settings.slot_ms);
+    let connection = SimulatedConnection::connect(addresses, own_index as u8, round_trip_us, slot_duration);
+    Ok(Box::new(connection.context("cannot open the ledger socket")?))
 }
 
-#[derive(Clone, Copy)]
-struct Pong {
-    received_us: u64,
-    round_trip: Duration,
-    newest_slot: Slot,
-}
-
-#[derive(Default)]
 pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,
     pub delay: ArcSwap<LedgerDelay>,
-    newest_pong: Mutex<Option<Pong>>,
-    /// The ledger's newest slot in the first pong, plus one; zero before it.
-    first_pong_slot_number: AtomicU64,
+    connection: Box<dyn LedgerConnection>,
+    identity: IdentityCheck,
+    report: Mutex<LedgerReport>,
+    /// The ledger's newest slot in its first reply, plus one; zero before it.
+    start_slot_number: AtomicU64,
+    ledger_slot: AtomicU64,
 }
 
 impl LedgerState {
-    /// Returns the feed's newest slot, once the feed has reached a slot that the ledger reported after the start.
-    pub fn get_newest_slot(&self) -> Option<Slot> {
-        let start_slot = self.first_pong_slot_number.load(Ordering::Relaxed).checked_sub(1)?;
-        Some(self.feed.load().as_ref()?.window.get_newest_slot()).filter(|&slot| slot >= start_slot)
+    /// `max_blockhash_age` is the limit for which the executor builds its transactions.
+    pub fn new(
+        connection: Box<dyn LedgerConnection>,
+        directory: DataDirectory,
+        max_blockhash_age: Slot,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            feed: ArcSwapOption::empty(),
+            delay: ArcSwap::default(),
+            identity: IdentityCheck::open(directory, max_blockhash_age)?,
+            connection,
+            report: Mutex::default(),
+            start_slot_number: AtomicU64::new(0),
+            ledger_slot: AtomicU64::new(0),
+        })
     }
 
-    /// Returns the newest slot that the ledger is known to have completed.
-    pub fn get_ledger_slot(&self) -> Slot {
-        self.newest_pong.lock().map_or(0, |pong| pong.newest_slot).max(self.get_newest_slot().unwrap_or(0))
+    /// Passes every final block after `followed_slot` to `handle_block`, until either fails for good. `store` holds the
+    /// outcomes through `followed_slot`.
+    pub fn follow_blocks(
+        &self,
+        followed_slot: Slot,
+        store: &OutcomeStore,
+        mut handle_block: impl FnMut(Block) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.adopt_identity(followed_slot, store)?;
+        let next_slot = std::cell::Cell::new(followed_slot + 1);
+        let subscribe = || self.connection.subscribe_blocks(next_slot.get());
+        self.run_subscription("block", subscribe, |block| {
+            next_slot.set(block.slot + 1);
+            handle_block(block).map(|()| None)
+        })
     }
 
-    /// Returns the round trip to the ledger, or `None` if it is unreachable.
-    pub fn get_round_trip(&self) -> Option<Duration> {
-        let pong = (*self.newest_pong.lock())?;
-        (get_monotonic_us() <= pong.received_us + PONG_TIMEOUT_US).then_some(pong.round_trip)
+    /// Passes each message to `handle_message` until that returns a value. Calls `subscribe` again whenever the
+    /// subscription fails.
+    fn run_subscription<T, R>(
+        &self,
+        kind: &'static str,
+        subscribe: impl Fn() -> Result<Subscription<T>, LedgerError>,
+        mut handle_message: impl FnMut(T) -> anyhow::Result<Option<R>>,
+    ) -> anyhow::Result<R> {
+        let mut is_failing = false;
+        loop {
+            let error = match subscribe() {
+                Ok(mut subscription) => {
+                    self.identity.check(&subscription.identity).or_else(|cause| self.reject_ledger(cause))?;
+                    loop {
+                        let message = match subscription.messages.next().context("a subscription ended silently")? {
+                            Ok(message) => message,
+                            Err(error) => break error,
+                        };
+                        if std::mem::take(&mut is_failing) {
+                            self.report.lock().subscription_errors.remove(kind);
+                            tracing::info!("the {kind} subscription has resumed");
+                        }
+                        if let Some(result) = handle_message(message)? {
+                            return Ok(result);
+                        }
+                    }
+                }
+                Err(error) => error,
+            };
+            if let LedgerError::Unusable(cause) = error {
+                return self.reject_ledger(cause);
+            }
+            let message = format!("the {kind} subscription to {} failed: {error}", self.connection.get_name());
+            if !std::mem::replace(&mut is_failing, true) {
+                tracing::warn!("{message}");
+            }
+            self.report.lock().subscription_errors.insert(kind, message);
+            std::thread::sleep(RESUBSCRIBE_DELAY);
+        }
+    }
+
+    fn reject_ledger<R>(&self, cause: String) -> anyhow::Result<R> {
+        self.identity.revoke();
+        bail!("cannot use {}: {cause}", self.connection.get_name())
     }
 }
 
 pub fn start_ledger_threads(shared: &Arc<Shared>) {
-    shared.spawn_thread("receipts", Placement::LastCpu, receipts::run_receipts);
-    shared.spawn_thread("state-feed", Placement::Any, state_feed::run_state_feed);
-}
-
-/// Passes each message to `handle_message`, and calls `subscribe` again whenever the subscription fails.
-fn run_subscription<T: Send + 'static>(
-    shared: &Shared,
-    subscribe: impl Fn(Duration) -> io::Result<Subscription<T>>,
-    mut handle_message: impl FnMut(T) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let timeout = Duration::from_millis(FEED_TIMEOUT_SLOTS * shared.config.settings.slot_ms) + FEED_TIMEOUT_MARGIN;
-    let mut is_failure_reported = false;
-    loop {
-        for message in subscribe(timeout).unwrap_or_else(|error| Box::new(std::iter::once(Err(error)))) {
-            let was_reported = std::mem::replace(&mut is_failure_reported, message.is_err());
-            match message {
-                Ok(message) => handle_message(message)?,
-                Err(error) if !was_reported => tracing::warn!("a ledger subscription failed: {error}"),
-                Err(_) => {}
-            }
-        }
-        std::thread::sleep(RESUBSCRIBE_DELAY);
-    }
+    shared.spawn_thread("receipts", Placement::LastCpu, |shared| {
+        let mut batches = ShardBatches::new(&shared.shards);
+        shared.ledger_state.run_link(|landings| {
+            landings.iter().for_each(|&(key, slot)| batches.push(key.to_prefix(), ShardInput::Receipt { key, slot }));
+            batches.try_send(&shared.shards);
+        })
+    });
+    shared.spawn_thread("state-feed", Placement::Any, |shared| {
+        shared.ledger_state.run_state_feed(|| shared.shards.broadcast(|| ShardInput::NewSlot))
+    });
 }

@@ -1,34 +1,49 @@
 //! Keeps the recent slots' state, from this executor's own feed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use quorate_ledger::StateMessage;
+use quorate_protocol::Slot;
 use quorate_transaction::SlotWindow;
 
-use super::{Feed, run_subscription};
+use super::LedgerState;
 use crate::clock::get_monotonic_us;
-use crate::shards::ShardInput;
-use crate::shared::Shared;
 
-pub fn run_state_feed(shared: &Arc<Shared>) -> anyhow::Result<()> {
-    let mut subscribed_window: Option<SlotWindow> = None;
-    let handle_message = |message| {
-        let window = match message {
-            StateMessage::Snapshot(snapshot) => subscribed_window.insert(SlotWindow::from_snapshot(&snapshot)),
-            StateMessage::Update(update) => {
-                let window = subscribed_window.as_mut().context("the state feed began without a snapshot")?;
-                window.apply_update(&update)?;
-                window
+/// The recent slots' state.
+pub struct Feed {
+    pub window: SlotWindow,
+    /// When the newest slot arrived.
+    pub updated_us: u64,
+}
+
+impl LedgerState {
+    /// Returns the feed's newest slot, once the feed has reached a slot that the ledger reported after the start.
+    pub fn get_newest_slot(&self) -> Option<Slot> {
+        let start_slot = self.start_slot_number.load(Ordering::Relaxed).checked_sub(1)?;
+        Some(self.feed.load().as_ref()?.window.get_newest_slot()).filter(|&slot| slot >= start_slot)
+    }
+
+    /// Publishes each new slot in [`LedgerState::feed`], and then calls `handle_new_slot`. Returns only a failure.
+    pub fn run_state_feed(&self, mut handle_new_slot: impl FnMut()) -> anyhow::Result<()> {
+        let mut subscribed_window: Option<SlotWindow> = None;
+        let handle_message = |message| {
+            let window = match message {
+                StateMessage::Snapshot(snapshot) => subscribed_window.insert(SlotWindow::from_snapshot(&snapshot)),
+                StateMessage::Update(update) => {
+                    let window = subscribed_window.as_mut().context("the state feed began without a snapshot")?;
+                    window.apply_update(&update)?;
+                    window
+                }
+            };
+            // A new subscription starts some slots back. The published state never does.
+            if self.feed.load().as_ref().is_none_or(|feed| feed.window.get_newest_slot() < window.get_newest_slot()) {
+                self.feed.store(Some(Arc::new(Feed { window: window.clone(), updated_us: get_monotonic_us() })));
+                handle_new_slot();
             }
+            Ok(None)
         };
-        // A new subscription starts some slots back. The published state never does.
-        let feed = &shared.ledger_state.feed;
-        if feed.load().as_ref().is_none_or(|feed| feed.window.get_newest_slot() < window.get_newest_slot()) {
-            feed.store(Some(Arc::new(Feed { window: window.clone(), updated_us: get_monotonic_us() })));
-            shared.shards.broadcast(|| ShardInput::NewSlot);
-        }
-        Ok(())
-    };
-    run_subscription(shared, |timeout| shared.ledger.subscribe_state(timeout), handle_message)
+        self.run_subscription("state", || self.connection.subscribe_state(), handle_message)
+    }
 }

@@ -209,7 +209,7 @@ impl Network {
             newest_slot: shared.ledger_state.get_newest_slot(),
             followed_slot: shared.shards.get_followed_slot(),
             is_activated: shared.is_ready.load(Ordering::Acquire),
-            is_ledger_reachable: shared.ledger_state.get_round_trip().is_some() && !shared.is_stopped(),
+            is_ledger_reachable: shared.ledger_state.can_submit() && !shared.is_stopped(),
             backlog_us: build_delay_us + shared.disk.log.get_backlog_age().as_micros() as u64,
             build_delay_us,
             // The count is read first, so that the slot covers it.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_gateway::Reply;
 use quorate_ledger::Submission;
 use quorate_protocol::wire::Message;
-use quorate_protocol::{LogSequence, PREFETCH_BATCH_COUNT, Shard, View};
+use quorate_protocol::{Event, LogSequence, PREFETCH_BATCH_COUNT, Shard, View};
 use quorate_storage::Ticket;
 
 use super::deferred::DeferredInputs;
@@ -26,8 +26,6 @@ const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
 /// An upper estimate of one build's cost. It tells a long queue from a short one that is old because of a stall.
 const BUILD_COST_US: u64 = 50;
-/// A send that returns later than this after its last send time has used up the least margin.
-const MAX_SEND_OVERRUN_US: u64 = 3_000;
 const IDLE_TIMEOUT_US: u64 = 1_000_000;
 
 pub struct Worker {
@@ -186,18 +184,27 @@ impl Worker {
     }
 
     fn send_transactions(&mut self) {
-        let transactions = &mut self.shard.host.transactions;
-        if !transactions.is_empty() && !self.shared.is_stopped() {
-            let submissions = transactions.iter().map(|transaction| Submission {
-                tag: transaction.get_key(),
-                bytes: transaction.get_bytes(),
-                deadline_us: transaction.get_last_send_us(),
-            });
-            let clock_offset_us = self.view.clock_offset_us;
-            let get_cluster_time_us = || get_monotonic_us().saturating_add_signed(clock_offset_us);
-            let report = self.shared.ledger.send_transactions(&submissions.collect::<Vec<_>>(), &get_cluster_time_us);
-            if report.overrun_us > MAX_SEND_OVERRUN_US {
-                tracing::warn!(report.overrun_us, "a send to the ledger stalled in the kernel, and may arrive late");
+        let ShardHost { transactions, events, .. } = &mut self.shard.host;
+        if transactions.is_empty() {
+            return;
+        }
+        let submissions = transactions.iter().map(|transaction| Submission {
+            tag: transaction.get_key(),
+            bytes: transaction.get_bytes(),
+            deadline_us: transaction.get_last_send_us(),
+        });
+        let clock_offset_us = self.view.clock_offset_us;
+        let get_cluster_time_us = || get_monotonic_us().saturating_add_signed(clock_offset_us);
+        let unsent: Vec<_> = if self.shared.is_stopped() {
+            submissions.map(|submission| (submission.tag, "stopped")).collect()
+        } else {
+            let submissions: Vec<_> = submissions.collect();
+            let unsent = self.shared.ledger_state.send_transactions(&submissions, &get_cluster_time_us);
+            unsent.into_iter().map(|(key, failure)| (key, failure.to_code())).collect()
+        };
+        for (key, cause) in unsent {
+            if let Some(timed) = events.iter_mut().rfind(|timed| timed.key == key && timed.event == Event::Sent) {
+                timed.event = Event::NotSent { cause };
             }
         }
         transactions.clear();

@@ -41,6 +41,10 @@ pub enum Event {
         voters: ExecutorSet,
     },
     Sent,
+    /// The driver puts this in place of a `Sent` whose copy it did not hand to the transport.
+    NotSent {
+        cause: &'static str,
+    },
     Finished {
         source: OutcomeSource,
         refusal: Option<RefusalReason>,

@@ -33,6 +33,8 @@ pub struct LedgerDelay {
     pub peak_queue_us: u64,
     /// Pongs are overdue and none arrives. A copy would only wait in a queue, for an unknown time.
     pub is_stalled: bool,
+    /// Only a block shows a landing, so no copy can wait for the fate of another.
+    pub lacks_receipts: bool,
 }
 
 /// The number of copies of an intent that are predicted to precede one. Backups and resends, called repeats, have a
@@ -105,7 +107,7 @@ mod tests {
 
     fn create_link(queue_us: u64, peak_queue_us: u64) -> LedgerLink {
         LedgerLink {
-            delay: LedgerDelay { round_trip_us: 2_000, queue_us, peak_queue_us, is_stalled: false },
+            delay: LedgerDelay { round_trip_us: 2_000, queue_us, peak_queue_us, ..LedgerDelay::default() },
             ..LedgerLink::default()
         }
     }

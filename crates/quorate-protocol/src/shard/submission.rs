@@ -112,6 +112,9 @@ impl Voting {
     pub fn advance_submission<H: Host>(&mut self, context: &mut Context<H>, deadline_ms: u64) {
         let Some((candidate, &certificate)) = self.find_certified_candidate() else { return };
         let Some(&Submission { plan, first_sent_us, send_count, .. }) = self.submission.as_ref() else { return };
+        if context.shared.ledger_link.delay.lacks_receipts && send_count > 0 {
+            return;
+        }
         let mut plan = plan.unwrap_or_else(|| {
             context.shared.ledger_link.count_certificate();
             self.plan_send(context, &certificate, deadline_ms)
@@ -177,7 +180,8 @@ impl Voting {
                     receipt_us.min(arrival_us + ledger_delays_us[peer] + cluster.get_delay_us(peer, own_index));
             }
         }
-        if earlier_count == 0 {
+        // Without receipts every certificate holder sends one copy, at once.
+        if earlier_count == 0 || context.shared.ledger_link.delay.lacks_receipts {
             return SendPlan { rank: 0, earliest_us: now_us, latest_us: now_us, review_us };
         }
         let earliest_us = receipt_us + earlier_count * context.shared.ledger_link.get_stagger_us();

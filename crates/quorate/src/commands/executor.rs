@@ -17,6 +17,8 @@ pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result
     // SIGHUP reloads the tokens. The API installs its handler last, and until then the signal would end the process.
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
     super::reserve_resources()?;
-    quorate_executor::run_executor(ExecutorConfig::load(&arguments.config)?, strategies)?;
+    let config = ExecutorConfig::load(&arguments.config)?;
+    let ledger = quorate_executor::connect_ledger(&config)?;
+    quorate_executor::run_executor(config, strategies, ledger)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use quorate_ledger::{LedgerAddresses, LedgerConnection, LedgerReply, RemoteLedger};
+use quorate_ledger::{LedgerAddresses, LedgerReply, RemoteLedger};
 use quorate_protocol::Slot;
 
 use crate::load::clock::{Clock, ClockSample};

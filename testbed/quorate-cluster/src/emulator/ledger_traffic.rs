@@ -4,9 +4,9 @@ use bytes::Bytes;
 use quorate_ledger::wire::{Datagram, FRAME_HEADER_BYTES, FeedFrame, get_frame_length};
 use quorate_simulated_ledger::market::corrupt_prices;
 
-/// Returns whether `bytes` starts with a ping or a pong, which faults on submissions and receipts spare.
+/// Returns whether `bytes` starts with a ping, a pong or a probe's reply, which faults on submissions and receipts spare.
 pub fn is_probe(bytes: &[u8]) -> bool {
-    matches!(Datagram::decode(bytes), Ok(Datagram::Ping(_) | Datagram::Pong { .. }))
+    matches!(Datagram::decode(bytes), Ok(Datagram::Ping(_) | Datagram::Pong { .. } | Datagram::ProbeReply { .. }))
 }
 
 /// Follows the frame boundaries of a feed, so that corruption can start and stop at any time.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use quorate_ledger::{LedgerConnection, RemoteLedger, StateMessage, get_unix_time_ns};
+use quorate_ledger::{RemoteLedger, StateMessage, get_unix_time_ns};
 use quorate_protocol::Slot;
 use quorate_simulated_ledger::{Ledger, LedgerRecords, LedgerSettings, settings};
 

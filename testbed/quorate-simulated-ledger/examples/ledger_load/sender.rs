@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_ledger::{LedgerAddresses, LedgerConnection, LedgerReply, RemoteLedger, Submission, Verdict};
+use quorate_ledger::{LedgerAddresses, LedgerReply, RemoteLedger, Submission, Verdict};
 use quorate_protocol::{IntentKey, Request, RequestFlags};
 use quorate_simulated_ledger::Genesis;
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};

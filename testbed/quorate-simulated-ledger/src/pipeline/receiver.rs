@@ -1,10 +1,10 @@
-//! Reads the submission port: answers pings, and gathers submissions into batches.
+//! Reads the submission port: answers pings and probes, and gathers submissions into batches.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quorate_ledger::wire::Datagram;
+use quorate_ledger::wire::{Datagram, Hello};
 use quorate_ledger::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
 
 use super::{Batch, BatchSender, MAX_BATCH_SIZE, ReplyTarget};
@@ -22,6 +22,7 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub fn run_receiver(
     socket: &DatagramSocket,
     batch_sender: BatchSender,
+    hello: Hello,
     newest_slot: &AtomicU64,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
@@ -40,6 +41,12 @@ pub fn run_receiver(
                 let (newest_slot, mut pong) = (newest_slot.load(Ordering::Acquire), Vec::new());
                 Datagram::Pong { ping, newest_slot, ledger_time_ns: get_unix_time_ns() }.encode(&mut pong);
                 socket.send_reply(request, &pong);
+            }
+            Ok(Datagram::Probe { nonce }) => {
+                let (hello, mut reply) =
+                    (Hello { newest_slot: newest_slot.load(Ordering::Acquire), ..hello }, Vec::new());
+                Datagram::ProbeReply { nonce, hello }.encode(&mut reply);
+                socket.send_reply(request, &reply);
             }
             _ => {}
         })

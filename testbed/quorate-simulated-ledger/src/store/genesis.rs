@@ -5,7 +5,10 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use quorate_ledger::LedgerIdentity;
+use quorate_transaction::Hash;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 const FILE_NAME: &str = "genesis.json";
 /// The version of every format in the data directory.
@@ -25,6 +28,13 @@ pub struct Genesis {
 impl Genesis {
     pub fn new(seed: u64, account_count: u32, max_blockhash_age: u16) -> Self {
         Self { format_version: FORMAT_VERSION, seed, account_count, max_blockhash_age }
+    }
+
+    /// `created_at_ns` is the end of slot 0. It distinguishes ledgers with equal settings.
+    pub fn to_identity(self, created_at_ns: u64) -> LedgerIdentity {
+        let fields = [self.seed, self.account_count.into(), created_at_ns].map(u64::to_le_bytes);
+        let genesis_hash = Hash::new_from_array(Sha256::digest(fields.as_flattened()).into());
+        LedgerIdentity { genesis_hash, max_blockhash_age: self.max_blockhash_age.into() }
     }
 
     /// Returns `None` if `directory` holds no ledger.

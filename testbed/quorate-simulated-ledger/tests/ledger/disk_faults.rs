@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use quorate_ledger::{LedgerAddresses, LedgerConnection, LedgerReply, RemoteLedger, StateMessage, Submission, Verdict};
+use quorate_ledger::{LedgerAddresses, LedgerReply, RemoteLedger, StateMessage, Submission, Verdict};
 use quorate_protocol::{IntentKey, Slot};
 use quorate_shim::{Shim, ShimFaults};
 use quorate_simulated_ledger::Ledger;

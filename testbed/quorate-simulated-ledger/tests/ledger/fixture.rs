@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use quorate_ledger::{Block, LedgerConnection, LedgerReply, RemoteLedger, Submission, Verdict};
+use quorate_ledger::{Block, LedgerReply, RemoteLedger, Submission, Verdict};
 use quorate_protocol::{IntentKey, Signature, Slot};
 use quorate_simulated_ledger::market::Market;
 use quorate_simulated_ledger::{Ledger, LedgerSettings};

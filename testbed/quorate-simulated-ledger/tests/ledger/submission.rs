@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 
 use quorate_ledger::RejectionCause::*;
 use quorate_ledger::wire::Datagram;
-use quorate_ledger::{BlockEntry, LedgerConnection, LedgerReply, StateMessage, Verdict, get_unix_time_ns};
+use quorate_ledger::{BlockEntry, LedgerReply, StateMessage, Verdict, get_unix_time_ns};
 use quorate_protocol::Digest;
 use quorate_simulated_ledger::LedgerRecords;
 

@@ -15,13 +15,26 @@ pub enum Verdict {
     Rejected(RejectionCause),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RejectionCause {
     Malformed = 2,
     TooLarge = 3,
     InvalidSignature = 4,
     /// The block reference is unknown or older than the limit.
     BlockhashNotFound = 5,
+}
+
+impl RejectionCause {
+    pub const ALL: [Self; 4] = [Self::Malformed, Self::TooLarge, Self::InvalidSignature, Self::BlockhashNotFound];
+
+    pub fn to_code(self) -> &'static str {
+        match self {
+            Self::Malformed => "malformed",
+            Self::TooLarge => "too_large",
+            Self::InvalidSignature => "invalid_signature",
+            Self::BlockhashNotFound => "blockhash_not_found",
+        }
+    }
 }
 
 const SLOT_BYTES: usize = 6;

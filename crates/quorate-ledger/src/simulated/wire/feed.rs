@@ -7,6 +7,7 @@
 //! | 3 snapshot | slot (8), fee estimate (8), blockhash count (4), blockhashes (32 each, oldest first), accounts |
 //! | 4 update | slot (8), fee estimate (8), blockhash (32), accounts |
 //! | 5 block | slot (8), count (4), then per transaction: flags (1), signature (64), fee payer (32), intent key (16) |
+//! | 6 hello | [`Hello`]; the first frame of each subscription |
 //!
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
 //! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
@@ -17,7 +18,8 @@ use bytes::{Buf, BufMut, Bytes};
 use quorate_transaction::{Account, Address, Hash, SlotUpdate, Snapshot};
 use quorate_types::{IntentKey, Signature, Slot};
 
-use super::{DecodeError, WIRE_VERSION, take_array, take_kind, take_slice};
+use super::{DecodeError, Hello, WIRE_VERSION, take_array, take_kind, take_slice};
+use crate::{Block, BlockEntry};
 
 pub const FRAME_HEADER_BYTES: usize = 4;
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
@@ -27,29 +29,9 @@ const SUBSCRIBE_BLOCKS_KIND: u8 = 2;
 const SNAPSHOT_KIND: u8 = 3;
 const UPDATE_KIND: u8 = 4;
 const BLOCK_KIND: u8 = 5;
+const HELLO_KIND: u8 = 6;
 const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
-
-/// The transactions that landed in one slot, in the order of acceptance.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Block {
-    pub slot: Slot,
-    pub transactions: Vec<BlockEntry>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BlockEntry {
-    pub signature: Signature,
-    pub fee_payer: Address,
-    /// The key that the transaction carries in its intent address.
-    pub intent_key: Option<IntentKey>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StateMessage {
-    Snapshot(Snapshot),
-    Update(SlotUpdate),
-}
 
 /// A subscriber sends one of the first two frames; the ledger sends the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +41,7 @@ pub enum FeedFrame {
     Snapshot(Snapshot),
     Update(SlotUpdate),
     Block(Block),
+    Hello(Hello),
 }
 
 impl FeedFrame {
@@ -91,6 +74,10 @@ impl FeedFrame {
                 output.put_u8(BLOCK_KIND);
                 encode_block(block, &mut output);
             }
+            Self::Hello(hello) => {
+                output.put_u8(HELLO_KIND);
+                hello.encode(&mut output);
+            }
         }
         let length = (output.len() - FRAME_HEADER_BYTES) as u32;
         output[..FRAME_HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
@@ -117,6 +104,7 @@ impl FeedFrame {
                 accounts: decode_accounts(input)?,
             }),
             BLOCK_KIND => Self::Block(decode_block(input)?),
+            HELLO_KIND => Self::Hello(Hello::decode(input)?),
             kind => return Err(DecodeError::InvalidField { name: "kind", value: kind.into() }),
         };
         match input.len() {

@@ -14,6 +14,15 @@ pub(crate) enum SendStatus {
     Expired,
 }
 
+/// Returns whether [`send_before_deadline`] uses a restartable sequence.
+pub(crate) fn is_send_atomic() -> bool {
+    #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+    if restartable_sequence::AREA_OFFSET.is_some() {
+        return true;
+    }
+    false
+}
+
 /// Writes `bytes` to the connected, non-blocking `socket` unless `clock()` exceeds `deadline_us`.
 pub(crate) fn send_before_deadline(
     socket: &UdpSocket,

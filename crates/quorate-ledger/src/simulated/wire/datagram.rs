@@ -6,6 +6,8 @@
 //! | 2 receipts | count (1), then per receipt: tag (16), verdict (7) |
 //! | 3 ping | nonce (8), sender's time (8), zeros (16), so that the pong is no larger |
 //! | 4 pong | the ping's nonce and time (16), newest slot (8), ledger's Unix time in nanoseconds (8) |
+//! | 5 probe | nonce (8), zeros up to [`SUBMISSION_BYTES`] |
+//! | 6 probe reply | the probe's nonce (8), [`Hello`] |
 
 use std::borrow::Cow;
 
@@ -13,7 +15,7 @@ use bytes::{Buf, BufMut};
 use quorate_transaction::MAX_TRANSACTION_BYTES;
 use quorate_types::{IntentKey, Slot};
 
-use super::{DecodeError, Verdict, WIRE_VERSION, take_array, take_kind, take_slice};
+use super::{DecodeError, Hello, Verdict, WIRE_VERSION, take_array, take_kind, take_slice};
 
 /// The size of a submission datagram. Segmentation offload requires equal sizes.
 pub const SUBMISSION_BYTES: usize = 21 + MAX_TRANSACTION_BYTES;
@@ -24,6 +26,9 @@ const SUBMISSION_KIND: u8 = 1;
 const RECEIPTS_KIND: u8 = 2;
 const PING_KIND: u8 = 3;
 const PONG_KIND: u8 = 4;
+const PROBE_KIND: u8 = 5;
+const PROBE_REPLY_KIND: u8 = 6;
+const PROBE_PADDING_BYTES: usize = SUBMISSION_BYTES - 10;
 const PING_PADDING_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +46,26 @@ pub struct Ping {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Datagram<'a> {
-    Submission { sender_index: u8, tag: IntentKey, bytes: &'a [u8] },
+    Submission {
+        sender_index: u8,
+        tag: IntentKey,
+        bytes: &'a [u8],
+    },
     Receipts(Cow<'a, [Receipt]>),
     Ping(Ping),
-    Pong { ping: Ping, newest_slot: Slot, ledger_time_ns: u64 },
+    Pong {
+        ping: Ping,
+        newest_slot: Slot,
+        ledger_time_ns: u64,
+    },
+    /// As large as a submission, and lost wherever one is. The ledger records no arrival for it.
+    Probe {
+        nonce: u64,
+    },
+    ProbeReply {
+        nonce: u64,
+        hello: Hello,
+    },
 }
 
 impl<'a> Datagram<'a> {
@@ -77,6 +98,16 @@ impl<'a> Datagram<'a> {
                 output.put_u64_le(*newest_slot);
                 output.put_u64_le(*ledger_time_ns);
             }
+            Self::Probe { nonce } => {
+                output.put_slice(&[WIRE_VERSION, PROBE_KIND]);
+                output.put_u64_le(*nonce);
+                output.put_bytes(0, PROBE_PADDING_BYTES);
+            }
+            Self::ProbeReply { nonce, hello } => {
+                output.put_slice(&[WIRE_VERSION, PROBE_REPLY_KIND]);
+                output.put_u64_le(*nonce);
+                hello.encode(output);
+            }
         }
     }
 
@@ -103,6 +134,12 @@ impl<'a> Datagram<'a> {
                 newest_slot: input.try_get_u64_le()?,
                 ledger_time_ns: input.try_get_u64_le()?,
             }),
+            PROBE_KIND => {
+                let nonce = input.try_get_u64_le()?;
+                take_slice(input, PROBE_PADDING_BYTES)?;
+                Ok(Self::Probe { nonce })
+            }
+            PROBE_REPLY_KIND => Ok(Self::ProbeReply { nonce: input.try_get_u64_le()?, hello: Hello::decode(input)? }),
             kind => Err(DecodeError::InvalidField { name: "kind", value: kind.into() }),
         }
     }

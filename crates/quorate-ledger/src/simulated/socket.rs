@@ -48,6 +48,15 @@ impl DatagramSocket {
         if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
+    /// Lets the kernel and routers fragment a datagram that exceeds the MTU.
+    pub(crate) fn allow_fragmentation(&self) -> io::Result<()> {
+        if self.socket.local_addr()?.is_ipv6() {
+            self.set_option(libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 0)?;
+            self.set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_WANT)?;
+        }
+        self.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)
+    }
+
     /// Returns the underlying non-blocking socket.
     pub fn get_socket(&self) -> &UdpSocket {
         &self.socket

@@ -75,7 +75,7 @@ impl DelayEstimator {
         }
         let is_stalled =
             unanswered_us > round_trip_us + STALL_TIMEOUT_US && now_us > self.newest_pong_us + STALL_TIMEOUT_US;
-        LedgerDelay { round_trip_us, queue_us, peak_queue_us, is_stalled }
+        LedgerDelay { round_trip_us, queue_us, peak_queue_us, is_stalled, lacks_receipts: false }
     }
 }
 
@@ -97,7 +97,7 @@ mod tests {
         assert_eq!(estimator.update_estimate(12_000).queue_us, 0);
         let delay = estimator.update_estimate(92_000);
         assert_eq!((delay.queue_us, delay.is_stalled), (80_000, true));
-        let expected = LedgerDelay { round_trip_us: 2_000, queue_us: 0, peak_queue_us: 40_000, is_stalled: false };
+        let expected = LedgerDelay { round_trip_us: 2_000, peak_queue_us: 40_000, ..LedgerDelay::default() };
         assert_eq!(exchange_ping(&mut estimator, 190_000, 2_000), expected);
     }
 

@@ -2,14 +2,14 @@
 
 mod datagram;
 mod feed;
+mod hello;
 mod verdict;
 
 use bytes::Buf;
 
 pub use datagram::{Datagram, MAX_RECEIPT_COUNT, Ping, Receipt, SUBMISSION_BYTES};
-pub use feed::{
-    Block, BlockEntry, FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, StateMessage, get_frame_length, read_frame,
-};
+pub use feed::{FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, get_frame_length, read_frame};
+pub use hello::Hello;
 pub use verdict::{RejectionCause, Verdict};
 
 pub const WIRE_VERSION: u8 = 1;

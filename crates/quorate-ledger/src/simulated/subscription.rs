@@ -2,14 +2,38 @@
 
 use std::io::{self, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_types::Slot;
 
-use crate::connection::Subscription;
-use crate::wire::{Block, FeedFrame, MAX_FRAME_BYTES, StateMessage, read_frame};
+use super::wire::{FeedFrame, Hello, MAX_FRAME_BYTES, read_frame};
+use crate::{Block, StateMessage};
 
-pub(crate) fn subscribe_state(address: SocketAddr, timeout: Duration) -> io::Result<Subscription<StateMessage>> {
+/// How long an established connection may take to deliver its first frame. A timeout below the feed's delay would end
+/// every subscription before that frame.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A blocking stream of feed messages. It yields one error (a read timeout, a closed connection, a malformed frame or
+/// a gap in the slots) and then ends.
+pub struct FeedStream<T> {
+    pub hello: Hello,
+    reader: Option<BufReader<TcpStream>>,
+    convert_frame: Box<dyn FnMut(FeedFrame) -> io::Result<T> + Send>,
+}
+
+impl<T> Iterator for FeedStream<T> {
+    type Item = io::Result<T>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let result = read_frame(self.reader.as_mut()?, MAX_FRAME_BYTES).and_then(&mut self.convert_frame);
+        if result.is_err() {
+            self.reader = None;
+        }
+        Some(result)
+    }
+}
+
+pub(crate) fn subscribe_state(address: SocketAddr, timeout: Duration) -> io::Result<FeedStream<StateMessage>> {
     let mut previous_slot = None;
     subscribe_frames(address, timeout, &FeedFrame::SubscribeState, move |frame| match (frame, previous_slot) {
         (FeedFrame::Snapshot(snapshot), None) => {
@@ -29,7 +53,7 @@ pub(crate) fn subscribe_blocks(
     address: SocketAddr,
     from_slot: Slot,
     timeout: Duration,
-) -> io::Result<Subscription<Block>> {
+) -> io::Result<FeedStream<Block>> {
     let mut expected_slot = from_slot;
     subscribe_frames(address, timeout, &FeedFrame::SubscribeBlocks { from_slot }, move |frame| {
         let FeedFrame::Block(block) = frame else {
@@ -45,19 +69,19 @@ fn subscribe_frames<T>(
     address: SocketAddr,
     timeout: Duration,
     request: &FeedFrame,
-    mut convert_frame: impl FnMut(FeedFrame) -> io::Result<T> + Send + 'static,
-) -> io::Result<Subscription<T>> {
+    convert_frame: impl FnMut(FeedFrame) -> io::Result<T> + Send + 'static,
+) -> io::Result<FeedStream<T>> {
     let mut stream = TcpStream::connect_timeout(&address, timeout)?;
-    stream.set_read_timeout(Some(timeout))?;
+    stream.set_read_timeout(Some(HELLO_TIMEOUT))?;
     stream.write_all(&request.encode())?;
-    let mut reader = Some(BufReader::with_capacity(1 << 16, stream));
-    Ok(Box::new(std::iter::from_fn(move || {
-        let result = read_frame(reader.as_mut()?, MAX_FRAME_BYTES).and_then(&mut convert_frame);
-        if result.is_err() {
-            reader = None;
-        }
-        Some(result)
-    })))
+    let requested_at = Instant::now();
+    let FeedFrame::Hello(hello) = read_frame(&mut stream, MAX_FRAME_BYTES)? else {
+        return Err(create_protocol_error("expected a hello frame; the ledger's version is older than the executor's"));
+    };
+    // A link that delays the first frame can delay any other as much.
+    stream.set_read_timeout(Some(timeout + requested_at.elapsed()))?;
+    let reader = Some(BufReader::with_capacity(1 << 16, stream));
+    Ok(FeedStream { hello, reader, convert_frame: Box::new(convert_frame) })
 }
 
 fn check_slot(expected_slot: Slot, actual_slot: Slot) -> io::Result<()> {

@@ -1,0 +1,108 @@
+//! Ties a data directory to one ledger.
+//!
+//! A refusal rests on the blocks of the ledger to which the transaction went, and on that ledger's age limit. Another
+//! ledger's blocks, or a higher limit, would prove a landed intent refused.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use quorate_ledger::{LedgerIdentity, Subscription};
+use quorate_protocol::{OutcomeStatus, Signature, Slot};
+use quorate_storage::{DataDirectory, OutcomeStore};
+use quorate_transaction::Hash;
+
+use super::LedgerState;
+
+const SCAN_PAGE_COUNT: u64 = 4096;
+
+pub(super) struct IdentityCheck {
+    directory: DataDirectory,
+    max_blockhash_age: Slot,
+    /// The stored hash, or else the first that the ledger stated.
+    genesis_hash: OnceLock<Hash>,
+    /// The hash is stored, and no connection has contradicted it.
+    is_confirmed: AtomicBool,
+}
+
+impl IdentityCheck {
+    pub fn open(directory: DataDirectory, max_blockhash_age: Slot) -> anyhow::Result<Self> {
+        let stored = directory.read_ledger_identity()?.map(Hash::new_from_array);
+        let genesis_hash = stored.map_or_else(OnceLock::new, OnceLock::from);
+        Ok(Self { directory, max_blockhash_age, genesis_hash, is_confirmed: stored.is_some().into() })
+    }
+
+    /// Returns the difference between `actual` and this executor's ledger as the error.
+    pub fn check(&self, actual: &LedgerIdentity) -> Result<(), String> {
+        let expected_hash = self.genesis_hash.get_or_init(|| actual.genesis_hash);
+        if actual.genesis_hash != *expected_hash {
+            return Err(format!(
+                "its genesis hash is {}, but data_dir={} belongs to the ledger with the genesis hash {expected_hash}; \
+                 connect to that ledger, or create a new cluster",
+                actual.genesis_hash,
+                self.directory.get_path().display()
+            ));
+        }
+        if actual.max_blockhash_age != self.max_blockhash_age {
+            return Err(format!(
+                "its blockhash age limit is {}, but settings.max_blockhash_age is {}",
+                actual.max_blockhash_age, self.max_blockhash_age
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed.load(Ordering::Relaxed)
+    }
+
+    pub fn revoke(&self) {
+        self.is_confirmed.store(false, Ordering::Relaxed);
+    }
+}
+
+impl LedgerState {
+    /// Stores the ledger's identity if the directory has none: it is new, rebuilt from the peers, or from version 0.1.0.
+    /// In the last two cases the ledger must have reached `followed_slot`, and hold the newest landing in `store`.
+    pub(super) fn adopt_identity(&self, followed_slot: Slot, store: &OutcomeStore) -> anyhow::Result<()> {
+        if self.identity.is_confirmed() {
+            return Ok(());
+        }
+        let subscribe = || {
+            let identity = self.connection.subscribe_blocks(followed_slot + 1)?.identity;
+            Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(()))) })
+        };
+        self.run_subscription("block", subscribe, |()| Ok(Some(())))?;
+        let landing = if self.connection.has_configured_identity() { None } else { find_newest_landing(store)? };
+        // No transaction can be built before the ledger has a history of blockhashes, so an earlier landing is synthetic.
+        if let Some((slot, signature)) = landing.filter(|landing| landing.0 >= self.identity.max_blockhash_age) {
+            let block =
+                self.run_subscription("block", || self.connection.subscribe_blocks(slot), |block| Ok(Some(block)))?;
+            if !block.transactions.iter().any(|entry| entry.signature == signature) {
+                return self.reject_ledger(format!(
+                    "its block of slot {slot} lacks a transaction that landed there according to data_dir={}; connect \
+                     to the cluster's ledger, or create a new cluster",
+                    self.identity.directory.get_path().display()
+                ));
+            }
+        }
+        let genesis_hash = self.identity.genesis_hash.get().expect("the subscription passed the check");
+        self.identity.directory.write_ledger_identity(genesis_hash.to_bytes())?;
+        self.identity.is_confirmed.store(true, Ordering::Relaxed);
+        tracing::info!(%genesis_hash, "the data directory now belongs to {}", self.connection.get_name());
+        Ok(())
+    }
+}
+
+fn find_newest_landing(store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
+    for page_index in (0..store.get_count().div_ceil(SCAN_PAGE_COUNT)).rev() {
+        let page = store.scan(page_index * SCAN_PAGE_COUNT, SCAN_PAGE_COUNT as usize)?;
+        let landing = page.outcomes.iter().rev().find_map(|(_, outcome)| match outcome.status {
+            OutcomeStatus::Submitted { signature, slot, .. } => Some((slot, signature)),
+            OutcomeStatus::Refused { .. } => None,
+        });
+        if landing.is_some() {
+            return Ok(landing);
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,158 @@
+//! The [`LedgerConnection`] to the simulated ledger. Pings measure the link's delay, and probes test its MTU.
+
+use std::io;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use quorate_types::Slot;
+
+use super::deadline_send::is_send_atomic;
+use super::delay_estimator::DelayEstimator;
+use super::subscription::FeedStream;
+use super::wire::Hello;
+use super::{LedgerAddresses, LedgerReply, RemoteLedger};
+use crate::{
+    Block, LedgerConnection, LedgerError, LinkStatus, Receipt, SendReport, StateMessage, Submission, Subscription,
+};
+
+/// A queue on the link can go unnoticed for this long.
+const PING_INTERVAL: Duration = Duration::from_millis(4);
+/// The interval after `IDLE_TIMEOUT` without a receipt.
+const IDLE_PING_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The ledger counts as unreachable after this long without a pong.
+const PONG_TIMEOUT: Duration = Duration::from_millis(100);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Submissions count as blocked after this long without the reply to a probe.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A subscription is renewed after this many silent slots, and this time more.
+const FEED_TIMEOUT_SLOTS: u32 = 3;
+const FEED_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+
+struct Link {
+    estimator: DelayEstimator,
+    next_ping_at: Instant,
+    next_probe_at: Instant,
+    idle_at: Instant,
+    /// When the newest pong arrived, its round trip and its slot.
+    pong: Option<(Instant, Duration, Slot)>,
+    probe_reply: Option<(Instant, Hello)>,
+}
+
+pub struct SimulatedConnection {
+    ledger: RemoteLedger,
+    addresses: LedgerAddresses,
+    feed_timeout: Duration,
+    created_at: Instant,
+    link: Mutex<Link>,
+}
+
+impl SimulatedConnection {
+    /// Opens a local socket; the ledger need not be running. `round_trip_us` is that of the topology.
+    pub fn connect(
+        addresses: LedgerAddresses,
+        sender_index: u8,
+        round_trip_us: u64,
+        slot_duration: Duration,
+    ) -> io::Result<Self> {
+        if !is_send_atomic() {
+            tracing::warn!(
+                "rseq is unavailable (it needs x86-64 and glibc 2.35): a pause between the deadline check and the \
+                 system call can send a transaction late"
+            );
+        }
+        let now = Instant::now();
+        let link = Link {
+            estimator: DelayEstimator::new(round_trip_us),
+            next_ping_at: now,
+            next_probe_at: now,
+            idle_at: now,
+            pong: None,
+            probe_reply: None,
+        };
+        Ok(Self {
+            ledger: RemoteLedger::connect(addresses, sender_index)?,
+            addresses,
+            feed_timeout: FEED_TIMEOUT_SLOTS * slot_duration + FEED_TIMEOUT_MARGIN,
+            created_at: now,
+            link: Mutex::new(link),
+        })
+    }
+
+    fn convert_to_us(&self, time: Instant) -> u64 {
+        (time - self.created_at).as_micros() as u64
+    }
+}
+
+fn convert_stream<T: 'static>(stream: FeedStream<T>) -> Subscription<T> {
+    Subscription { identity: stream.hello.identity, messages: Box::new(stream.map(|message| Ok(message?))) }
+}
+
+impl LedgerConnection for SimulatedConnection {
+    fn get_name(&self) -> String {
+        let LedgerAddresses { submission, feed } = self.addresses;
+        format!("the simulated ledger (submission_address={submission}, feed_address={feed})")
+    }
+
+    fn has_configured_identity(&self) -> bool {
+        false
+    }
+
+    fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport {
+        self.ledger.send_transactions(submissions, clock)
+    }
+
+    fn poll_link(&self, handle_receipt: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError> {
+        let link = &mut *self.link.lock().expect("a receipt handler panicked");
+        let now = Instant::now();
+        if now >= link.next_probe_at {
+            link.next_probe_at = now + PROBE_INTERVAL;
+            self.ledger.send_probe();
+        }
+        if now >= link.next_ping_at {
+            link.next_ping_at = now + if now < link.idle_at { PING_INTERVAL } else { IDLE_PING_INTERVAL };
+            link.estimator.record_ping(self.convert_to_us(now));
+            self.ledger.send_ping();
+        }
+        self.ledger.receive_receipts(link.next_ping_at - now, &mut |reply| match reply {
+            LedgerReply::Receipt(receipt) => {
+                link.idle_at = now + IDLE_TIMEOUT;
+                handle_receipt(receipt);
+            }
+            LedgerReply::Pong { round_trip, sent_at, newest_slot, .. } => {
+                link.estimator.record_pong(self.convert_to_us(sent_at), round_trip.as_micros() as u64);
+                link.pong = Some((Instant::now(), round_trip, newest_slot));
+            }
+            LedgerReply::ProbeReply(hello) => link.probe_reply = Some((Instant::now(), hello)),
+        })?;
+        let now = Instant::now();
+        let (newest_slot, hello) = (link.pong.map(|pong| pong.2), link.probe_reply.map(|reply| reply.1));
+        let mut delay = link.estimator.update_estimate(self.convert_to_us(now));
+        delay.lacks_receipts = hello.is_some_and(|hello| !hello.has_receipts);
+        Ok(LinkStatus {
+            delay,
+            round_trip_us: link.pong.filter(|pong| now <= pong.0 + PONG_TIMEOUT).map(|pong| pong.1.as_micros() as u64),
+            accepts_submissions: link.probe_reply.is_some_and(|reply| now <= reply.0 + PROBE_TIMEOUT),
+            newest_slot,
+            final_slot: newest_slot.unwrap_or(0).saturating_sub(hello.map_or(0, |hello| hello.finality_slots.into())),
+            identity: hello.map(|hello| hello.identity),
+        })
+    }
+
+    fn subscribe_state(&self) -> Result<Subscription<StateMessage>, LedgerError> {
+        Ok(convert_stream(self.ledger.subscribe_state(self.feed_timeout)?))
+    }
+
+    fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        let stream = self.ledger.subscribe_blocks(from_slot, self.feed_timeout)?;
+        // This ledger is one process, so it never lags behind a block that an executor has followed.
+        let (newest_slot, followed_slot) = (stream.hello.newest_slot, from_slot.saturating_sub(1));
+        if newest_slot < followed_slot {
+            return Err(LedgerError::Unusable(format!(
+                "its newest slot is {newest_slot}, but the cluster has followed slot {followed_slot}; the ledger was \
+                 replaced or restored from a backup"
+            )));
+        }
+        Ok(convert_stream(stream))
+    }
+}
