@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 
-use quorate_transaction::{ErrorClass, ValidationError};
+use quorate_types::{ErrorClass, ValidationError};
 use tonic::Code;
 
 use crate::proto;

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use prost::Message;
-use quorate_transaction::{
+use quorate_types::Slot;
+use quorate_types::{
     AccountMeta, Action, Address, DEFAULT_STRATEGY_VERSION, Instruction, TargetWeight, TransactionOptions,
 };
-use quorate_types::Slot;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{DEFAULT_WINDOW_MS, MAX_INTENT_BYTES};

@@ -2,7 +2,7 @@
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use quorate_transaction::{
+use quorate_types::{
     AccountMeta, Action, Address, DEFAULT_STRATEGY_VERSION, Instruction, TargetWeight, TransactionOptions,
 };
 use serde::de::{DeserializeOwned, Error as _};

@@ -7,7 +7,7 @@ use prost::Message;
 use quorate_api::{
     Call, Intent, IntentStatus, Operation, format_intent_json, parse_intent_id, parse_intent_json, proto,
 };
-use quorate_transaction::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
+use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
 use quorate_types::{ExecutorSet, Signature};
 
 const ADDRESS: &str = "11111111111111111111111111111111";

@@ -18,7 +18,6 @@ mod client;
 mod driver;
 mod executor_client;
 mod options;
-pub mod reports;
 mod results;
 mod router;
 
@@ -27,5 +26,5 @@ pub use executor_client::{ExecutorClient, OutcomeSubscription};
 pub use options::ClientOptions;
 pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, proto};
 pub use quorate_config::{Endpoint, Token};
-pub use quorate_transaction::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
+pub use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
 pub use results::{ClientError, FinalAnswer, Observer, Statistics};

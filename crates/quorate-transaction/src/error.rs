@@ -1,64 +1,6 @@
 //! The errors of request validation and of builder settings.
 
-use quorate_types::RefusalReason;
-
-/// The kind of a [`ValidationError`], one per HTTP status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ErrorClass {
-    /// 400: the request is malformed.
-    Invalid,
-    /// 403: the executor's limits forbid the request.
-    Forbidden,
-    /// 413: the request cannot fit a transaction.
-    TooLarge,
-}
-
-/// Why a request cannot become a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{message}")]
-pub struct ValidationError {
-    pub class: ErrorClass,
-    /// The stable code of `reason`.
-    pub code: &'static str,
-    /// The refusal that results if the cause appears only when the transaction is built.
-    pub reason: RefusalReason,
-    /// Names the field and the value.
-    pub message: String,
-}
-
-impl ValidationError {
-    #[cold]
-    pub(crate) fn new(reason: RefusalReason, message: impl Into<String>) -> Self {
-        let class = match reason {
-            RefusalReason::TransactionTooLarge => ErrorClass::TooLarge,
-            RefusalReason::ProgramNotAllowed
-            | RefusalReason::FeeLimitExceeded
-            | RefusalReason::TransferLimitExceeded
-            | RefusalReason::ReservedMemo => ErrorClass::Forbidden,
-            _ => ErrorClass::Invalid,
-        };
-        Self { class, code: reason.to_code(), reason, message: message.into() }
-    }
-
-    pub(crate) fn from_invalid_action(message: impl Into<String>) -> Self {
-        Self::new(RefusalReason::InvalidAction, message)
-    }
-
-    /// Fails with `transaction_too_large` if `value` exceeds `maximum`.
-    pub(crate) fn check_size(name: &str, value: usize, maximum: usize) -> Result<(), Self> {
-        if value > maximum {
-            let message = format!("{name} is {value}; the maximum is {maximum}");
-            return Err(Self::new(RefusalReason::TransactionTooLarge, message));
-        }
-        Ok(())
-    }
-}
-
-impl From<ValidationError> for RefusalReason {
-    fn from(error: ValidationError) -> Self {
-        error.reason
-    }
-}
+pub use quorate_types::{ErrorClass, ValidationError};
 
 /// An invalid builder setting or strategy registration.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

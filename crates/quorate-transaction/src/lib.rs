@@ -8,7 +8,6 @@
 //! Every step is a pure function. `docs/transactions.md` specifies the bytes and `docs/strategies.md` the extension
 //! point.
 
-mod action;
 mod active_builder;
 mod body;
 pub mod builtin;
@@ -22,7 +21,6 @@ mod strategy;
 mod transaction_builder;
 mod wire;
 
-pub use action::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
 pub use active_builder::{ActiveBuilder, Batch, MAX_BATCH_SIZE};
 pub use body::{decode_body, encode_body};
 pub use error::{ErrorClass, SettingsError, ValidationError};
@@ -33,6 +31,7 @@ pub use message::{
     ParsedInstruction, ParsedLookup, ParsedTransaction, UnsignedTransaction, parse_transaction,
 };
 pub use quorate_types::RefusalReason;
+pub use quorate_types::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
 pub use solana_address::Address;
 pub use solana_hash::Hash;
 pub use solana_instruction::{AccountMeta, Instruction};

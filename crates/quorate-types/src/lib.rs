@@ -1,6 +1,7 @@
 //! The values that every layer shares.
 
 mod execution;
+mod action;
 mod executor_set;
 mod identifiers;
 mod intent_key;
@@ -8,15 +9,20 @@ mod outcome;
 mod refusal_reason;
 mod request;
 mod transaction;
+mod validation_error;
 
 pub use execution::{Execution, ExecutionError};
+pub use action::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
 pub use executor_set::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 pub use identifiers::{FeePayerId, TokenId};
 pub use intent_key::{IntentKey, KeyPrefix};
 pub use outcome::{Answer, Outcome, OutcomeDetails, OutcomeStatus, PendingReason};
 pub use refusal_reason::RefusalReason;
 pub use request::{ActionHash, Request, RequestFlags, RequestHash};
+pub use solana_address::Address;
+pub use solana_instruction::{AccountMeta, Instruction};
 pub use transaction::{BuildError, BuiltTransaction, Digest, Fingerprint, Signature};
+pub use validation_error::{ErrorClass, ValidationError};
 
 /// A ledger slot number.
 pub type Slot = u64;

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use quorate_client::reports::MergedExplanation;
+use crate::reports::MergedExplanation;
 
 use super::client_arguments::ClientArguments;
 

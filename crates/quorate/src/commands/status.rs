@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use quorate_client::reports::ClusterStatus;
+use crate::reports::ClusterStatus;
 
 use super::client_arguments::ClientArguments;
 

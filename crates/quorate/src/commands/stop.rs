@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use quorate_client::reports::StopReport;
+use crate::reports::StopReport;
 
 use super::client_arguments::ClientArguments;
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
+use quorate::reports::ClusterStatus;
 use quorate_client::proto::ExecutorStatus;
-use quorate_client::reports::ClusterStatus;
 use quorate_client::{ClientOptions, ExecutorClient};
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};

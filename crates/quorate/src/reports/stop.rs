@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, write_failures};
-use crate::ExecutorClient;
+use quorate_client::ExecutorClient;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct StopReport {

@@ -8,7 +8,7 @@ use quorate_types::IntentKey;
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
-use crate::ExecutorClient;
+use quorate_client::ExecutorClient;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct MergedExplanation {

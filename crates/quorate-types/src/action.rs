@@ -15,7 +15,7 @@ pub enum Action {
     Rebalance { version: u16, portfolio: Address, target_weights: Vec<TargetWeight> },
     /// The bot's own instructions. Any entry in `lookup_tables` selects a version 0 message.
     Instructions { instructions: Vec<Instruction>, lookup_tables: Vec<Address> },
-    /// A call of a registered [`Strategy`](crate::Strategy). Addresses belong in `addresses` rather than in
+    /// A call of a registered `Strategy`. Addresses belong in `addresses` rather than in
     /// `parameters`, because links between executors compress recurring addresses.
     Custom { strategy: String, version: u16, addresses: Vec<Address>, parameters: Bytes },
 }

@@ -14,7 +14,7 @@ use serde::Serialize;
 pub use status::ClusterStatus;
 pub use stop::StopReport;
 
-use crate::ExecutorClient;
+use quorate_client::ExecutorClient;
 
 /// It covers a TLS handshake and a call over the longest link.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);

@@ -6,7 +6,7 @@ use quorate_api::proto::ExecutorStatus;
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
-use crate::ExecutorClient;
+use quorate_client::ExecutorClient;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ClusterStatus {
