@@ -13,6 +13,8 @@ pub struct Call {
     /// `None` is a ping.
     #[prost(oneof = "Operation", tags = "3, 4, 5")]
     pub operation: Option<Operation>,
+    #[prost(uint64, optional, tag = "6")]
+    pub default_pin_slot: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Oneof)]

@@ -14,6 +14,8 @@ pub const MAX_TRIGGER_LEAD_MS: u64 = 1_000;
 pub const MIN_TRIGGERED_AT_MS: u64 = 1_000_000_000_000;
 /// How far a pin may lead the cluster's newest slot.
 pub const MAX_PIN_LEAD_SLOTS: u64 = 16;
+/// How far a call's `default_pin_slot` may trail the executor's pin before the executor replaces it.
+pub const MAX_DEFAULT_PIN_LAG_SLOTS: u64 = 2;
 
 pub const MAX_JSON_BODY_BYTES: usize = 64 << 10;
 /// The limit of one encoded `quorate.v1.Intent`.

@@ -186,6 +186,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         is_ready: true,
         has_quorum: true,
         is_stopped: false,
+        certificate_delay_us: 0,
     };
     let (state, (batches, receiver)) = (watch::Sender::new(state), mpsc::sync_channel(1 << 16));
     let timings = Arc::new(Timings::default());

@@ -58,6 +58,8 @@ pub struct EngineState {
     /// This executor and its unsuspected peers form a quorum.
     pub has_quorum: bool,
     pub is_stopped: bool,
+    /// The measured time from taking a request to its first certificate, at any executor. 0 if unknown.
+    pub certificate_delay_us: u64,
 }
 
 /// A client's call that waits for replies.

@@ -14,14 +14,26 @@ const GROUP_COUNT: usize = 32;
 /// many streams at a time; see `journal/gateway.md`. A change of health reaches all at once.
 const STREAMS_PER_STEP: usize = 24;
 const STEP_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_DELAY_RISE_US: u64 = 10_000;
 
 pub(crate) struct StatePublisher {
     groups: [watch::Sender<ServerState>; GROUP_COUNT],
     subscription_count: AtomicUsize,
 }
 
-fn convert_state(&EngineState { pin_slot, is_ready, has_quorum, is_stopped, .. }: &EngineState) -> ServerState {
-    ServerState { pin_slot, is_ready, has_quorum, is_stopped }
+pub(crate) fn convert_state(state: &EngineState) -> ServerState {
+    let &EngineState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us, .. } = state;
+    ServerState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us }
+}
+
+fn has_equal_health(state: ServerState, previous: ServerState) -> bool {
+    state == ServerState { pin_slot: state.pin_slot, certificate_delay_us: state.certificate_delay_us, ..previous }
+}
+
+/// Any other change of the certificate delay reaches a client with its next reply or the next pin.
+fn has_delay_risen_steeply(state: ServerState, previous: ServerState) -> bool {
+    let previous_us = previous.certificate_delay_us;
+    state.certificate_delay_us >= previous_us + (previous_us / 2).max(MIN_DELAY_RISE_US)
 }
 
 impl StatePublisher {
@@ -41,12 +53,15 @@ impl StatePublisher {
             for group in &self.groups {
                 let state = convert_state(&engine_state.borrow());
                 let previous = *group.borrow();
-                if state == previous {
+                if has_equal_health(state, previous)
+                    && state.pin_slot == previous.pin_slot
+                    && !has_delay_risen_steeply(state, previous)
+                {
                     continue;
                 }
                 group.send_replace(state);
                 stream_count += group.receiver_count();
-                if stream_count >= STREAMS_PER_STEP && state == (ServerState { pin_slot: state.pin_slot, ..previous }) {
+                if stream_count >= STREAMS_PER_STEP && has_equal_health(state, previous) {
                     stream_count = 0;
                     tokio::time::sleep(STEP_INTERVAL).await;
                 }

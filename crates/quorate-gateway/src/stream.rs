@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use futures::{Stream, StreamExt};
-use quorate_api::limits::MAX_BATCH_CALL_COUNT;
+use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_DEFAULT_PIN_LAG_SLOTS};
 use quorate_api::proto::{CallBatch, Hello, Reply, ReplyBatch, ServerState, reply};
 use quorate_api::{ApiError, Call, ErrorCode, Intent, IntentStatus, Operation};
 use quorate_config::{Scope, TokenHash};
@@ -18,6 +18,7 @@ use tokio_stream::wrappers::WatchStream;
 use tonic::{Status, Streaming};
 
 use crate::calls::{CallEvent, CallTable, IdOperation};
+use crate::server_state::convert_state;
 use crate::service::Service;
 use crate::tokens::Caller;
 
@@ -26,7 +27,9 @@ pub(crate) struct IntentStream {
     token_hash: TokenHash,
     /// `None` once the client has ended its side.
     inbound: Option<Streaming<CallBatch>>,
+    /// Signals a change that the client must get without waiting for a reply.
     states: WatchStream<ServerState>,
+    sent_state: ServerState,
     calls: CallTable,
     output: ReplyBatch,
     /// Ends the stream once the calls before it have their replies.
@@ -39,16 +42,17 @@ impl IntentStream {
             executor_index: service.settings.executor_index as u32,
             executor_names: service.settings.executor_names.clone(),
         };
-        let mut states = service.server_state.subscribe();
-        let state = *states.borrow_and_update();
+        let states = service.server_state.subscribe();
+        let (state, time_ms) = (convert_state(&service.get_engine_state()), Some(service.engine.get_time_ms()));
         service.metrics.stream_count.inc();
         Self {
             service,
             token_hash: caller.record.sha256,
             inbound: Some(inbound),
             states: WatchStream::from_changes(states),
+            sent_state: state,
             calls: CallTable::new(caller.usage.clone()),
-            output: ReplyBatch { hello: Some(hello), state: Some(state), ..Default::default() },
+            output: ReplyBatch { hello: Some(hello), state: Some(state), time_ms, ..Default::default() },
             failure: None,
         }
     }
@@ -78,17 +82,31 @@ impl IntentStream {
             return Err(ErrorCode::RequestTooLarge.with_message(message));
         }
         let Self { service, calls, output, .. } = self;
-        let caller = service.tokens.find_caller(&self.token_hash)?;
+        let caller = match service.tokens.find_caller(&self.token_hash) {
+            Ok(caller) => caller,
+            Err(error) => {
+                let operations = batch.iter().filter(|call| call.operation.is_some());
+                output.replies.extend(operations.map(|call| create_reply(service, call.tag, Err(error.clone()))));
+                self.failure = Some(error.into());
+                return Ok(());
+            }
+        };
         let (admission, now) = (service.prepare_admission(), Instant::now());
-        for Call { tag, wait_ms, operation } in batch {
+        for Call { tag, wait_ms, operation, default_pin_slot } in batch {
             let result = match operation {
                 None => {
                     output.acknowledged_tags.push(tag);
+                    output.time_ms = Some(service.engine.get_time_ms());
                     continue;
                 }
-                Some(Operation::Submit(bytes)) => caller
-                    .authorize(Scope::Submit, now)
-                    .and_then(|()| calls.stage_intent(&admission, tag, &Intent::decode(bytes)?, wait_ms)),
+                Some(Operation::Submit(bytes)) => caller.authorize(Scope::Submit, now).and_then(|()| {
+                    calls.stage_intent(
+                        &admission,
+                        tag,
+                        &apply_default_pin(Intent::decode(bytes)?, default_pin_slot, admission.state.pin_slot),
+                        wait_ms,
+                    )
+                }),
                 Some(Operation::GetIntentId(intent_id)) => caller.authorize(Scope::Read, now).and_then(|()| {
                     calls.start_id_call(service, &admission, IdOperation::Get, tag, &intent_id, wait_ms)
                 }),
@@ -102,6 +120,13 @@ impl IntentStream {
         }
         Ok(())
     }
+}
+
+/// Without a `pinned_slot`, the intent gets the slot of its id or else `pin_slot`.
+fn apply_default_pin(intent: Intent, default_pin_slot: Option<u64>, pin_slot: u64) -> Intent {
+    let is_usable = |slot: &u64| pin_slot.saturating_sub(*slot) <= MAX_DEFAULT_PIN_LAG_SLOTS;
+    let default_pin_slot = default_pin_slot.filter(|slot| is_usable(slot) && !intent.intent_id.starts_with('@'));
+    Intent { pinned_slot: intent.pinned_slot.or(default_pin_slot), ..intent }
 }
 
 fn create_reply(service: &Service, tag: u64, result: Result<IntentStatus, ApiError>) -> Reply {
@@ -121,8 +146,9 @@ impl Stream for IntentStream {
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let stream = self.get_mut();
         // Before the calls, which may use up the budget that this poll needs.
-        while let Poll::Ready(Some(state)) = stream.states.poll_next_unpin(context) {
-            stream.output.state = Some(state);
+        let mut has_state_changed = false;
+        while let Poll::Ready(Some(_)) = stream.states.poll_next_unpin(context) {
+            has_state_changed = true;
         }
         if let Poll::Ready(Err(status)) = stream.read_calls(context) {
             (stream.inbound, stream.failure) = (None, Some(status));
@@ -133,9 +159,16 @@ impl Stream for IntentStream {
             CallEvent::Acknowledged => output.acknowledged_tags.push(tag),
             CallEvent::Finished(result) => output.replies.push(create_reply(service, tag, result)),
         });
-        if !output.acknowledged_tags.is_empty() || !output.replies.is_empty() || output.state.is_some() {
+        let has_replies = !output.acknowledged_tags.is_empty() || !output.replies.is_empty();
+        if has_replies || has_state_changed {
+            let state = convert_state(&service.get_engine_state());
+            if std::mem::replace(&mut stream.sent_state, state) != state {
+                output.state = Some(state);
+            }
+        }
+        if has_replies || output.state.is_some() {
             Poll::Ready(Some(Ok(std::mem::take(output))))
-        } else if stream.inbound.is_none() && stream.calls.is_empty() {
+        } else if (stream.inbound.is_none() || stream.failure.is_some()) && stream.calls.is_empty() {
             Poll::Ready(stream.failure.take().map(Err))
         } else {
             Poll::Pending

@@ -220,7 +220,7 @@ impl Router {
         let Some(link) = &mut self.links[index] else { return Vec::new() };
         let mut batch = Vec::with_capacity(link.outbox.len().min(MAX_BATCH_CALL_COUNT));
         if link.take_ping(now) {
-            batch.push(Call { tag: PING_TAG, wait_ms: None, operation: None });
+            batch.push(Call { tag: PING_TAG, wait_ms: None, default_pin_slot: None, operation: None });
         }
         // The margin holds one more intent and the framing of a full batch.
         let mut free_bytes = MAX_MESSAGE_BYTES - 2 * MAX_INTENT_BYTES;
@@ -233,7 +233,12 @@ impl Router {
             if call.is_intent() {
                 link.acknowledgement_queue.push_back((tag, now));
             }
-            let call = Call { tag, wait_ms: call.call.wait_ms, operation: Some(call.call.operation.clone()) };
+            let call = Call {
+                tag,
+                wait_ms: call.call.wait_ms,
+                default_pin_slot: None,
+                operation: Some(call.call.operation.clone()),
+            };
             free_bytes = free_bytes.saturating_sub(prost::Message::encoded_len(&call));
             batch.push(call);
         }

@@ -251,6 +251,7 @@ impl Network {
             is_ready: shared.is_ready.load(Ordering::Acquire),
             has_quorum: shared.cluster.find_quorum_delay_us(view.inactive | unreached).is_some(),
             is_stopped: shared.is_stopped(),
+            certificate_delay_us: 0,
         };
         shared.engine_state.send_if_modified(|published| std::mem::replace(published, state) != state);
     }

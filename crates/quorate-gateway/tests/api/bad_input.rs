@@ -109,7 +109,12 @@ async fn malformed_bodies_and_urls_are_rejected() {
 #[tokio::test]
 async fn oversized_batches_end_the_stream() {
     let fixture = Fixture::start();
-    let large_call = Call { tag: 1, wait_ms: None, operation: Some(Operation::Submit(vec![0; 300_000].into())) };
+    let large_call = Call {
+        tag: 1,
+        wait_ms: None,
+        default_pin_slot: None,
+        operation: Some(Operation::Submit(vec![0; 300_000].into())),
+    };
     for calls in [vec![create_call(1, &create_intent("a")); MAX_BATCH_CALL_COUNT + 1], vec![large_call]] {
         let result = OpenStream::open(&fixture, &fixture.token).await.finish_with(calls).await;
         assert_eq!(result.unwrap_err().code(), Code::OutOfRange);

@@ -19,7 +19,12 @@ pub struct OpenStream {
 }
 
 pub fn create_call(tag: u64, intent: &Intent) -> Call {
-    Call { tag, wait_ms: None, operation: Some(Operation::Submit(intent.to_proto().encode_to_vec().into())) }
+    Call {
+        tag,
+        wait_ms: None,
+        default_pin_slot: None,
+        operation: Some(Operation::Submit(intent.to_proto().encode_to_vec().into())),
+    }
 }
 
 impl OpenStream {
@@ -30,9 +35,13 @@ impl OpenStream {
         Self { sender, first_batch: replies.message().await.unwrap().unwrap(), replies }
     }
 
+    pub fn send_calls(&self, calls: Vec<Call>) {
+        self.sender.unbounded_send(CallBatch { calls }).unwrap();
+    }
+
     /// Sends `calls` and ends the stream. Returns the acknowledged tags, and the replies' codes in the order of tags.
     pub async fn finish_with(mut self, calls: Vec<Call>) -> Result<(Vec<u64>, Vec<String>), tonic::Status> {
-        self.sender.unbounded_send(CallBatch { calls }).unwrap();
+        self.send_calls(calls);
         self.sender.close_channel();
         let mut merged = ReplyBatch::default();
         while let Some(batch) = self.replies.message().await? {
@@ -56,13 +65,27 @@ async fn stream_replies_to_each_call_of_a_batch() {
     let fixture = Fixture::start();
     let stream = OpenStream::open(&fixture, &fixture.token).await;
     assert_eq!(stream.first_batch.hello.as_ref().unwrap().executor_names.len(), 3);
-    let read =
-        |tag, intent_id: &str| Call { tag, wait_ms: None, operation: Some(Operation::GetIntentId(intent_id.into())) };
+    let read = |tag, intent_id: &str| Call {
+        tag,
+        wait_ms: None,
+        default_pin_slot: None,
+        operation: Some(Operation::GetIntentId(intent_id.into())),
+    };
     let calls = vec![
-        Call { tag: 0, wait_ms: None, operation: None },
+        Call { tag: 0, wait_ms: None, default_pin_slot: None, operation: None },
         create_call(1, &create_intent("a")),
-        Call { tag: 2, wait_ms: None, operation: Some(Operation::Submit(vec![0xff; 9].into())) },
-        Call { tag: 3, wait_ms: None, operation: Some(Operation::Submit(vec![0; 20_000].into())) },
+        Call {
+            tag: 2,
+            wait_ms: None,
+            default_pin_slot: None,
+            operation: Some(Operation::Submit(vec![0xff; 9].into())),
+        },
+        Call {
+            tag: 3,
+            wait_ms: None,
+            default_pin_slot: None,
+            operation: Some(Operation::Submit(vec![0; 20_000].into())),
+        },
         Call { wait_ms: Some(60_001), ..create_call(4, &create_intent("b")) },
         read(5, "a"),
         read(6, "b"),
@@ -80,8 +103,32 @@ async fn stream_reports_each_change_of_state() {
     let mut stream = OpenStream::open(&fixture, &fixture.token).await;
     assert_eq!(stream.first_batch.state.unwrap().pin_slot, READY.pin_slot);
     fixture.engine.state.send_replace(EngineState { pin_slot: 1_001, has_quorum: false, ..READY });
-    let expected = proto::ServerState { pin_slot: 1_001, is_ready: true, has_quorum: false, is_stopped: false };
+    let expected = proto::ServerState { pin_slot: 1_001, is_ready: true, ..Default::default() };
     assert_eq!(stream.replies.message().await.unwrap().unwrap().state, Some(expected));
+}
+
+#[tokio::test]
+async fn stream_reports_a_steep_rise_of_the_certificate_delay_at_once_and_any_change_with_a_reply() {
+    let fixture = Fixture::start();
+    let mut stream = OpenStream::open(&fixture, &fixture.token).await;
+    fixture.engine.state.send_replace(EngineState { certificate_delay_us: 80_000, ..READY });
+    assert_eq!(stream.replies.message().await.unwrap().unwrap().state.unwrap().certificate_delay_us, 80_000);
+    fixture.engine.state.send_replace(EngineState { certificate_delay_us: 70_000, ..READY });
+    stream.send_calls(vec![Call::default()]);
+    let batch = stream.replies.message().await.unwrap().unwrap();
+    assert_eq!((batch.acknowledged_tags, batch.state.unwrap().certificate_delay_us), (vec![0], 70_000));
+    assert!(batch.time_ms >= stream.first_batch.time_ms && stream.first_batch.time_ms.is_some());
+}
+
+#[tokio::test]
+async fn default_pin_is_replaced_if_it_is_stale_and_never_overrides_a_named_slot() {
+    let fixture = Fixture::start();
+    let named = Intent { pinned_slot: Some(900), ..create_intent("named") };
+    let cases = [(create_intent("a"), 998), (create_intent("b"), 997), (named, 999), (create_intent("@901:c"), 999)];
+    let calls = cases.iter().map(|(intent, slot)| Call { default_pin_slot: Some(*slot), ..create_call(1, intent) });
+    OpenStream::open(&fixture, &fixture.token).await.finish_with(calls.collect()).await.unwrap();
+    let pins: Vec<_> = fixture.engine.list_requests().iter().map(|request| request.pinned_slot).collect();
+    assert_eq!(pins, [998, 1_000, 900, 901]);
 }
 
 #[tokio::test]
@@ -92,11 +139,14 @@ async fn stream_checks_the_scope_of_each_call_and_ends_on_revocation() {
     let (_, codes) = OpenStream::open(&fixture, &token).await.finish_with(calls.clone()).await.unwrap();
     assert_eq!(codes, ["missing_scope"]);
 
-    let stream = OpenStream::open(&fixture, &fixture.token).await;
+    let mut stream = OpenStream::open(&fixture, &fixture.token).await;
     fixture.tokens.records.remove(0);
     fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
-    assert_eq!(stream.finish_with(calls).await.unwrap_err().code(), Code::Unauthenticated);
+    stream.send_calls(calls);
+    let reply = stream.replies.message().await.unwrap().unwrap().replies.remove(0);
+    assert!(matches!(reply.result, Some(proto::reply::Result::Error(error)) if error.code == "unauthenticated"));
+    assert_eq!(stream.replies.message().await.unwrap_err().code(), Code::Unauthenticated);
     assert_eq!(fixture.engine.list_requests(), []);
 }
 
@@ -140,7 +190,12 @@ async fn settlement_needs_the_submit_scope_and_starts_nothing() {
         let request = proto::SettleIntentRequest { intent_id: "a/b".into(), wait_ms: None };
         let result = fixture.connect_grpc().await.settle_intent(add_token(token, request)).await;
         assert_eq!(result.map_or_else(|status| ApiError::from(status).http_status, |_| 200), expected_status);
-        let call = Call { tag: 1, wait_ms: None, operation: Some(Operation::SettleIntentId("a/b".into())) };
+        let call = Call {
+            tag: 1,
+            wait_ms: None,
+            default_pin_slot: None,
+            operation: Some(Operation::SettleIntentId("a/b".into())),
+        };
         assert_eq!(OpenStream::open(&fixture, token).await.finish_with(vec![call]).await.unwrap().1, [expected_code]);
     }
     assert_eq!(fixture.engine.list_requests(), []);
@@ -164,7 +219,7 @@ fn call_matches_its_proto_definition() {
         let message = protox::prost_reflect::DynamicMessage::parse_text_format(descriptor.clone(), &text).unwrap();
         assert_eq!(
             message.encode_to_vec(),
-            Call { tag: 7, wait_ms: Some(9), operation: Some(operation) }.encode_to_vec()
+            Call { tag: 7, wait_ms: Some(9), default_pin_slot: None, operation: Some(operation) }.encode_to_vec()
         );
     }
 }

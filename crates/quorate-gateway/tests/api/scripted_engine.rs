@@ -20,6 +20,7 @@ pub const READY: EngineState = EngineState {
     is_ready: true,
     has_quorum: true,
     is_stopped: false,
+    certificate_delay_us: 0,
 };
 
 #[derive(Clone, Copy, Default)]

@@ -6,7 +6,8 @@ use quorate_types::Signature;
 
 use crate::router::*;
 
-pub const READY: ServerState = ServerState { pin_slot: 100, is_ready: true, has_quorum: true, is_stopped: false };
+pub const READY: ServerState =
+    ServerState { pin_slot: 100, is_ready: true, has_quorum: true, is_stopped: false, certificate_delay_us: 0 };
 const REGIONS: [&str; 5] = ["us", "us", "eu", "eu", "ap"];
 pub const ROUND_TRIPS_FROM_US: [u64; 5] = [500, 500, 80_000, 80_000, 150_000];
 pub const ROUND_TRIPS_FROM_AP: [u64; 5] = [150_000, 150_000, 230_000, 230_000, 500];

@@ -15,30 +15,34 @@ class CallBatch(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id")
+    __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id", "default_pin_slot")
     TAG_FIELD_NUMBER: _ClassVar[int]
     WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     SUBMIT_FIELD_NUMBER: _ClassVar[int]
     GET_INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     SETTLE_INTENT_ID_FIELD_NUMBER: _ClassVar[int]
+    DEFAULT_PIN_SLOT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     wait_ms: int
     submit: _intent_pb2.Intent
     get_intent_id: str
     settle_intent_id: str
-    def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ...) -> None: ...
+    default_pin_slot: int
+    def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ..., default_pin_slot: _Optional[int] = ...) -> None: ...
 
 class ReplyBatch(_message.Message):
-    __slots__ = ("acknowledged_tags", "replies", "state", "hello")
+    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms")
     ACKNOWLEDGED_TAGS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
+    TIME_MS_FIELD_NUMBER: _ClassVar[int]
     acknowledged_tags: _containers.RepeatedScalarFieldContainer[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     state: ServerState
     hello: Hello
-    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ...) -> None: ...
+    time_ms: int
+    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("tag", "answer", "error")
@@ -51,16 +55,18 @@ class Reply(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., answer: _Optional[_Union[_intent_pb2.IntentAnswer, _Mapping]] = ..., error: _Optional[_Union[_intent_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class ServerState(_message.Message):
-    __slots__ = ("pin_slot", "is_ready", "has_quorum", "is_stopped")
+    __slots__ = ("pin_slot", "is_ready", "has_quorum", "is_stopped", "certificate_delay_us")
     PIN_SLOT_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     HAS_QUORUM_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
+    CERTIFICATE_DELAY_US_FIELD_NUMBER: _ClassVar[int]
     pin_slot: int
     is_ready: bool
     has_quorum: bool
     is_stopped: bool
-    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., is_stopped: _Optional[bool] = ...) -> None: ...
+    certificate_delay_us: int
+    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., certificate_delay_us: _Optional[int] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("executor_index", "executor_names")

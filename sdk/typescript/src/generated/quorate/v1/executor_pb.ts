@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/executor.proto.
  */
 export const file_quorate_v1_executor: GenFile = /*@__PURE__*/
-  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCKdAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIAEILCglvcGVyYXRpb25CCgoIX3dhaXRfbXMilQEKClJlcGx5QmF0Y2gSGQoRYWNrbm93bGVkZ2VkX3RhZ3MYASADKAQSIgoHcmVwbGllcxgCIAMoCzIRLnF1b3JhdGUudjEuUmVwbHkSJgoFc3RhdGUYAyABKAsyFy5xdW9yYXRlLnYxLlNlcnZlclN0YXRlEiAKBWhlbGxvGAQgASgLMhEucXVvcmF0ZS52MS5IZWxsbyJuCgVSZXBseRILCgN0YWcYASABKAQSKgoGYW5zd2VyGAIgASgLMhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXJIABIiCgVlcnJvchgDIAEoCzIRLnF1b3JhdGUudjEuRXJyb3JIAEIICgZyZXN1bHQiWQoLU2VydmVyU3RhdGUSEAoIcGluX3Nsb3QYASABKAQSEAoIaXNfcmVhZHkYAiABKAgSEgoKaGFzX3F1b3J1bRgDIAEoCBISCgppc19zdG9wcGVkGAQgASgIIjcKBUhlbGxvEhYKDmV4ZWN1dG9yX2luZGV4GAEgASgNEhYKDmV4ZWN1dG9yX25hbWVzGAIgAygJIlsKE1N1Ym1pdEludGVudFJlcXVlc3QSIgoGaW50ZW50GAEgASgLMhIucXVvcmF0ZS52MS5JbnRlbnQSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkoKE1NldHRsZUludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyJHChBHZXRJbnRlbnRSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCRIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiKQoURXhwbGFpbkludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJIjcKFVN0cmVhbU91dGNvbWVzUmVxdWVzdBITCgZjdXJzb3IYASABKAlIAIgBAUIJCgdfY3Vyc29yIhIKEEdldFN0YXR1c1JlcXVlc3QiJwoRU2V0U3RvcHBlZFJlcXVlc3QSEgoKaXNfc3RvcHBlZBgBIAEoCDLQBAoIRXhlY3V0b3ISQgoNU3RyZWFtSW50ZW50cxIVLnF1b3JhdGUudjEuQ2FsbEJhdGNoGhYucXVvcmF0ZS52MS5SZXBseUJhdGNoKAEwARJJCgxTdWJtaXRJbnRlbnQSHy5xdW9yYXRlLnYxLlN1Ym1pdEludGVudFJlcXVlc3QaGC5xdW9yYXRlLnYxLkludGVudEFuc3dlchJJCgxTZXR0bGVJbnRlbnQSHy5xdW9yYXRlLnYxLlNldHRsZUludGVudFJlcXVlc3QaGC5xdW9yYXRlLnYxLkludGVudEFuc3dlchJDCglHZXRJbnRlbnQSHC5xdW9yYXRlLnYxLkdldEludGVudFJlcXVlc3QaGC5xdW9yYXRlLnYxLkludGVudEFuc3dlchJKCg1FeHBsYWluSW50ZW50EiAucXVvcmF0ZS52MS5FeHBsYWluSW50ZW50UmVxdWVzdBoXLnF1b3JhdGUudjEuRXhwbGFuYXRpb24STgoOU3RyZWFtT3V0Y29tZXMSIS5xdW9yYXRlLnYxLlN0cmVhbU91dGNvbWVzUmVxdWVzdBoXLnF1b3JhdGUudjEuT3V0Y29tZVBhZ2UwARJFCglHZXRTdGF0dXMSHC5xdW9yYXRlLnYxLkdldFN0YXR1c1JlcXVlc3QaGi5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzEkIKClNldFN0b3BwZWQSHS5xdW9yYXRlLnYxLlNldFN0b3BwZWRSZXF1ZXN0GhUucXVvcmF0ZS52MS5TdG9wU3RhdGViBnByb3RvMw", [file_quorate_v1_intent, file_quorate_v1_status]);
+  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCLRAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIABIdChBkZWZhdWx0X3Bpbl9zbG90GAYgASgESAKIAQFCCwoJb3BlcmF0aW9uQgoKCF93YWl0X21zQhMKEV9kZWZhdWx0X3Bpbl9zbG90IrcBCgpSZXBseUJhdGNoEhkKEWFja25vd2xlZGdlZF90YWdzGAEgAygEEiIKB3JlcGxpZXMYAiADKAsyES5xdW9yYXRlLnYxLlJlcGx5EiYKBXN0YXRlGAMgASgLMhcucXVvcmF0ZS52MS5TZXJ2ZXJTdGF0ZRIgCgVoZWxsbxgEIAEoCzIRLnF1b3JhdGUudjEuSGVsbG8SFAoHdGltZV9tcxgFIAEoBEgAiAEBQgoKCF90aW1lX21zIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJ3CgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiSgoTU2V0dGxlSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkcKEEdldEludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyIpChRFeHBsYWluSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkiNwoVU3RyZWFtT3V0Y29tZXNSZXF1ZXN0EhMKBmN1cnNvchgBIAEoCUgAiAEBQgkKB19jdXJzb3IiEgoQR2V0U3RhdHVzUmVxdWVzdCInChFTZXRTdG9wcGVkUmVxdWVzdBISCgppc19zdG9wcGVkGAEgASgIMtAECghFeGVjdXRvchJCCg1TdHJlYW1JbnRlbnRzEhUucXVvcmF0ZS52MS5DYWxsQmF0Y2gaFi5xdW9yYXRlLnYxLlJlcGx5QmF0Y2goATABEkkKDFN1Ym1pdEludGVudBIfLnF1b3JhdGUudjEuU3VibWl0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkkKDFNldHRsZUludGVudBIfLnF1b3JhdGUudjEuU2V0dGxlSW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkMKCUdldEludGVudBIcLnF1b3JhdGUudjEuR2V0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkoKDUV4cGxhaW5JbnRlbnQSIC5xdW9yYXRlLnYxLkV4cGxhaW5JbnRlbnRSZXF1ZXN0GhcucXVvcmF0ZS52MS5FeHBsYW5hdGlvbhJOCg5TdHJlYW1PdXRjb21lcxIhLnF1b3JhdGUudjEuU3RyZWFtT3V0Y29tZXNSZXF1ZXN0GhcucXVvcmF0ZS52MS5PdXRjb21lUGFnZTABEkUKCUdldFN0YXR1cxIcLnF1b3JhdGUudjEuR2V0U3RhdHVzUmVxdWVzdBoaLnF1b3JhdGUudjEuRXhlY3V0b3JTdGF0dXMSQgoKU2V0U3RvcHBlZBIdLnF1b3JhdGUudjEuU2V0U3RvcHBlZFJlcXVlc3QaFS5xdW9yYXRlLnYxLlN0b3BTdGF0ZWIGcHJvdG8z", [file_quorate_v1_intent, file_quorate_v1_status]);
 
 /**
  * At most 1,024 calls and 256 KiB.
@@ -86,6 +86,14 @@ export type Call = Message<"quorate.v1.Call"> & {
     value: string;
     case: "settleIntentId";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * The ServerState.pin_slot that the client last received. It pins an intent that names no slot, so that the copies
+   * at several executors are one request. An executor whose own pin_slot is more than 2 slots newer uses that instead.
+   *
+   * @generated from field: optional uint64 default_pin_slot = 6;
+   */
+  defaultPinSlot?: bigint;
 };
 
 /**
@@ -126,6 +134,13 @@ export type ReplyBatch = Message<"quorate.v1.ReplyBatch"> & {
    * @generated from field: quorate.v1.Hello hello = 4;
    */
   hello?: Hello;
+
+  /**
+   * Unix time on the cluster's clock. Present in the first batch, and in each batch that acknowledges a ping.
+   *
+   * @generated from field: optional uint64 time_ms = 5;
+   */
+  timeMs?: bigint;
 };
 
 /**
@@ -196,6 +211,13 @@ export type ServerState = Message<"quorate.v1.ServerState"> & {
    * @generated from field: bool is_stopped = 4;
    */
   isStopped: boolean;
+
+  /**
+   * The measured time from this executor's taking an intent to its first certificate, at any executor. 0 if unknown.
+   *
+   * @generated from field: uint64 certificate_delay_us = 5;
+   */
+  certificateDelayUs: bigint;
 };
 
 /**
@@ -366,7 +388,8 @@ export const SetStoppedRequestSchema: GenMessage<SetStoppedRequest> = /*@__PURE_
  */
 export const Executor: GenService<{
   /**
-   * Carries any number of concurrent calls. The first response has `hello` and `state`.
+   * Carries any number of concurrent calls. The first response has `hello` and `state`. If the stream ends with an
+   * error code, the calls that have no reply had no effect.
    *
    * @generated from rpc quorate.v1.Executor.StreamIntents
    */
