@@ -3,6 +3,7 @@
 //! `docs/api.md` is the manual.
 
 mod call;
+pub mod config;
 mod error;
 mod intent;
 mod intent_id;

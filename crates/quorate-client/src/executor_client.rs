@@ -3,13 +3,13 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use quorate_api::config::Endpoint;
 use quorate_api::limits::HTTP2_WINDOW_BYTES;
 use quorate_api::proto::{
     ExecutorStatus, ExplainIntentRequest, Explanation, GetStatusRequest, OutcomePage, SetStoppedRequest, StopState,
     StreamOutcomesRequest, executor_client,
 };
 use quorate_api::{ApiError, ErrorCode};
-use quorate_config::Endpoint;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;

@@ -24,7 +24,7 @@ mod router;
 pub use client::{Client, FireOptions, Fired};
 pub use executor_client::{ExecutorClient, OutcomeSubscription};
 pub use options::ClientOptions;
+pub use quorate_api::config::{Endpoint, Token};
 pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, proto};
-pub use quorate_config::{Endpoint, Token};
 pub use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
 pub use results::{ClientError, FinalAnswer, Observer, Statistics};

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_config::{ClientConfig, ConfigError, Endpoint, Token};
+use quorate_api::config::{ClientConfig, ConfigError, Endpoint, Token};
 
 use crate::results::Observer;
 

@@ -56,10 +56,8 @@ pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'stati
     certificates.ok_or_else(|| ConfigError::from_message("expected certificates in PEM format")).with_path(path)
 }
 
-impl From<rcgen::Error> for ConfigError {
-    fn from(error: rcgen::Error) -> Self {
-        Self::from_message(format_args!("certificate generation failed: {error}"))
-    }
+fn convert_error(error: rcgen::Error) -> ConfigError {
+    ConfigError::from_message(format_args!("certificate generation failed: {error}"))
 }
 
 pub(crate) struct IssuedCertificate {
@@ -77,11 +75,14 @@ pub(crate) struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate(cluster_id: ClusterId) -> Result<Self, ConfigError> {
-        Ok(Self::new(cluster_id, KeyPair::generate()?))
+        Ok(Self::new(cluster_id, KeyPair::generate().map_err(convert_error)?))
     }
 
     pub fn load(cluster_id: ClusterId, key_path: &Path) -> Result<Self, ConfigError> {
-        Ok(Self::new(cluster_id, KeyPair::from_pem(&read_secret_text(key_path)?).with_path(key_path)?))
+        Ok(Self::new(
+            cluster_id,
+            KeyPair::from_pem(&read_secret_text(key_path)?).map_err(convert_error).with_path(key_path)?,
+        ))
     }
 
     fn new(cluster_id: ClusterId, key: KeyPair) -> Self {
@@ -97,19 +98,21 @@ impl CertificateAuthority {
     }
 
     pub fn create_certificate_pem(&self) -> Result<String, ConfigError> {
-        Ok(self.parameters.self_signed(&self.key)?.pem())
+        Ok(self.parameters.self_signed(&self.key).map_err(convert_error)?.pem())
     }
 
     /// Issues the certificate that `executor_name` presents to peers, and to bots that connect to one of `hosts`.
     pub fn issue_certificate(&self, executor_name: &str, hosts: &[String]) -> Result<IssuedCertificate, ConfigError> {
-        let mut parameters = CertificateParams::new([hosts, &[TlsIdentity::PEER_SERVER_NAME.to_owned()]].concat())?;
+        let mut parameters = CertificateParams::new([hosts, &[TlsIdentity::PEER_SERVER_NAME.to_owned()]].concat())
+            .map_err(convert_error)?;
         parameters.distinguished_name.push(DnType::CommonName, executor_name);
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
-        let certificate = parameters.signed_by(&key, &Issuer::from_params(&self.parameters, &self.key))?;
+        let key = KeyPair::generate().map_err(convert_error)?;
+        let certificate =
+            parameters.signed_by(&key, &Issuer::from_params(&self.parameters, &self.key)).map_err(convert_error)?;
         let hash = CertificateHash::from_certificate(certificate.der());
         Ok(IssuedCertificate { certificate_pem: certificate.pem(), key_pem: key.serialize_pem(), hash })
     }

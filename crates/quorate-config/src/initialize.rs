@@ -10,7 +10,7 @@ use crate::client_config::{ClientConfig, Endpoint, parse_api_host};
 use crate::error::{ConfigError, check_value};
 use crate::executor_config::{ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, LedgerAddresses, Member};
 use crate::fee_payers::FeePayerEntry;
-use crate::files::{FORMAT_VERSION, get_directory, write_text};
+use crate::files::{FORMAT_VERSION, get_directory, write_text, write_toml};
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey, generate_secret_bytes};
 use crate::layout::{CA_FILE, ClusterLayout};
 use crate::settings::Settings;
@@ -112,7 +112,8 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     write_text(&layout.get_ca_key_path(), &authority.to_key_pem())?;
     write_text(&layout.get_ca_certificate_path(), &ca_pem)?;
     for (config, secrets) in configs.iter().zip(&secrets) {
-        DataDirectory::format(&layout.get_data_directory(&config.name), cluster_id.0, config.get_own_index())?;
+        DataDirectory::format(&layout.get_data_directory(&config.name), cluster_id.0, config.get_own_index())
+            .map_err(ConfigError::from_message)?;
         secrets.save(config)?;
         write_text(&config.base_directory.join(&config.identity.ca_file), &ca_pem)?;
         for (keypair, entry) in plan.fee_payers.iter().zip(&config.fee_payers) {
@@ -196,7 +197,7 @@ pub(crate) fn write_client_directory(
         endpoints: build_endpoints(executor_config),
         base_directory: get_directory(path).to_owned(),
     };
-    token.save(&config.base_directory.join(&config.token_file))?;
+    write_text(&config.base_directory.join(&config.token_file), &format!("{}\n", token.expose_secret()))?;
     write_text(&config.base_directory.join(CA_FILE), ca_pem)?;
-    config.save(path)
+    write_toml(path, &config)
 }

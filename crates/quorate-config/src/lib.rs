@@ -4,9 +4,7 @@
 
 mod administration;
 mod certificates;
-mod client_config;
 mod cluster_file;
-mod error;
 mod executor_config;
 mod fee_payers;
 mod files;
@@ -27,10 +25,11 @@ pub use executor_config::{
     ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, LedgerAddresses, Member, TlsFiles,
 };
 pub use fee_payers::FeePayerEntry;
-pub use files::{parse_toml, read_secret_text, read_text};
+pub use files::{parse_toml, read_secret_text, read_text, write_toml};
 pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_cluster};
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
+use quorate_api::config::{client_config, error};
 pub use quorate_protocol::CollisionPolicy;
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet};

@@ -1,18 +1,14 @@
 //! API tokens. Executors store only their SHA-256.
 
-use std::fmt;
 use std::path::Path;
 
+pub use quorate_api::config::Token;
 use quorate_protocol::TokenId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::{ConfigError, WithPath, check_name, check_range, check_unique, check_value};
-use crate::files::{FORMAT_VERSION, check_version, parse_toml, read_secret_text, read_text, write_text, write_toml};
-use crate::keys::generate_secret_bytes;
-
-/// Lets a secret scanner recognize a token.
-pub(crate) const TOKEN_PREFIX: &str = "qrt_";
+use crate::files::{FORMAT_VERSION, check_version, parse_toml, read_text, write_toml};
 
 /// Scopes are independent: `admin` implies neither of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,49 +40,6 @@ impl std::str::FromStr for Scope {
     fn from_str(name: &str) -> Result<Self, ConfigError> {
         let scope = Self::ALL.into_iter().find(|scope| scope.to_name() == name);
         scope.ok_or_else(|| ConfigError::from_value("scope", name, "expected submit, read or admin"))
-    }
-}
-
-/// A bearer token whose `Debug` output omits the secret.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Token(String);
-
-impl Token {
-    /// Returns a token with 256 random bits, which is why a fast hash without salt suffices to store it.
-    pub fn generate() -> Self {
-        Self(format!("{TOKEN_PREFIX}{}", bs58::encode(generate_secret_bytes::<32>()).into_string()))
-    }
-
-    /// Ignores surrounding white space.
-    pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let text = text.trim();
-        if text.is_empty() || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(ConfigError::from_message("expected one token of printable ASCII characters without spaces"));
-        }
-        Ok(Self(text.to_owned()))
-    }
-
-    /// Reads a token file. Refuses one that other users can access.
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&read_secret_text(path)?).with_path(path)
-    }
-
-    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        write_text(path, &format!("{}\n", self.0))
-    }
-
-    pub fn expose_secret(&self) -> &str {
-        &self.0
-    }
-
-    pub fn to_hash(&self) -> TokenHash {
-        TokenHash::from_token(&self.0)
-    }
-}
-
-impl fmt::Debug for Token {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Token(..)")
     }
 }
 
@@ -171,7 +124,8 @@ impl TokenSet {
         let is_new = self.records.iter().all(|record| TokenId::from_name(&record.name) != TokenId::from_name(&name));
         check_value(is_new, "token.name", &name, "a token with this name exists, or one whose name has the same hash")?;
         let token = Token::generate();
-        let record = TokenRecord { name, sha256: token.to_hash(), scopes, max_requests_per_s };
+        let record =
+            TokenRecord { name, sha256: TokenHash::from_token(token.expose_secret()), scopes, max_requests_per_s };
         validate_record(&record)?;
         self.records.push(record);
         Ok(token)

@@ -1,7 +1,7 @@
 //! The values that every layer shares.
 
-mod execution;
 mod action;
+mod execution;
 mod executor_set;
 mod identifiers;
 mod intent_key;
@@ -11,8 +11,8 @@ mod request;
 mod transaction;
 mod validation_error;
 
-pub use execution::{Execution, ExecutionError};
 pub use action::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
+pub use execution::{Execution, ExecutionError};
 pub use executor_set::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 pub use identifiers::{FeePayerId, TokenId};
 pub use intent_key::{IntentKey, KeyPrefix};

@@ -6,6 +6,7 @@ use crate::client_config::ClientConfig;
 use crate::cluster_file::Machine;
 use crate::error::ConfigError;
 use crate::executor_config::Member;
+use crate::files::write_toml;
 use crate::initialize::ExecutorSecrets;
 
 impl ClusterDirectory {
@@ -59,7 +60,7 @@ impl ClusterDirectory {
             let mut config = ClientConfig::load(&path)?;
             let endpoints = config.endpoints.iter_mut().filter(|endpoint| endpoint.name == member.name);
             endpoints.for_each(|endpoint| endpoint.url = member.api_url.clone());
-            config.save(&path)?;
+            write_toml(&path, &config)?;
         }
         Ok(())
     }

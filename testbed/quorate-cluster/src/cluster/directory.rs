@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use quorate_config::{
     ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, Scope, TokenGrant, Topology, initialize_cluster,
+    write_toml,
 };
 
 use super::ClusterOptions;
@@ -136,13 +137,13 @@ impl ClusterDirectory {
         for (endpoint, executor) in config.endpoints.iter_mut().zip(&network.executors) {
             endpoint.url.clone_from(&executor.api_url);
         }
-        config.save(&self.get_client_config_path())?;
+        write_toml(&self.get_client_config_path(), &config)?;
         for (region, addresses) in topology.get_region_names().zip(&network.client_addresses) {
             config.region = Some(region.to_owned());
             for (endpoint, address) in config.endpoints.iter_mut().zip(addresses) {
                 endpoint.url = format!("http://{address}");
             }
-            config.save(&self.get_regional_client_config_path(region))?;
+            write_toml(&self.get_regional_client_config_path(region), &config)?;
         }
         Ok(())
     }

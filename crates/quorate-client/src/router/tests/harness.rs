@@ -1,7 +1,7 @@
 //! A router and five simulated executors on virtual time.
 
+use quorate_api::config::{Endpoint, Token};
 use quorate_api::proto::{Reply, ReplyBatch, reply};
-use quorate_config::{Endpoint, Token};
 use quorate_types::Signature;
 
 use crate::router::*;

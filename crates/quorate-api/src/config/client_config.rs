@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use http::Uri;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
-use crate::files::{check_version, get_directory, parse_toml, read_text, write_toml};
-use crate::tokens::Token;
+use super::error::{ConfigError, WithPath, check_range, check_unique, check_value};
+use super::files::{check_version, get_directory, parse_toml, read_text};
+use super::token::Token;
 
 /// One executor's API. gRPC and HTTP share the URL.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl ClientConfig {
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
         let config: Self = parse_toml(text)?;
         check_version(config.version)?;
-        check_range("number of endpoint entries", config.endpoints.len(), 1..=quorate_protocol::MAX_EXECUTOR_COUNT)?;
+        check_range("number of endpoint entries", config.endpoints.len(), 1..=quorate_types::MAX_EXECUTOR_COUNT)?;
         check_unique("endpoint.name", config.endpoints.iter().map(|endpoint| &endpoint.name))?;
         for endpoint in &config.endpoints {
             parse_api_host("endpoint.url", &endpoint.url)?;
@@ -51,10 +51,6 @@ impl ClientConfig {
             check_value(has_authority, "endpoint.url", &endpoint.url, "https needs ca_file")?;
         }
         Ok(config)
-    }
-
-    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        write_toml(path, self)
     }
 
     pub fn load_token(&self) -> Result<Token, ConfigError> {
@@ -68,7 +64,7 @@ impl ClientConfig {
 }
 
 /// Returns the host of an API URL. Refuses plain HTTP to a host other than loopback, which would expose the token.
-pub(crate) fn parse_api_host(key: &str, url: &str) -> Result<String, ConfigError> {
+pub fn parse_api_host(key: &str, url: &str) -> Result<String, ConfigError> {
     let uri = url.parse::<Uri>().unwrap_or_default();
     let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
         return Err(ConfigError::from_value(key, url, "expected https://HOST:PORT or http://127.0.0.1:PORT"));

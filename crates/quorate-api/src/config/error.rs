@@ -9,8 +9,6 @@ use std::path::{Path, PathBuf};
 pub enum ConfigError {
     #[error("{0}")]
     Io(std::io::Error),
-    #[error(transparent)]
-    Storage(#[from] quorate_storage::StorageError),
     #[error("{0}")]
     Syntax(String),
     #[error("{key} = {value}: {requirement}")]
@@ -22,11 +20,11 @@ pub enum ConfigError {
 }
 
 impl ConfigError {
-    pub(crate) fn from_value(key: impl Display, value: impl Debug, requirement: impl Display) -> Self {
+    pub fn from_value(key: impl Display, value: impl Debug, requirement: impl Display) -> Self {
         Self::InvalidValue { key: key.to_string(), value: format!("{value:?}"), requirement: requirement.to_string() }
     }
 
-    pub(crate) fn from_message(message: impl Display) -> Self {
+    pub fn from_message(message: impl Display) -> Self {
         Self::Syntax(message.to_string())
     }
 }
@@ -37,7 +35,7 @@ impl From<std::io::Error> for ConfigError {
     }
 }
 
-pub(crate) trait WithPath<T> {
+pub trait WithPath<T> {
     fn with_path(self, path: &Path) -> Result<T, ConfigError>;
 }
 
@@ -47,7 +45,7 @@ impl<T, E: Into<ConfigError>> WithPath<T> for Result<T, E> {
     }
 }
 
-pub(crate) fn check_value(
+pub fn check_value(
     is_valid: bool,
     key: impl Display,
     value: impl Debug,
@@ -65,17 +63,14 @@ pub fn check_range<T: PartialOrd + Debug + Display>(
 }
 
 /// Checks a name that becomes part of file names and metric labels.
-pub(crate) fn check_name(key: &str, name: &str) -> Result<(), ConfigError> {
+pub fn check_name(key: &str, name: &str) -> Result<(), ConfigError> {
     let is_valid = name.len() <= 48
         && name.starts_with(|character: char| character.is_alphanumeric())
         && name.chars().all(|character| character.is_alphanumeric() || "-_.".contains(character));
     check_value(is_valid, key, name, "expected 1 to 48 bytes: a letter or digit, then letters, digits, '-', '_' or '.'")
 }
 
-pub(crate) fn check_unique<T: PartialEq + Debug>(
-    key: &str,
-    values: impl IntoIterator<Item = T>,
-) -> Result<(), ConfigError> {
+pub fn check_unique<T: PartialEq + Debug>(key: &str, values: impl IntoIterator<Item = T>) -> Result<(), ConfigError> {
     let mut earlier_values = Vec::new();
     for value in values {
         check_value(!earlier_values.contains(&value), key, &value, "occurs more than once")?;

@@ -1,0 +1,69 @@
+//! Reading of configuration and secret files.
+
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+
+use super::error::{ConfigError, WithPath, check_range};
+use super::token::TOKEN_PREFIX;
+
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+/// The version of every generated TOML file.
+pub const FORMAT_VERSION: u32 = 1;
+
+pub fn check_version(version: u32) -> Result<(), ConfigError> {
+    check_range("version", version, 1..=FORMAT_VERSION)
+}
+
+/// Reads a UTF-8 file of at most 1 MiB, without its byte order mark.
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    read_open_file(File::open(path).with_path(path)?).with_path(path)
+}
+
+/// Like [`read_text`], but refuses a file that anyone except its owner can access.
+pub fn read_secret_text(path: &Path) -> Result<String, ConfigError> {
+    let file = File::open(path).with_path(path)?;
+    let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(ConfigError::UnsafePermissions { mode }).with_path(path);
+    }
+    read_open_file(file).with_path(path)
+}
+
+fn read_open_file(file: File) -> Result<String, ConfigError> {
+    let mut text = String::new();
+    if file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)? as u64 > MAX_FILE_BYTES {
+        return Err(ConfigError::from_message(format_args!("the file exceeds {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Parses TOML. An error quotes the line, and thereby names the key and the value.
+///
+/// A key file, a token file or a pasted token is a likely mistake, so a line is quoted only if it is a table header or
+/// an assignment, and holds no token.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
+    toml::from_str(text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        let line = text.lines().nth(line_index).unwrap_or_default().trim();
+        let is_header = line.strip_prefix('[').is_some_and(|rest| rest.contains(char::is_alphabetic));
+        let position = format!("TOML parse error at line {}", line_index + 1);
+        ConfigError::Syntax(if line.contains(TOKEN_PREFIX) {
+            format!("{position}: the line holds a token, which belongs in the file that token_file names")
+        } else if is_header || line.contains('=') {
+            error.to_string().trim_end().to_owned()
+        } else {
+            format!("{position}: {}", error.message())
+        })
+    })
+}
+
+/// Returns the directory against which the relative paths inside the file `path` resolve.
+pub fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
