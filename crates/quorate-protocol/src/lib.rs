@@ -32,6 +32,6 @@ pub use rules::{
     Certificate, Close, MAX_ROUND_COUNT, Quorums, Record, Tally, UnsyncedRecord, Version, Viability, Vote,
 };
 pub use shard::{
-    CertifiedTransaction, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, OutcomeSource, PREFETCH_BATCH_COUNT,
-    Shard, UnfinishedIntent,
+    BuildResults, CertifiedTransaction, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup,
+    MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, UnfinishedIntent,
 };

@@ -6,7 +6,7 @@ use crossbeam_channel::Sender;
 use quorate_gateway::{Reply, Waiter};
 use quorate_protocol::wire::{LogRecord, Message};
 use quorate_protocol::{
-    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Event, ExecutorSet, Host, IntentKey, LogSequence,
+    Answer, BuildError, BuildResults, CertifiedTransaction, Delivery, Event, ExecutorSet, Host, IntentKey, LogSequence,
     Lookup, RefusalReason, Request,
 };
 use quorate_storage::{Probe, RecordBatch};
@@ -58,12 +58,13 @@ impl Host for ShardHost {
         }
     }
 
-    fn build_transaction(&mut self, request: &Request) -> Result<BuiltTransaction, BuildError> {
-        if self.shared.is_stopped() {
-            return Err(BuildError::Refused(RefusalReason::Stopped));
-        }
-        let feed = self.shared.ledger_state.feed.load();
-        self.shared.builder.build_batch(&[request], &feed.as_ref().ok_or(BuildError::SlotUnavailable)?.window).remove(0)
+    fn build_transactions(&mut self, requests: &[&Request]) -> BuildResults {
+        let error = match self.shared.ledger_state.feed.load().as_ref() {
+            _ if self.shared.is_stopped() => BuildError::Refused(RefusalReason::Stopped),
+            None => BuildError::SlotUnavailable,
+            Some(feed) => return self.shared.builder.build_batch(requests, &feed.window),
+        };
+        requests.iter().map(|_| Err(error)).collect()
     }
 
     fn append_log(&mut self, record: LogRecord) -> LogSequence {
@@ -80,7 +81,7 @@ impl Host for ShardHost {
         self.log_sequence
     }
 
-    fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
+    fn send_message(&mut self, receivers: ExecutorSet, message: Message, _: Delivery) {
         self.outgoing.push(NetworkInput::Message { receivers, message });
     }
 

@@ -9,8 +9,8 @@ use super::admission::PeerDelays;
 use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
 use crate::wire::{Frame, LogRecord};
 use crate::{
-    CatchUpRequest, Coordinator, Effect, Event, ExecutorIndex, ExecutorSet, Incarnations, LocalStatus, LogSequence,
-    Slot,
+    CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, Incarnations, LocalStatus,
+    LogSequence, Slot,
 };
 
 /// Under load, the coordinator is advanced this often. An idle executor advances it for each heartbeat.
@@ -132,8 +132,8 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
     fn handle_input(&mut self, now_us: u64, input: ControlInput<D::Waiter>) {
         match input {
             ControlInput::Message { .. } if self.is_superseded => {}
-            ControlInput::Message { receivers, message } => {
-                self.channel.send_frame(now_us, receivers, &Frame::Message(message));
+            ControlInput::Message { receivers, message, delivery } => {
+                self.channel.send_frame(now_us, receivers, &Frame::Message(message), delivery);
             }
             ControlInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
             ControlInput::Event(_, Event::SplitVote) => self.coordinator.handle_split_votes(now_us, 1),
@@ -229,7 +229,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                 }
                 Effect::SendHeartbeat { peer, heartbeat } => {
                     let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(heartbeat));
-                    self.channel.send_frame(self.advanced_us, receivers, &frame);
+                    self.channel.send_frame(self.advanced_us, receivers, &frame, Delivery::HEARTBEAT);
                 }
                 Effect::AppendProgress { sequence, progress } => {
                     let ticket = self.node.driver.append_log(&[LogRecord::Progress(progress)]);

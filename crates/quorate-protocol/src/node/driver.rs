@@ -3,8 +3,8 @@
 use super::{ControlInput, Reply, ShardInput};
 use crate::wire::{Frame, LogRecord};
 use crate::{
-    BuildError, BuiltTransaction, CertifiedTransaction, Event, ExecutorSet, Incarnations, IntentKey, LedgerDelay,
-    Lookup, Outcome, Request, Slot,
+    BuildResults, CertifiedTransaction, Delivery, Event, ExecutorSet, Incarnations, IntentKey, LedgerDelay, Lookup,
+    Outcome, Request, Slot,
 };
 
 /// A position in the log. Later appends have higher tickets.
@@ -93,7 +93,7 @@ pub trait Driver {
     /// Returns whether an operator has applied the emergency stop.
     fn is_stopped(&self) -> bool;
 
-    fn build_transaction(&self, request: &Request) -> Result<BuiltTransaction, BuildError>;
+    fn build_transactions(&self, requests: &[&Request]) -> BuildResults;
 
     /// Sends each transaction once, unless the monotonic clock plus `clock_offset_us` is past its last send time.
     fn send_transactions(&self, transactions: &[CertifiedTransaction], clock_offset_us: i64);
@@ -111,7 +111,7 @@ pub trait PeerChannel<W> {
     /// Puts `incarnations` on every frame from now on.
     fn set_incarnations(&mut self, incarnations: &Incarnations);
 
-    fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame);
+    fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery);
 
     /// Passes `reply` to the client after the frames so far have left.
     fn send_reply(&mut self, now_us: u64, waiter: W, reply: Reply);

@@ -5,8 +5,8 @@ use futures::channel::oneshot;
 use super::{Driver, Rejection, Reply, Ticket};
 use crate::wire::Message;
 use crate::{
-    CatchUpReply, CatchUpRequest, Event, ExecutorIndex, ExecutorSet, Incarnations, IntentKey, KeyPrefix, Landing,
-    Outcome, Request, Slot, UnfinishedIntent,
+    CatchUpReply, CatchUpRequest, Delivery, Event, ExecutorIndex, ExecutorSet, Incarnations, IntentKey, KeyPrefix,
+    Landing, Outcome, Request, Slot, UnfinishedIntent,
 };
 
 /// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.
@@ -80,6 +80,7 @@ pub enum ControlInput<W> {
     Message {
         receivers: ExecutorSet,
         message: Message,
+        delivery: Delivery,
     },
     /// It follows the earlier messages, so `Accepted` means that the peers get the request.
     Reply(W, Reply),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::ledger_link::LedgerLink;
 use super::retry_budget::RetryBudget;
 use super::unfinished_counts::UnfinishedCounts;
-use super::{Event, Host, LogSequence};
+use super::{Delivery, Event, Host, LogSequence};
 use crate::wire::{LogRecord, Message};
 use crate::{Cluster, ExecutorSet, Incarnations, IntentKey, Slot, View};
 
@@ -94,7 +94,7 @@ impl<'a, H: Host> Context<'a, H> {
 
     pub fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
         if self.shared.is_active && !receivers.is_empty() {
-            self.host.send_message(receivers, message);
+            self.host.send_message(receivers, message, Delivery::LIVE);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The interface between a shard and its driver.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{CertifiedTransaction, Event};
 use crate::wire::{LogRecord, Message};
@@ -43,6 +44,35 @@ impl UnfinishedIntent {
     }
 }
 
+/// The order in which a link sends what waits for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    Heartbeat,
+    /// What an intent needs in order to land before its deadline.
+    Live,
+    /// What only completes an answer or a record. It uses spare capacity.
+    Repair,
+}
+
+/// How urgent one message is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub priority: Priority,
+    /// The last monotonic time at which a send is useful, or `u64::MAX`.
+    pub expires_us: u64,
+}
+
+impl Delivery {
+    pub const HEARTBEAT: Self = Self { priority: Priority::Heartbeat, expires_us: u64::MAX };
+    pub const LIVE: Self = Self { priority: Priority::Live, expires_us: u64::MAX };
+    pub const REPAIR: Self = Self { priority: Priority::Repair, expires_us: u64::MAX };
+}
+
+/// The most requests in one call of [`Host::build_transactions`].
+pub const MAX_BUILD_BATCH_COUNT: usize = 8;
+
+pub type BuildResults = SmallVec<[Result<BuiltTransaction, BuildError>; MAX_BUILD_BATCH_COUNT]>;
+
 /// The effects of a shard. No method may block.
 pub trait Host {
     /// Identifies a waiting client.
@@ -50,12 +80,13 @@ pub trait Host {
 
     fn find_outcome(&mut self, key: IntentKey) -> Lookup;
 
-    fn build_transaction(&mut self, request: &Request) -> Result<BuiltTransaction, BuildError>;
+    /// Builds and signs at most [`MAX_BUILD_BATCH_COUNT`] requests, and returns the results in their order.
+    fn build_transactions(&mut self, requests: &[&Request]) -> BuildResults;
 
     /// Appends `record` to the log. An outcome also enters the outcome store, at once.
     fn append_log(&mut self, record: LogRecord) -> LogSequence;
 
-    fn send_message(&mut self, receivers: ExecutorSet, message: Message);
+    fn send_message(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery);
 
     /// Sends `transaction` to the ledger once, unless its last send time has passed by the time of the send.
     fn submit_transaction(&mut self, transaction: CertifiedTransaction);

@@ -25,7 +25,9 @@ mod voting;
 use std::sync::Arc;
 
 pub use event::{Event, OutcomeSource};
-pub use host::{Host, Landing, LogSequence, Lookup, UnfinishedIntent};
+pub use host::{
+    BuildResults, Delivery, Host, Landing, LogSequence, Lookup, MAX_BUILD_BATCH_COUNT, Priority, UnfinishedIntent,
+};
 pub use ledger_link::LedgerDelay;
 pub use submission::CertifiedTransaction;
 pub use table::PREFETCH_BATCH_COUNT;
@@ -305,7 +307,7 @@ impl<H: Host> Shard<H> {
     /// Handles the expired timers, and takes every step that the input so far allows, except builds.
     pub fn advance(&mut self) {
         self.early_messages.expire(self.now_us, |prefix, senders| {
-            self.host.send_message(senders, Message::PrefixQuery { prefix });
+            self.host.send_message(senders, Message::PrefixQuery { prefix }, Delivery::LIVE);
         });
         self.timers.expire(self.now_us, |tick, keys| {
             self.intents.prefetch(keys.iter().map(|key| key.to_prefix()));

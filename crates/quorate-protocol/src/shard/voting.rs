@@ -102,7 +102,7 @@ impl Voting {
             if certified_hash.is_some_and(|request_hash| request_hash != candidate.request_hash) {
                 continue;
             }
-            candidate.build = match context.host.build_transaction(&candidate.request) {
+            candidate.build = match context.host.build_transactions(&[&candidate.request]).swap_remove(0) {
                 Ok(transaction) => Build::Built(transaction),
                 Err(BuildError::Refused(reason)) => Build::Refused(reason),
                 Err(BuildError::SlotUnavailable) => Build::AwaitingSlot,

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use quorate_protocol::wire::{LogRecord, Message};
 use quorate_protocol::{
-    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Event, ExecutorSet, Host, IntentKey, LogSequence,
-    Lookup, Outcome, Request,
+    Answer, BuildResults, CertifiedTransaction, Delivery, Event, ExecutorSet, Host, IntentKey, LogSequence, Lookup,
+    Outcome, Request,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -50,8 +50,8 @@ impl Host for SimulatedHost {
         stored.map_or(Lookup::Absent, Lookup::Found)
     }
 
-    fn build_transaction(&mut self, request: &Request) -> Result<BuiltTransaction, BuildError> {
-        self.0.borrow().build_inputs.build_transaction(request)
+    fn build_transactions(&mut self, requests: &[&Request]) -> BuildResults {
+        requests.iter().map(|request| self.0.borrow().build_inputs.build_transaction(request)).collect()
     }
 
     fn append_log(&mut self, record: LogRecord) -> LogSequence {
@@ -62,7 +62,7 @@ impl Host for SimulatedHost {
         disk.log.append_record(&record)
     }
 
-    fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
+    fn send_message(&mut self, receivers: ExecutorSet, message: Message, _: Delivery) {
         self.0.borrow_mut().outputs.push(Output::Message(receivers, message));
     }
 

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_protocol::wire::{LogRecord, Message};
 use quorate_protocol::{
-    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Digest, Event, ExecutorIndex, ExecutorSet, FeePayerId,
-    Fingerprint, Host, Incarnation, Incarnations, IntentKey, LogSequence, Lookup, Record, Request, Shard, Signature,
-    Version, Vote,
+    Answer, BuildResults, BuiltTransaction, CertifiedTransaction, Delivery, Digest, Event, ExecutorIndex, ExecutorSet,
+    FeePayerId, Fingerprint, Host, Incarnation, Incarnations, IntentKey, LogSequence, Lookup, Record, Request, Shard,
+    Signature, Version, Vote,
 };
 use quorate_simulator::{FaultKind, MS, SECOND};
 
@@ -32,8 +32,8 @@ impl Host for VoteRecorder {
         Lookup::Absent
     }
 
-    fn build_transaction(&mut self, request: &Request) -> Result<BuiltTransaction, BuildError> {
-        Ok(build_transaction(request))
+    fn build_transactions(&mut self, requests: &[&Request]) -> BuildResults {
+        requests.iter().map(|request| Ok(build_transaction(request))).collect()
     }
 
     fn append_log(&mut self, record: LogRecord) -> LogSequence {
@@ -44,7 +44,7 @@ impl Host for VoteRecorder {
         self.append_count
     }
 
-    fn send_message(&mut self, _: ExecutorSet, _: Message) {}
+    fn send_message(&mut self, _: ExecutorSet, _: Message, _: Delivery) {}
     fn submit_transaction(&mut self, _: CertifiedTransaction) {}
     fn answer_client(&mut self, (): (), _: Answer) {}
     fn report_event(&mut self, _: IntentKey, _: Event) {}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::node::{ControlInput, Driver, Node, Reply};
 use crate::wire::{LogRecord, Message};
 use crate::{
-    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Event, ExecutorSet, Host, IntentKey, LogSequence,
+    Answer, BuildError, BuildResults, CertifiedTransaction, Delivery, Event, ExecutorSet, Host, IntentKey, LogSequence,
     Lookup, RefusalReason, Request,
 };
 
@@ -39,11 +39,11 @@ impl<D: Driver> Host for BufferedHost<D> {
         self.node.driver.find_outcome(key)
     }
 
-    fn build_transaction(&mut self, request: &Request) -> Result<BuiltTransaction, BuildError> {
+    fn build_transactions(&mut self, requests: &[&Request]) -> BuildResults {
         if self.node.driver.is_stopped() {
-            return Err(BuildError::Refused(RefusalReason::Stopped));
+            return requests.iter().map(|_| Err(BuildError::Refused(RefusalReason::Stopped))).collect();
         }
-        self.node.driver.build_transaction(request)
+        self.node.driver.build_transactions(requests)
     }
 
     fn append_log(&mut self, record: LogRecord) -> LogSequence {
@@ -54,8 +54,8 @@ impl<D: Driver> Host for BufferedHost<D> {
         self.log_sequence
     }
 
-    fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
-        self.outgoing.push(ControlInput::Message { receivers, message });
+    fn send_message(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery) {
+        self.outgoing.push(ControlInput::Message { receivers, message, delivery });
     }
 
     fn submit_transaction(&mut self, transaction: CertifiedTransaction) {
