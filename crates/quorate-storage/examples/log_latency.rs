@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use quorate_storage::{DataDirectory, Log, LogListener, LogOptions, RecordBatch, StorageError, Ticket, WriteMethod};
+use quorate_storage::{DataDirectory, Log, LogListener, RecordBatch, StorageError, Ticket};
 
 #[derive(Parser)]
 struct Arguments {
@@ -23,9 +23,6 @@ struct Arguments {
     bytes_per_intent: usize,
     #[arg(long, default_value_t = 8)]
     duration_s: u64,
-    /// Each is METHOD:WRITER_COUNT, with METHOD one of direct, dsync and buffered.
-    #[arg(long, value_delimiter = ',', default_value = "direct:1")]
-    variants: Vec<String>,
 }
 
 const WARMUP: Duration = Duration::from_secs(3);
@@ -44,10 +41,10 @@ impl LogListener for SyncRecorder {
 }
 
 /// Returns the latency of each append after the warm-up, and the number of syncs.
-fn run_log(arguments: &Arguments, path: &Path, options: LogOptions) -> anyhow::Result<(Vec<Duration>, usize)> {
+fn run_log(arguments: &Arguments, path: &Path) -> anyhow::Result<(Vec<Duration>, usize)> {
     let directory = DataDirectory::open(path, [0; 16], 0)?;
     let (sender, receiver) = mpsc::channel();
-    let (log, _) = Log::open_with_options(&directory, SyncRecorder(sender), options)?;
+    let (log, _) = Log::open(&directory, SyncRecorder(sender))?;
     let (record, mut batch) = (vec![7; arguments.bytes_per_intent], RecordBatch::new());
     let (start, mut intent_count, mut appends) = (Instant::now(), 0, Vec::new());
     let (mut mark, mut mark_time) = (0, start);
@@ -72,36 +69,20 @@ fn run_log(arguments: &Arguments, path: &Path, options: LogOptions) -> anyhow::R
     Ok((appends.iter().map(|&(ticket, time)| find_sync_time(ticket) - time).collect(), syncs.len()))
 }
 
-fn parse_variant(variant: &str) -> anyhow::Result<LogOptions> {
-    let (write_method, writer_count) = match variant.split_once(':') {
-        Some(("direct", count)) => (WriteMethod::Direct, count),
-        Some(("dsync", count)) => (WriteMethod::DirectDsync, count),
-        Some(("buffered", count)) => (WriteMethod::Buffered, count),
-        _ => anyhow::bail!("invalid variant: value={variant}"),
-    };
-    Ok(LogOptions { write_method, writer_count: writer_count.parse()?, ..LogOptions::default() })
-}
-
 fn main() -> anyhow::Result<()> {
     let arguments = &Arguments::parse();
-    for variant in &arguments.variants {
-        let options = parse_variant(variant)?;
-        let root = tempfile::tempdir_in(&arguments.directory)?;
-        let results = std::thread::scope(|scope| {
-            let paths = (0..arguments.log_count).map(|index| root.path().join(index.to_string()));
-            let threads: Vec<_> = paths.map(|path| scope.spawn(move || run_log(arguments, &path, options))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("no panic")).collect::<anyhow::Result<Vec<_>>>()
-        })?;
-        let sync_count = results.iter().map(|result| result.1).sum::<usize>() / results.len();
-        let mut latencies: Vec<_> = results.into_iter().flat_map(|result| result.0).collect();
-        latencies.sort_unstable();
-        let [p50, p99, p999, max] =
-            [0.5, 0.99, 0.999, 1.0].map(|rank| latencies[((latencies.len() - 1) as f64 * rank) as usize].as_micros());
-        let sync_rate = sync_count as u64 / (arguments.duration_s + WARMUP.as_secs());
-        println!(
-            "{variant} rate={} us: p50={p50} p99={p99} p99.9={p999} max={max} syncs/s={sync_rate}",
-            arguments.rate
-        );
-    }
+    let root = tempfile::tempdir_in(&arguments.directory)?;
+    let results = std::thread::scope(|scope| {
+        let paths = (0..arguments.log_count).map(|index| root.path().join(index.to_string()));
+        let threads: Vec<_> = paths.map(|path| scope.spawn(move || run_log(arguments, &path))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("no panic")).collect::<anyhow::Result<Vec<_>>>()
+    })?;
+    let sync_count = results.iter().map(|result| result.1).sum::<usize>() / results.len();
+    let mut latencies: Vec<_> = results.into_iter().flat_map(|result| result.0).collect();
+    latencies.sort_unstable();
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|rank| latencies[((latencies.len() - 1) as f64 * rank) as usize].as_micros());
+    let sync_rate = sync_count as u64 / (arguments.duration_s + WARMUP.as_secs());
+    println!("rate={} us: p50={p50} p99={p99} p99.9={p999} max={max} syncs/s={sync_rate}", arguments.rate);
     Ok(())
 }

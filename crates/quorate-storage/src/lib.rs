@@ -11,11 +11,10 @@ mod store;
 
 pub use directory::{DataDirectory, DirectoryState};
 pub use error::{DecodeError, StorageError};
-pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, Ticket, WriteMethod};
-pub use store::{
-    OutcomeStore, Probe, ScanPage, StoreOptions, StoreStatistics, create_preloaded_outcome, preload,
-    to_preloaded_intent_id,
-};
+pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, Ticket};
+pub use store::{OutcomeFilter, OutcomeStore, Probe, ScanPage, StoreOptions, StoreStatistics, VERSION_1_EPOCH};
+#[cfg(feature = "preload")]
+pub use store::{create_preloaded_outcome, preload, to_preloaded_intent_id};
 
 /// Encoders and parsers of the stored formats, for tests and fuzz targets.
 pub mod format {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use common::log::*;
 use common::*;
 use quorate_storage::format::{BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader};
-use quorate_storage::{LogOptions, MAX_RECORD_BYTES, RecordBatch, StorageError, WriteMethod};
+use quorate_storage::{MAX_RECORD_BYTES, RecordBatch, StorageError};
 
 struct Frame {
     path: PathBuf,
@@ -41,31 +41,22 @@ fn erase_frame(frame: &Frame) {
 }
 
 #[test]
-fn concurrent_appends_replay_in_order_with_every_write_method() {
-    for (write_method, writer_count) in
-        [(WriteMethod::Direct, 1), (WriteMethod::DirectDsync, 2), (WriteMethod::Buffered, 3)]
-    {
-        let root = tempfile::tempdir().unwrap();
-        let options = LogOptions { write_method, writer_count, ..create_log_options() };
-        let OpenedLog { log, events, .. } = open_log_with_options(root.path(), options).unwrap();
-        let append_all =
-            |start| (start..start + 100).map(|index| (append_record(&log, index), index)).collect::<Vec<_>>();
-        let mut appends = std::thread::scope(|scope| {
-            [0, 100, 200]
-                .map(|start| scope.spawn(move || append_all(start)))
-                .map(|thread| thread.join().unwrap())
-                .concat()
-        });
-        appends.sort();
-        log.sync().unwrap();
-        assert_eq!((log.get_backlog_age().as_nanos(), log.get_synced_ticket()), (0, appends[299].0));
-        drop(log);
-        let tickets: Vec<_> = events.iter().map(Result::unwrap).collect();
-        assert!(tickets.is_sorted_by(|a, b| a < b) && tickets.last() == Some(&appends[299].0), "tickets={tickets:?}");
-        let reopened = open_log(root.path()).unwrap();
-        assert!(reopened.indexes.iter().eq(appends.iter().map(|(_, index)| index)));
-        assert_eq!(reopened.log.get_mark(), appends[299].0);
-    }
+fn concurrent_appends_replay_in_order() {
+    let root = tempfile::tempdir().unwrap();
+    let OpenedLog { log, events, .. } = open_log(root.path()).unwrap();
+    let append_all = |start| (start..start + 100).map(|index| (append_record(&log, index), index)).collect::<Vec<_>>();
+    let mut appends = std::thread::scope(|scope| {
+        [0, 100, 200].map(|start| scope.spawn(move || append_all(start))).map(|thread| thread.join().unwrap()).concat()
+    });
+    appends.sort();
+    log.sync().unwrap();
+    assert_eq!((log.get_backlog_age().as_nanos(), log.get_synced_ticket()), (0, appends[299].0));
+    drop(log);
+    let tickets: Vec<_> = events.iter().map(Result::unwrap).collect();
+    assert!(tickets.is_sorted_by(|a, b| a < b) && tickets.last() == Some(&appends[299].0), "tickets={tickets:?}");
+    let reopened = open_log(root.path()).unwrap();
+    assert!(reopened.indexes.iter().eq(appends.iter().map(|(_, index)| index)));
+    assert_eq!(reopened.log.get_mark(), appends[299].0);
 }
 
 #[test]

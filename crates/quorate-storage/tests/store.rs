@@ -6,8 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::*;
-use quorate_storage::{OutcomeStore, Probe, StorageError, StoreOptions, create_preloaded_outcome, preload};
-use quorate_types::Outcome;
+use quorate_storage::{
+    OutcomeFilter, OutcomeStore, Probe, StorageError, StoreOptions, create_preloaded_outcome, preload,
+};
+use quorate_types::{Outcome, TokenId};
 
 fn wait_until_indexed(store: &OutcomeStore) {
     wait_until(|| {
@@ -163,5 +165,65 @@ fn preloaded_stores_share_full_segments_and_grow_separately() {
         for outcome in (0..COUNT).step_by(97).map(create_preloaded_outcome) {
             assert_eq!(store.read(outcome.key).unwrap(), Some(outcome));
         }
+    }
+}
+
+/// Returns the indexes of all matches, and the number of pages.
+fn search_all(store: &OutcomeStore, limit: usize, filter: OutcomeFilter) -> (Vec<u64>, usize) {
+    let (mut indexes, mut sequence, mut page_count) = (Vec::new(), 0, 0);
+    while sequence < store.get_synced_count() {
+        let page = store.search(sequence, limit, &filter).unwrap();
+        assert!(page.outcomes.len() <= limit);
+        indexes.extend(page.outcomes.iter().map(|(_, outcome)| outcome.pinned_slot.unwrap()));
+        (sequence, page_count) = (page.next_sequence, page_count + 1);
+    }
+    (indexes, page_count)
+}
+
+#[test]
+fn search_finds_a_period_whatever_the_order_and_skips_other_segments() {
+    const COUNT: u64 = 40_000;
+    let root = tempfile::tempdir().unwrap();
+    let store = open_store(root.path()).unwrap();
+    // A recovery appends older outcomes.
+    for index in (0..1_000).chain(1_010..COUNT).chain(1_000..1_010) {
+        store.insert(&create_outcome(index)).unwrap();
+    }
+    wait_until_indexed(&store);
+    drop(store);
+    let period =
+        OutcomeFilter { since_ms: Some(FIRST_TIME_MS + 900), until_ms: Some(FIRST_TIME_MS + 1_300), token: None };
+    let expected: Vec<_> = (900..1_000).chain(1_010..1_300).chain(1_000..1_010).collect();
+    let store = open_store(root.path()).unwrap();
+    assert_eq!(search_all(&store, 1_000, period), (expected.clone(), 1));
+    let odd = OutcomeFilter { token: Some(TokenId::from_name("odd")), ..period };
+    assert_eq!(
+        search_all(&store, 7, odd).0,
+        expected.iter().copied().filter(|index| index % 2 == 1).collect::<Vec<_>>()
+    );
+    assert_eq!(search_all(&store, 1_000, OutcomeFilter::default()).0.len() as u64, COUNT);
+    drop(store);
+    modify_file(&root.path().join("outcomes/times"), |bytes| bytes.fill(0));
+    assert_eq!(search_all(&open_store(root.path()).unwrap(), 1_000, period), (expected, 2));
+}
+
+#[test]
+fn position_is_valid_only_while_every_start_has_kept_the_outcomes_before_it() {
+    let root = tempfile::tempdir().unwrap();
+    let [path, backup_path, new_path] = ["store", "backup", "new"].map(|name| root.path().join(name));
+    let store = open_store(&path).unwrap();
+    insert_outcomes(&store, 0..10);
+    store.sync().unwrap();
+    copy_directory(&path, &backup_path, 0);
+    insert_outcomes(&store, 10..20);
+    let epoch = store.get_epoch();
+    drop(store);
+    for (path, kept_count) in [(&path, 20), (&backup_path, 10), (&new_path, 0)] {
+        let store = open_store(path).unwrap();
+        insert_outcomes(&store, kept_count..30);
+        drop(store);
+        let store = open_store(path).unwrap();
+        let valid_sequences: Vec<_> = (1..=30).filter(|&sequence| store.has_kept_prefix(epoch, sequence)).collect();
+        assert_eq!(valid_sequences, (1..=kept_count).collect::<Vec<_>>());
     }
 }

@@ -3,7 +3,6 @@
 //!
 //! `cargo run --release -p quorate-storage --example store_load -- --directory DIRECTORY --count 10000000 insert`
 
-mod engine;
 mod usage;
 
 use std::ops::Range;
@@ -13,9 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
-use engine::{Engine, open_store};
 use hdrhistogram::Histogram;
-use quorate_storage::{DataDirectory, OutcomeStore, StoreOptions};
+use quorate_storage::{DataDirectory, OutcomeStore, Probe, StoreOptions};
 use quorate_types::{ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -23,9 +21,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 enum Mode {
     /// Looks up and inserts each new key, while other threads read old keys and sync.
     Insert,
-    /// The same on fjall.
-    #[cfg(feature = "compare-fjall")]
-    InsertFjall,
     /// Three threads import the same outcomes, each starting a third further on.
     Import,
     Preload,
@@ -85,7 +80,7 @@ impl Latencies {
     }
 }
 
-fn insert_outcomes(engine: &dyn Engine, indexes: Range<u64>, rate: u64, progress: &AtomicU64) -> Result<()> {
+fn insert_outcomes(store: &OutcomeStore, indexes: Range<u64>, rate: u64, progress: &AtomicU64) -> Result<()> {
     let (mut probes, mut inserts, mut uncertain_count) = (Latencies::new(), Latencies::new(), 0);
     let start = Instant::now();
     for (done_count, index) in (0..).zip(indexes.clone()) {
@@ -96,11 +91,11 @@ fn insert_outcomes(engine: &dyn Engine, indexes: Range<u64>, rate: u64, progress
             );
         }
         let outcome = create_outcome(index);
-        if probes.measure_call(|| engine.may_contain(outcome.key))? {
+        if probes.measure_call(|| store.probe(outcome.key)) != Probe::Absent {
             uncertain_count += 1;
-            ensure!(engine.read(outcome.key)?.is_none(), "a new key was found: index={index}");
+            ensure!(store.read(outcome.key)?.is_none(), "a new key was found: index={index}");
         }
-        inserts.measure_call(|| engine.insert(&outcome))?;
+        inserts.measure_call(|| store.insert(&outcome))?;
     }
     probes.print_summary("probe of a new key");
     inserts.print_summary("insert");
@@ -109,19 +104,19 @@ fn insert_outcomes(engine: &dyn Engine, indexes: Range<u64>, rate: u64, progress
 }
 
 /// Returns the final number of outcomes.
-fn run_inserts(arguments: &Arguments, engine: &dyn Engine, open_start: Instant) -> Result<u64> {
+fn run_inserts(arguments: &Arguments, store: &OutcomeStore, open_start: Instant) -> Result<u64> {
     let open_ms = open_start.elapsed().as_millis();
-    let first_index = engine.get_count()?;
+    let first_index = store.get_count();
     println!("open: {open_ms} ms with {first_index} outcomes");
     let indexes = first_index..first_index + arguments.count;
     let progress = AtomicU64::new(first_index);
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| insert_outcomes(engine, indexes.clone(), arguments.rate, &progress));
+        let writer = scope.spawn(|| insert_outcomes(store, indexes.clone(), arguments.rate, &progress));
         let (stop_sender, stop_receiver) = std::sync::mpsc::channel::<()>();
         let syncer = scope.spawn(move || {
             while stop_receiver.recv_timeout(Duration::from_secs(1)) == Err(std::sync::mpsc::RecvTimeoutError::Timeout)
             {
-                engine.sync()?;
+                store.sync()?;
             }
             anyhow::Ok(())
         });
@@ -130,7 +125,7 @@ fn run_inserts(arguments: &Arguments, engine: &dyn Engine, open_start: Instant) 
             if let Some(index) = xxh3_64(&read_number.to_le_bytes()).checked_rem(progress.load(Ordering::Acquire)) {
                 let expected = create_outcome(index);
                 ensure!(
-                    reads.measure_call(|| engine.read(expected.key))? == Some(expected),
+                    reads.measure_call(|| store.read(expected.key))? == Some(expected),
                     "wrong read: index={index}"
                 );
             }
@@ -167,20 +162,16 @@ fn run_imports(store: &OutcomeStore, count: u64) -> Result<u64> {
 
 fn main() -> Result<()> {
     let (arguments, start) = (Arguments::parse(), Instant::now());
-    let open_leaked_store =
-        || open_store(&arguments.directory, arguments.filter_budget_bytes).map(Box::new).map(Box::leak);
+    let directory = DataDirectory::open(&arguments.directory, [0; 16], 0)?;
+    let options = StoreOptions { filter_budget_bytes: arguments.filter_budget_bytes, ..StoreOptions::default() };
+    let open_leaked_store = || OutcomeStore::open_with_options(&directory, options).map(Box::new).map(Box::leak);
     let final_count = match arguments.mode {
         Mode::Insert => {
             let store = open_leaked_store()?;
             run_inserts(&arguments, store, start).inspect(|_| println!("{:?}", store.get_statistics()))?
         }
-        #[cfg(feature = "compare-fjall")]
-        Mode::InsertFjall => {
-            run_inserts(&arguments, Box::leak(Box::new(engine::lsm::FjallStore::open(&arguments.directory)?)), start)?
-        }
         Mode::Import => run_imports(open_leaked_store()?, arguments.count)?,
         Mode::Preload => {
-            let directory = DataDirectory::open(&arguments.directory, [0; 16], 0)?;
             quorate_storage::preload(&[directory], arguments.count, create_outcome).map(|()| arguments.count)?
         }
     };

@@ -38,36 +38,8 @@ pub trait LogListener: Send + 'static {
     fn on_failure(&mut self, error: StorageError);
 }
 
-/// How a frame becomes durable. `journal/log-write-method.md` compares the methods.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WriteMethod {
-    /// `O_DIRECT`, `pwrite` and `fdatasync`.
-    Direct,
-    /// `O_DIRECT | O_DSYNC` and `pwrite`. It saves a system call, and is off because it measured no faster on a disk
-    /// without forced unit access. Try it on a disk that has that feature.
-    DirectDsync,
-    /// `pwrite` and `fdatasync` through the page cache. It works on file systems that reject `O_DIRECT`, and is off
-    /// because its p99 measured slightly higher.
-    Buffered,
-}
-
-impl WriteMethod {
-    fn to_open_flags(self) -> i32 {
-        match self {
-            Self::Direct => libc::O_DIRECT,
-            Self::DirectDsync => libc::O_DIRECT | libc::O_DSYNC,
-            Self::Buffered => 0,
-        }
-    }
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct LogOptions {
-    pub write_method: WriteMethod,
-    /// The number of syncs that may overlap. Above 1, a record need not wait for the sync in progress. The default is
-    /// 1 because a shared local disk gave the same latency for up to 75% more syncs; try more on network storage, where
-    /// a sync is slow and syncs run in parallel. See `journal/log-write-method.md`.
-    pub writer_count: usize,
     /// The segment size of a new log: a multiple of 4 KiB, and at least 512 KiB.
     pub segment_bytes: u64,
     /// The log fails when more than this waits for the disk.
@@ -76,19 +48,14 @@ pub struct LogOptions {
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self {
-            write_method: WriteMethod::Direct,
-            writer_count: 1,
-            segment_bytes: 8 << 20,
-            max_backlog_bytes: 256 << 20,
-        }
+        Self { segment_bytes: 8 << 20, max_backlog_bytes: 256 << 20 }
     }
 }
 
 /// Dropping the log syncs what was appended and joins its threads.
 pub struct Log {
     shared: Arc<Shared>,
-    writer_threads: Vec<JoinHandle<()>>,
+    writer_thread: Option<JoinHandle<()>>,
     segment_thread: Option<JoinHandle<()>>,
     _directory: DataDirectory,
 }
@@ -107,7 +74,7 @@ impl Log {
     ) -> Result<(Self, RecordBatch)> {
         let is_segment_size_valid =
             options.segment_bytes >= 512 << 10 && options.segment_bytes.is_multiple_of(frame::BLOCK_BYTES as u64);
-        assert!(is_segment_size_valid && options.writer_count > 0, "invalid log options: {options:?}");
+        assert!(is_segment_size_valid, "invalid log options: {options:?}");
         let mut files = SegmentFiles::open(directory.get_log_path(), options.segment_bytes)?;
         let replay = replay::replay_log(&files)?;
         files.remove_unlisted_files()?;
@@ -116,7 +83,7 @@ impl Log {
             files.add_segment()?;
         }
         let writable_files = (location.segment_number..files.end_number)
-            .map(|number| files.open_for_writing(number, &options).map(Arc::new))
+            .map(|number| files.open_for_writing(number).map(Arc::new))
             .collect::<Result<VecDeque<_>>>()?;
         let segments = Segments {
             writable_files,
@@ -127,15 +94,11 @@ impl Log {
         };
         let queue = Mutex::new(Queue::new(replay.end_position, segments));
         let shared = Arc::new(Shared::new(directory.get_log_path(), options, queue, Box::new(listener)));
-        let writer_threads = (0..options.writer_count)
-            .map(|_| {
-                let shared = Arc::clone(&shared);
-                spawn_thread("log-writer", move || shared.run_writer())
-            })
-            .collect();
+        let thread_shared = Arc::clone(&shared);
+        let writer_thread = Some(spawn_thread("log-writer", move || thread_shared.run_writer()));
         let thread_shared = Arc::clone(&shared);
         let segment_thread = Some(spawn_thread("log-segments", move || thread_shared.run_segment_manager(files)));
-        Ok((Self { shared, writer_threads, segment_thread, _directory: directory.clone() }, replay.records))
+        Ok((Self { shared, writer_thread, segment_thread, _directory: directory.clone() }, replay.records))
     }
 
     /// Queues `batch` without I/O. It is durable once [`LogListener::on_synced`] reports this ticket or a later one,
@@ -182,7 +145,9 @@ impl Drop for Log {
     fn drop(&mut self) {
         self.shared.queue.lock().is_closing = true;
         self.shared.writer_signal.notify_all();
-        self.writer_threads.drain(..).for_each(|thread| thread.join().expect("the log writer does not panic"));
+        if let Some(thread) = self.writer_thread.take() {
+            thread.join().expect("the log writer does not panic");
+        }
         self.shared.queue.lock().is_closed = true;
         self.shared.segment_signal.notify_one();
         if let Some(thread) = self.segment_thread.take() {

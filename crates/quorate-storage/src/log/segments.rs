@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use super::LogOptions;
 use crate::control::ControlFile;
 use crate::error::Result;
 use crate::file::{self, BACKGROUND_WRITE_BYTES, StorageFile};
@@ -70,8 +69,8 @@ impl SegmentFiles {
         Ok(())
     }
 
-    pub fn open_for_writing(&self, number: u64, options: &LogOptions) -> Result<StorageFile> {
-        StorageFile::open_writable(&self.get_path(number), options.write_method.to_open_flags())
+    pub fn open_for_writing(&self, number: u64) -> Result<StorageFile> {
+        StorageFile::open_writable(&self.get_path(number), libc::O_DIRECT)
     }
 
     /// Durably adds a segment whose blocks are all allocated and written, so that a sync of it changes no file system

@@ -1,4 +1,4 @@
-//! The log's queue, its writer threads and its segment manager. No I/O happens while the queue is locked.
+//! The log's queue, its writer thread and its segment manager. No I/O happens while the queue is locked.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use super::frame::{self, BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader, MAX_PAYLOAD_BYTES};
 use super::replay::Location;
 use super::segments::{SegmentFiles, Truncation};
-use super::{LogListener, LogOptions, Ticket, WriteMethod};
+use super::{LogListener, LogOptions, Ticket};
 use crate::error::{Result, StorageError};
 use crate::file::StorageFile;
 
@@ -59,19 +59,13 @@ impl Segments {
     }
 }
 
-struct FrameInFlight {
-    location: Location,
-    end_position: u64,
-    oldest_append_time: Option<Instant>,
-    is_synced: bool,
-}
-
 pub(super) struct Queue {
-    /// Records that no writer has taken. They end at `end_position`.
+    /// Records that the writer has not taken. They end at `end_position`.
     pending: VecDeque<u8>,
     oldest_pending_time: Option<Instant>,
     pub end_position: u64,
-    frames_in_flight: VecDeque<FrameInFlight>,
+    /// When the oldest record of the frame that is being written was appended.
+    oldest_written_time: Option<Instant>,
     /// The highest synced position that a frame header states.
     sealed_position: u64,
     pub segments: Segments,
@@ -86,7 +80,7 @@ impl Queue {
             pending: VecDeque::new(),
             oldest_pending_time: None,
             end_position,
-            frames_in_flight: VecDeque::new(),
+            oldest_written_time: None,
             sealed_position: 0,
             segments,
             failure: None,
@@ -96,14 +90,8 @@ impl Queue {
     }
 
     pub fn get_oldest_append_time(&self) -> Option<Instant> {
-        self.frames_in_flight.iter().find_map(|frame| frame.oldest_append_time).or(self.oldest_pending_time)
+        self.oldest_written_time.or(self.oldest_pending_time)
     }
-}
-
-struct Notifier {
-    /// `None` after a failure.
-    listener: Option<Box<dyn LogListener>>,
-    reported_position: u64,
 }
 
 pub(super) struct Shared {
@@ -115,7 +103,8 @@ pub(super) struct Shared {
     synced_signal: Condvar,
     /// Changes only while `queue` is locked.
     pub synced_position: AtomicU64,
-    notifier: Mutex<Notifier>,
+    /// `None` after a failure.
+    listener: Mutex<Option<Box<dyn LogListener>>>,
 }
 
 impl Shared {
@@ -129,7 +118,7 @@ impl Shared {
             segment_signal: Condvar::new(),
             synced_signal: Condvar::new(),
             synced_position: AtomicU64::new(position),
-            notifier: Mutex::new(Notifier { listener: Some(listener), reported_position: position }),
+            listener: Mutex::new(Some(listener)),
         }
     }
 
@@ -171,7 +160,7 @@ impl Shared {
         let mut queue = self.queue.lock();
         let mut is_seal_due = false;
         while queue.failure.is_none() {
-            let is_unsealed = queue.frames_in_flight.is_empty() && queue.sealed_position < queue.end_position;
+            let is_unsealed = queue.sealed_position < queue.end_position;
             if !queue.pending.is_empty() || (is_unsealed && (is_seal_due || queue.is_closing)) {
                 is_seal_due = false;
                 self.commit_frame(&mut queue, buffer);
@@ -201,19 +190,13 @@ impl Shared {
         }
         frame[FRAME_HEADER_BYTES..][..payload_bytes].copy_from_slice(&queue.pending.as_slices().0[..payload_bytes]);
         queue.pending.drain(..payload_bytes);
-        let oldest_append_time = queue.oldest_pending_time;
+        queue.oldest_written_time = queue.oldest_pending_time;
         if queue.pending.is_empty() {
             // `clear` also rewinds the ring, which keeps the records contiguous.
             queue.pending.clear();
             queue.oldest_pending_time = None;
         }
         let end_position = start_position + payload_bytes as u64;
-        queue.frames_in_flight.push_back(FrameInFlight {
-            location,
-            end_position,
-            oldest_append_time,
-            is_synced: false,
-        });
         let synced_position = self.synced_position.load(Ordering::Relaxed);
         queue.sealed_position = synced_position;
         let result = MutexGuard::unlocked(queue, || {
@@ -228,36 +211,24 @@ impl Shared {
             };
             header_bytes.copy_from_slice(&header.encode(location.offset));
             padding.fill(0);
-            self.write_durably(&file, frame, location.offset)
+            file.write_at(frame, location.offset).and_then(|()| file.sync())
         });
         match result {
-            Ok(()) => self.complete_frame(queue, location),
+            Ok(()) => self.complete_frame(queue, end_position),
             Err(error) => self.set_failure(queue, error),
         }
     }
 
-    fn write_durably(&self, file: &StorageFile, frame: &[u8], offset: u64) -> Result<()> {
-        file.write_at(frame, offset)?;
-        if self.options.write_method == WriteMethod::DirectDsync { Ok(()) } else { file.sync() }
-    }
-
-    /// Advances the synced position over the frames that are synced and follow no unsynced one.
-    fn complete_frame(&self, queue: &mut MutexGuard<Queue>, location: Location) {
+    /// Reports that the log is synced up to `position`.
+    fn complete_frame(&self, queue: &mut MutexGuard<Queue>, position: u64) {
         if queue.failure.is_some() {
             return;
         }
-        queue.frames_in_flight.iter_mut().for_each(|frame| frame.is_synced |= frame.location == location);
-        while let Some(frame) = queue.frames_in_flight.pop_front_if(|frame| frame.is_synced) {
-            self.synced_position.store(frame.end_position, Ordering::Release);
-        }
-        let position = self.synced_position.load(Ordering::Relaxed);
+        queue.oldest_written_time = None;
+        let has_advanced = self.synced_position.swap(position, Ordering::Release) < position;
         let has_truncation = !queue.segments.truncations.is_empty();
         MutexGuard::unlocked(queue, || {
-            let notifier = &mut *self.notifier.lock();
-            if let Some(listener) = &mut notifier.listener
-                && position > notifier.reported_position
-            {
-                notifier.reported_position = position;
+            if let Some(listener) = self.listener.lock().as_mut().filter(|_| has_advanced) {
                 listener.on_synced(position);
             }
             self.synced_signal.notify_all();
@@ -282,7 +253,7 @@ impl Shared {
             } else if queue.is_closed {
                 break;
             } else if queue.segments.writable_files.len() <= SPARE_SEGMENT_COUNT {
-                let add_spare = || files.add_segment().and_then(|number| files.open_for_writing(number, &self.options));
+                let add_spare = || files.add_segment().and_then(|number| files.open_for_writing(number));
                 MutexGuard::unlocked(&mut queue, add_spare).map(|file| {
                     queue.segments.writable_files.push_back(Arc::new(file));
                     self.writer_signal.notify_all();
@@ -308,7 +279,7 @@ impl Shared {
 
     fn report_failure(&self) {
         let Some(error) = self.queue.lock().failure.clone() else { return };
-        if let Some(mut listener) = self.notifier.lock().listener.take() {
+        if let Some(mut listener) = self.listener.lock().take() {
             listener.on_failure(error);
         }
     }

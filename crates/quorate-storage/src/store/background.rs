@@ -13,6 +13,7 @@ use super::retention::{RetentionResult, apply_retention};
 use super::run::Run;
 use super::run_builder::{EntryCollector, count_retained, merge_runs};
 use super::table::MemoryTable;
+use super::time_ranges::TimeRange;
 use super::{RETAINED_TABLE_COUNT, Shared};
 use crate::error::Result;
 use crate::file::spawn_thread;
@@ -93,10 +94,13 @@ impl Shared {
             return Ok(false);
         }
         let table = self.find_table(segment_number).expect("a table is released only after it is indexed");
-        let mut collector = EntryCollector::default();
+        let (mut collector, mut time_range) = (EntryCollector::default(), TimeRange::default());
         for index in 0..self.layout.segment_capacity {
-            collector.add_outcome(index, &table.get_outcome(index as usize));
+            let outcome = table.get_outcome(index as usize);
+            collector.add_outcome(index, &outcome);
+            time_range.add_outcome(&outcome);
         }
+        self.time_ranges.write_range(segment_number, time_range)?;
         let run = collector.write_run(&self.layout, segment_number..segment_number + 1, self.get_pace())?;
         self.dropped_counts.lock().push(0);
         self.index.publish_run(run).map(|()| true)

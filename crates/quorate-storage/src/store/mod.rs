@@ -6,30 +6,38 @@
 
 mod appender;
 mod background;
+mod epochs;
 mod filter;
 mod import;
 mod index;
 mod memory;
+mod names;
 mod output;
 pub(crate) mod page;
+#[cfg(feature = "preload")]
 mod preload;
 mod recovery;
 mod retention;
 pub(crate) mod run;
 mod run_builder;
+mod search;
 pub(crate) mod segment;
 mod shared;
 mod table;
+mod time_ranges;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 pub(crate) use appender::format_directory;
+pub use epochs::VERSION_1_EPOCH;
 use import::Importer;
+#[cfg(feature = "preload")]
 pub use preload::{create_preloaded_outcome, preload, to_preloaded_intent_id};
 use quorate_types::{IntentKey, Outcome, Slot};
 use recovery::mark_damaged_segment;
+pub use search::OutcomeFilter;
 use segment::SegmentReader;
 use shared::Shared;
 
@@ -172,6 +180,16 @@ impl OutcomeStore {
 
     pub fn get_synced_count(&self) -> u64 {
         self.shared.synced_count.load(Ordering::Acquire)
+    }
+
+    /// Returns the id of this start of the store, which qualifies a sequence number that a reader saves.
+    pub fn get_epoch(&self) -> u64 {
+        self.shared.epochs.get_current_id()
+    }
+
+    /// Returns whether the synced outcomes before `sequence` are those that a reader saw in `epoch`.
+    pub fn has_kept_prefix(&self, epoch: u64, sequence: u64) -> bool {
+        sequence <= self.get_synced_count() && self.shared.epochs.has_kept_prefix(epoch, sequence)
     }
 
     /// Returns the highest landing slot of any outcome, or zero.

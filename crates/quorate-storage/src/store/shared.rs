@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use quorate_types::{IntentKey, Outcome};
 
 use super::appender::{Appender, Checkpoint};
+use super::epochs::Epochs;
 use super::index::{self, Index};
 use super::page::to_index_hash;
 use super::run_builder::get_landing_slot;
 use super::segment::{Layout, SegmentReader};
 use super::table::{MemoryTable, compute_key_hash};
+use super::time_ranges::TimeRangeFile;
 use super::{Probe, StoreOptions, recovery};
 use crate::error::{Result, StorageError};
 
@@ -26,6 +28,8 @@ pub(super) struct Shared {
     /// The table of the next segment. Its lock serializes inserts and changes of `tables`.
     pub spare_table: Mutex<Option<MemoryTable>>,
     pub index: Index,
+    pub epochs: Epochs,
+    pub time_ranges: TimeRangeFile,
     pub appender: Mutex<Appender>,
     /// One element per indexed segment.
     pub dropped_counts: Mutex<Vec<u32>>,
@@ -41,6 +45,7 @@ impl Shared {
     pub fn open(directory: PathBuf, options: StoreOptions) -> Result<Self> {
         let mut checkpoint = Checkpoint::open(&directory, options.segment_capacity)?;
         let layout = Layout { directory, segment_capacity: checkpoint.segment_capacity };
+        let synced_segment_count = checkpoint.synced_count / layout.segment_capacity;
         let segments = recovery::recover_segments(&layout, &mut checkpoint)?;
         let segment_number = segments.dropped_counts.len() as u64;
         let index = loop {
@@ -61,6 +66,8 @@ impl Shared {
             tables: ArcSwap::from_pointee(vec![Arc::new(table)]),
             spare_table: Mutex::new(Some(MemoryTable::new(layout.segment_capacity as usize))),
             index,
+            epochs: Epochs::start_epoch(&layout.directory, checkpoint.synced_count)?,
+            time_ranges: TimeRangeFile::open(&layout, synced_segment_count)?,
             dropped_counts: Mutex::new(segments.dropped_counts),
             count: checkpoint.synced_count.into(),
             synced_count: checkpoint.synced_count.into(),

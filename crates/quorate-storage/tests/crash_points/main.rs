@@ -21,38 +21,35 @@ fn create_root() -> TempDir {
 fn log_keeps_every_acknowledged_record_at_every_crash_point() {
     const RECORD_COUNT: u64 = 120;
     const RETAINED_COUNT: usize = 20;
-    for writer_count in [1, 3] {
-        let root = create_root();
-        let disk = Disk::attach(&root.path().join("log"), writer_count as u64);
-        disk.lock().images = Some(Vec::new());
-        let options = LogOptions { writer_count, ..create_log_options() };
-        let log = open_log_with_options(root.path(), options).unwrap().log;
-        let mut tickets = Vec::new();
-        for index in 0..RECORD_COUNT {
-            tickets.push(append_record(&log, index));
-            if index % 10 == 9 && tickets.len() > RETAINED_COUNT {
-                log.truncate_before(tickets[tickets.len() - 1 - RETAINED_COUNT]);
-            }
-            if index % 3 == 2 {
-                log.sync().unwrap();
-            }
-            let synced_ticket = log.get_synced_ticket();
-            disk.lock().acknowledged_count = tickets.partition_point(|&ticket| ticket <= synced_ticket) as u64;
+    let root = create_root();
+    let disk = Disk::attach(&root.path().join("log"), 1);
+    disk.lock().images = Some(Vec::new());
+    let log = open_log(root.path()).unwrap().log;
+    let mut tickets = Vec::new();
+    for index in 0..RECORD_COUNT {
+        tickets.push(append_record(&log, index));
+        if index % 10 == 9 && tickets.len() > RETAINED_COUNT {
+            log.truncate_before(tickets[tickets.len() - 1 - RETAINED_COUNT]);
         }
+        if index % 3 == 2 {
+            log.sync().unwrap();
+        }
+        let synced_ticket = log.get_synced_ticket();
+        disk.lock().acknowledged_count = tickets.partition_point(|&ticket| ticket <= synced_ticket) as u64;
+    }
+    drop(log);
+    disk.lock().record_images();
+    let (images, crashed_root) = (disk.lock().images.take().unwrap(), create_root());
+    assert!(images.len() > 100, "image_count={}", images.len());
+    for image in images {
+        image.restore(&crashed_root.path().join("log"));
+        let OpenedLog { log, indexes, .. } = open_log(crashed_root.path()).unwrap();
+        let range = to_range(&indexes);
+        let has_retained_records = range.start == 0 || indexes.len() >= RETAINED_COUNT;
+        assert!(range.end >= image.acknowledged_count && has_retained_records, "range={range:?}");
+        append_record(&log, range.end);
         drop(log);
-        disk.lock().record_images();
-        let (images, crashed_root) = (disk.lock().images.take().unwrap(), create_root());
-        assert!(images.len() > 100, "image_count={}", images.len());
-        for image in images {
-            image.restore(&crashed_root.path().join("log"));
-            let OpenedLog { log, indexes, .. } = open_log(crashed_root.path()).unwrap();
-            let range = to_range(&indexes);
-            let has_retained_records = range.start == 0 || indexes.len() >= RETAINED_COUNT;
-            assert!(range.end >= image.acknowledged_count && has_retained_records, "range={range:?}");
-            append_record(&log, range.end);
-            drop(log);
-            assert_eq!(to_range(&open_log(crashed_root.path()).unwrap().indexes), range.start..range.end + 1);
-        }
+        assert_eq!(to_range(&open_log(crashed_root.path()).unwrap().indexes), range.start..range.end + 1);
     }
 }
 

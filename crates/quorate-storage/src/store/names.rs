@@ -1,0 +1,31 @@
+//! The names behind the ids in outcomes, which must outlast the API tokens and fee payers that have them.
+//!
+//! The file is text: a line with the format version, then one line per name.
+
+use std::collections::BTreeSet;
+
+use super::OutcomeStore;
+use crate::error::{IoContext, Result};
+use crate::file::StorageFile;
+
+const FILE_NAME: &str = "names";
+const HEADER_LINE: &str = "version 2";
+
+impl OutcomeStore {
+    /// Durably adds `names`, each a line of text, and returns all that the store has. Calls must not overlap.
+    pub fn merge_names(&self, names: impl IntoIterator<Item = String>) -> Result<BTreeSet<String>> {
+        let path = self.shared.layout.directory.join(FILE_NAME);
+        let bytes = if path.exists() { std::fs::read(&path).add_context("read", &path)? } else { Vec::new() };
+        // An id is a hash of its name, so a damaged line matches no outcome.
+        let mut all_names: BTreeSet<_> = String::from_utf8_lossy(&bytes).lines().skip(1).map(str::to_owned).collect();
+        let stored_count = all_names.len();
+        all_names.extend(names);
+        if all_names.len() > stored_count {
+            let text = all_names.iter().fold(format!("{HEADER_LINE}\n"), |text, name| text + name + "\n");
+            let file = StorageFile::create_temporary(&path)?;
+            file.write_at(text.as_bytes(), 0)?;
+            file.publish(&path)?;
+        }
+        Ok(all_names)
+    }
+}
