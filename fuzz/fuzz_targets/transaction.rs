@@ -1,9 +1,9 @@
-//! A signed transaction in the ledger's wire format, and an intent key in a memo.
+//! A signed transaction in the ledger's wire format, and an intent key in hex.
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = quorate_transaction::parse_transaction(data);
-    if let Some(key) = quorate_protocol::IntentKey::from_memo(data) {
-        assert!(key.to_memo().eq_ignore_ascii_case(data));
+    if let Some(key) = quorate_protocol::IntentKey::from_hex(data) {
+        assert!(key.to_string().as_bytes().eq_ignore_ascii_case(data));
     }
 });

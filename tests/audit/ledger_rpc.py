@@ -11,6 +11,7 @@ from http_client import call_http
 from solders.transaction import VersionedTransaction
 
 MEMO_PROGRAM = "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr"
+INTENT_ADDRESS_SUFFIX = b"quorate.intent.1"
 UNHEALTHY_POSITION = "7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC"
 MAX_BLOCKHASH_AGE = 150
 MAX_TRANSACTION_BYTES = 1232
@@ -75,5 +76,7 @@ class LedgerRpc:
                 pinned_slot = reference_slot + MAX_BLOCKHASH_AGE - self.lifetime_slots
                 is_liquidation = UNHEALTHY_POSITION in map(str, message.account_keys)
                 action_label = "liquidation" if is_liquidation else memos[0]
-                landings.append(Landing(memos[-1], signature, slot, pinned_slot, action_label))
+                intent_address = bytes(message.account_keys[-1])
+                assert intent_address[16:] == INTENT_ADDRESS_SUFFIX, f"signature={signature} has no intent address"
+                landings.append(Landing(intent_address[:16].hex(), signature, slot, pinned_slot, action_label))
         return landings

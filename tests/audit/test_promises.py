@@ -12,11 +12,12 @@ from audit import Audit
 from bots import LIQUIDATION
 from dev_cluster import run_cluster
 from history import Exchange, History, Landing, Period, compute_intent_key
-from ledger_rpc import MEMO_PROGRAM
+from ledger_rpc import INTENT_ADDRESS_SUFFIX, MEMO_PROGRAM
 from promises import find_violations
 from solders.hash import Hash
-from solders.instruction import Instruction
+from solders.instruction import CompiledInstruction
 from solders.keypair import Keypair
+from solders.message import Message
 from solders.pubkey import Pubkey
 from solders.transaction import Transaction
 
@@ -125,9 +126,12 @@ def test_second_landing_on_a_real_ledger_is_reported_and_raises_an_alarm(tmp_pat
         intent_id = audit.history.exchanges[0].intent_id
         [key_path] = Path(cluster.executors[cluster.names[0]]["config"]).parent.glob("fee-payer-*.json")
         payer = Keypair.from_bytes(json.loads(key_path.read_text()))
-        memo = Instruction(Pubkey.from_string(MEMO_PROGRAM), compute_intent_key(intent_id).encode(), [])
+        intent_address = Pubkey(bytes.fromhex(compute_intent_key(intent_id)) + INTENT_ADDRESS_SUFFIX)
+        keys = [payer.pubkey(), Pubkey.from_string(MEMO_PROGRAM), intent_address]
         blockhash = Hash.from_string(audit.ledger.call_method("getLatestBlockhash")["value"]["blockhash"])
-        transaction = Transaction.new_signed_with_payer([memo], payer.pubkey(), [payer], blockhash)
+        memo = CompiledInstruction(1, b"unrequested", b"")
+        message = Message.new_with_compiled_instructions(1, 0, 2, keys, blockhash, [memo])
+        transaction = Transaction([payer], message, blockhash)
         audit.ledger.call_method(
             "sendTransaction", base64.b64encode(bytes(transaction)).decode(), {"encoding": "base64"}
         )

@@ -1,4 +1,4 @@
-"""solders parses our transactions, verifies their signatures and compiles the same bytes from their instructions."""
+"""solders parses our transactions, verifies their signatures and compiles the same accounts from their instructions."""
 
 import base64
 import hashlib
@@ -13,13 +13,12 @@ from conftest import REPOSITORY, Cluster
 from solders.address_lookup_table_account import AddressLookupTable, AddressLookupTableAccount
 from solders.compute_budget import set_compute_unit_limit, set_compute_unit_price
 from solders.instruction import AccountMeta, Instruction
-from solders.message import Message, MessageV0, to_bytes_versioned
+from solders.message import Message, MessageV0
 from solders.pubkey import Pubkey
 from solders.system_program import TransferParams, transfer
 from solders.transaction import VersionedTransaction
 
 GOLDEN_VECTORS = json.loads((REPOSITORY / "crates/quorate-transaction/tests/golden_vectors.json").read_text())
-MEMO_PROGRAM = Pubkey.from_string("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr")
 MARKET_LOOKUP_TABLE = "H7N1sGSqjEFboCq5yWWg96R7HYzLhomqQ8ANAah25baH"
 MARKET_MINT = Pubkey.from_string("6zY6H3NrKc1H38ghvZUPEhK4cusTLxhwfgY3xhDmq7kr")
 DOCUMENTED_ACTIONS = {
@@ -32,15 +31,21 @@ DOCUMENTED_ACTIONS = {
 
 
 def check_transaction(wire_bytes: bytes, intent_id: str, read_table: Callable[[Pubkey], bytes]) -> list[Instruction]:
-    """Checks the signature, the memo and the account order, and returns the instructions."""
+    """Checks the signature, the intent address and the account order, and returns the instructions."""
     transaction = VersionedTransaction.from_bytes(wire_bytes)
     message = transaction.message
     assert isinstance(message, Message | MessageV0)
     assert bytes(transaction) == wire_bytes
-    assert transaction.verify_with_results() == [True]
+    header, signer_count = message.header, message.header.num_required_signatures
+    assert transaction.verify_with_results() == [True] * signer_count
+    writable_indexes = [
+        *range(signer_count - header.num_readonly_signed_accounts),
+        *range(signer_count, len(message.account_keys) - header.num_readonly_unsigned_accounts),
+    ]
 
-    writable_count = len(message.account_keys) - message.header.num_readonly_unsigned_accounts
-    accounts = [AccountMeta(key, index == 0, index < writable_count) for index, key in enumerate(message.account_keys)]
+    accounts = [
+        AccountMeta(key, index < signer_count, index in writable_indexes) for index, key in enumerate(message.account_keys)
+    ]
     tables, readonly_accounts = [], []
     for lookup in message.address_table_lookups if isinstance(message, MessageV0) else []:
         entries = list(AddressLookupTable.deserialize(read_table(lookup.account_key)).addresses)
@@ -52,15 +57,18 @@ def check_transaction(wire_bytes: bytes, intent_id: str, read_table: Callable[[P
         Instruction(accounts[entry.program_id_index].pubkey, entry.data, [accounts[index] for index in entry.accounts])
         for entry in message.instructions
     ]
-    intent_key = hashlib.sha256(intent_id.encode()).hexdigest()[:32]
-    assert instructions[-1] == Instruction(MEMO_PROGRAM, intent_key.encode(), [])
+    intent_address = Pubkey(hashlib.sha256(intent_id.encode()).digest()[:16] + b"quorate.intent.1")
+    assert all(account.pubkey != intent_address for entry in instructions for account in entry.accounts)
 
     fee_payer, blockhash = message.account_keys[0], message.recent_blockhash
+    expected: Message | MessageV0
     if isinstance(message, MessageV0):
-        expected = to_bytes_versioned(MessageV0.try_compile(fee_payer, instructions, tables, blockhash))
+        expected = MessageV0.try_compile(fee_payer, instructions, tables, blockhash)
+        assert message.address_table_lookups == expected.address_table_lookups
     else:
-        expected = bytes(Message.new_with_blockhash(instructions, fee_payer, blockhash))
-    assert wire_bytes[65:] == expected
+        expected = Message.new_with_blockhash(instructions, fee_payer, blockhash)
+    assert message.account_keys == [*expected.account_keys, intent_address]
+    assert header.num_readonly_unsigned_accounts == expected.header.num_readonly_unsigned_accounts + 1
     return instructions
 
 
@@ -77,6 +85,9 @@ def land_intent(cluster: Cluster, intent: dict[str, Any]) -> tuple[bytes, list[I
     transaction = VersionedTransaction.from_bytes(wire_bytes)
     assert str(transaction.signatures[0]) == answer["signature"]
     assert str(transaction.message.account_keys[0]) == cluster.description["fee_payer"]
+
+    history = cluster.call_ledger("getSignaturesForAddress", str(transaction.message.account_keys[-1]))
+    assert [entry["signature"] for entry in history] == [answer["signature"]]
 
     def read_table(address: Pubkey) -> bytes:
         return base64.b64decode(
@@ -97,7 +108,7 @@ def test_golden_vector(name: str) -> None:
 @pytest.mark.parametrize("kind", ["liquidation", "rebalance", "instructions"])
 def test_documented_action_lands(cluster: Cluster, kind: str) -> None:
     _, instructions = land_intent(cluster, {"intent_id": f"solders/{kind}", "action": DOCUMENTED_ACTIONS[kind]})
-    assert len(instructions) > 3
+    assert len(instructions) > 2
 
 
 def test_transfer_lands_with_its_options_and_lookup_table(cluster: Cluster) -> None:
@@ -114,5 +125,5 @@ def test_transfer_lands_with_its_options_and_lookup_table(cluster: Cluster) -> N
     action = {"kind": "instructions", "instructions": [encoded_instruction], "lookup_tables": [MARKET_LOOKUP_TABLE]}
     intent = {"intent_id": "solders/transfer", "action": action, "compute_unit_limit": 30_000, "compute_unit_price": 9}
     wire_bytes, instructions = land_intent(cluster, intent)
-    assert instructions[:-1] == [set_compute_unit_limit(30_000), set_compute_unit_price(9), instruction]
+    assert instructions == [set_compute_unit_limit(30_000), set_compute_unit_price(9), instruction]
     assert bytes(MARKET_MINT) not in wire_bytes

@@ -10,6 +10,10 @@ pub fn explain_intent(shared: &Shared, key: IntentKey) -> Explanation {
     let get_name = |index: u8| shared.get_executor_name(usize::from(index)).to_owned();
     let get_names = |executors: ExecutorSet| executors.iter().map(|index| get_name(index as u8)).collect::<Vec<_>>();
     let format_hash = |request_hash: RequestHash| format!("{:016x}", request_hash.0);
+    let describe_refusal = |reason| match shared.builder.find_refusal_detail(key, reason) {
+        Some(detail) => format!("{reason}: {detail}"),
+        None => reason.to_string(),
+    };
     let mut explanation = Explanation::default();
     for TimedEvent { time_us, event, .. } in shared.shards.get_handle(key.to_prefix()).events.find_events(key) {
         let (event, detail) = match event {
@@ -40,7 +44,8 @@ pub fn explain_intent(shared: &Shared, key: IntentKey) -> Explanation {
             Event::Sent => ("sent", "to the ledger".to_owned()),
             Event::NotSent { cause } => ("not_sent", cause.to_owned()),
             Event::Finished { source, refusal } => {
-                let status = refusal.map_or("submitted".to_owned(), |reason| format!("refused ({reason})"));
+                let status =
+                    refusal.map_or("submitted".to_owned(), |reason| format!("refused ({})", describe_refusal(reason)));
                 ("final", format!("{status}, from {}", describe_source(source)))
             }
             Event::Mismatch { executor, field } => {

@@ -21,7 +21,6 @@ mod explain;
 mod ledger;
 mod mailbox;
 mod network;
-mod panic_hook;
 mod polling;
 mod shards;
 mod shared;

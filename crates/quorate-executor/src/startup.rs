@@ -23,7 +23,6 @@ use crate::engine::ExecutorEngine;
 use crate::ledger::LedgerState;
 use crate::mailbox::Mailbox;
 use crate::network::Network;
-use crate::panic_hook::abort_on_panic;
 use crate::shards::Shards;
 use crate::shared::Shared;
 use crate::{catch_up, checkpoint, ledger, shards};
@@ -40,7 +39,6 @@ pub fn run_executor(
     strategies: StrategyRegistry,
     ledger: Box<dyn LedgerConnection>,
 ) -> anyhow::Result<()> {
-    abort_on_panic();
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let (exit_sender, exit_receiver) = crossbeam_channel::bounded(1);
 

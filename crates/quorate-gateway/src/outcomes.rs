@@ -44,7 +44,7 @@ impl FromStr for OutcomeCursor {
                 executor_index: parts.next()?.parse().ok()?,
                 next_sequence: parts.next()?.parse().ok()?,
                 last_key: match parts.next() {
-                    Some(key) => Some(IntentKey::from_memo(key.as_bytes())?),
+                    Some(key) => Some(IntentKey::from_hex(key.as_bytes())?),
                     None => None,
                 },
             })

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use quorate_types::{BuildError, BuiltTransaction, Request};
+use parking_lot::Mutex;
+use quorate_types::{BuildError, BuiltTransaction, IntentKey, RefusalReason, Request};
 use smallvec::SmallVec;
 
+use crate::build_failure::BuildFailure;
+use crate::recent_map::RecentMap;
 use crate::{SlotWindow, TransactionBuilder};
 
 /// The number of requests that one batch builds most cheaply.
@@ -18,11 +21,12 @@ pub type Batch<T> = SmallVec<[T; MAX_BATCH_SIZE]>;
 #[derive(Debug)]
 pub struct ActiveBuilder {
     builder: ArcSwap<TransactionBuilder>,
+    refusal_details: Mutex<RecentMap<(RefusalReason, String)>>,
 }
 
 impl ActiveBuilder {
     pub fn new(builder: TransactionBuilder) -> Self {
-        Self { builder: ArcSwap::from_pointee(builder) }
+        Self { builder: ArcSwap::from_pointee(builder), refusal_details: Mutex::default() }
     }
 
     pub fn load(&self) -> Arc<TransactionBuilder> {
@@ -41,6 +45,24 @@ impl ActiveBuilder {
         window: &SlotWindow,
     ) -> Batch<Result<BuiltTransaction, BuildError>> {
         let builder = self.builder.load();
-        requests.iter().map(|request| builder.build(request, window)).collect()
+        requests
+            .iter()
+            .map(|request| {
+                builder.build_with_detail(request, window).map_err(|failure| self.record_failure(request.key, failure))
+            })
+            .collect()
+    }
+
+    /// Returns the values behind `reason`, if this executor's own build of a recent intent ended in it.
+    pub fn find_refusal_detail(&self, key: IntentKey, reason: RefusalReason) -> Option<String> {
+        let details = self.refusal_details.lock();
+        details.get(key).filter(|(own_reason, _)| *own_reason == reason).map(|(_, detail)| detail.clone())
+    }
+
+    fn record_failure(&self, key: IntentKey, BuildFailure { error, detail }: BuildFailure) -> BuildError {
+        if let BuildError::Refused(reason) = error {
+            self.refusal_details.lock().insert(key, (reason, detail));
+        }
+        error
     }
 }

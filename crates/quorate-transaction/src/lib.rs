@@ -10,12 +10,14 @@
 
 mod active_builder;
 mod body;
+mod build_failure;
 pub mod builtin;
 mod error;
 mod fee_payer;
 mod limits;
 mod message;
 pub mod programs;
+mod recent_map;
 mod state;
 mod strategy;
 mod transaction_builder;
@@ -25,10 +27,11 @@ pub use active_builder::{ActiveBuilder, Batch, MAX_BATCH_SIZE};
 pub use body::{decode_body, encode_body};
 pub use error::{ErrorClass, SettingsError, ValidationError};
 pub use fee_payer::{FeePayer, measure_sign_us};
-pub use limits::{Limits, MAX_COMPUTE_UNIT_LIMIT, compute_fee_lamports};
+pub use limits::Limits;
 pub use message::{
-    MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MessageBuilder, MessageVersion, ParseError,
-    ParsedInstruction, ParsedLookup, ParsedTransaction, UnsignedTransaction, parse_transaction,
+    ComputeBudget, MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES,
+    MessageBuilder, MessageVersion, ParseError, ParsedInstruction, ParsedLookup, ParsedTransaction,
+    UnsignedTransaction, compute_fee_lamports, decode_intent_address, encode_intent_address, parse_transaction,
 };
 pub use quorate_types::RefusalReason;
 pub use quorate_types::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
@@ -39,5 +42,8 @@ pub use state::{
     Account, BLOCKHASH_HISTORY_SLOTS, MAX_PIN_AGE_SLOTS, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
     encode_lookup_table,
 };
-pub use strategy::{DeterminismError, PinnedState, Plan, Strategy, StrategyInput, StrategyRegistry, check_determinism};
+pub use strategy::{
+    DeterminismError, PinnedState, Plan, Strategy, StrategyInput, StrategyRegistry, abort_on_panic_outside_strategies,
+    check_determinism,
+};
 pub use transaction_builder::TransactionBuilder;

@@ -8,10 +8,16 @@ pub const COMPUTE_BUDGET_PROGRAM: Address = Address::from_str_const("ComputeBudg
 pub const MEMO_PROGRAM: Address = Address::from_str_const("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 pub const TOKEN_PROGRAM: Address = Address::from_str_const("TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA");
 pub const LOOKUP_TABLE_PROGRAM: Address = Address::from_str_const("AddressLookupTab1e1111111111111111111111111");
+/// The account through which a program reads the other instructions of its transaction.
+pub const INSTRUCTIONS_SYSVAR: Address = Address::from_str_const("Sysvar1nstructions1111111111111111111111111");
+pub const CLOCK_SYSVAR: Address = Address::from_str_const("SysvarC1ock11111111111111111111111111111111");
 
 /// The programs whose data RPC nodes report as a transaction's memo.
-pub const MEMO_PROGRAMS: [Address; 2] =
-    [MEMO_PROGRAM, Address::from_str_const("Memo1UhkJRfHyvLMcVucJwxXeuD728EqVDDwQDxFMNo")];
+pub const MEMO_PROGRAMS: [Address; 3] = [
+    MEMO_PROGRAM,
+    Address::from_str_const("Memo1UhkJRfHyvLMcVucJwxXeuD728EqVDDwQDxFMNo"),
+    Address::from_str_const("Memo4c2pN8afCj432Lb7RMVKi9PbQnnW7ewFFaV3oAH"),
+];
 
 /// The programs that charge one signature fee for each signature that their first data byte counts.
 pub const SIGNATURE_PROGRAMS: [Address; 3] = [
@@ -19,11 +25,6 @@ pub const SIGNATURE_PROGRAMS: [Address; 3] = [
     Address::from_str_const("KeccakSecp256k11111111111111111111111111111"),
     Address::from_str_const("Secp256r1SigVerify1111111111111111111111111"),
 ];
-
-pub(crate) const REQUEST_HEAP_FRAME_TAG: u8 = 1;
-pub(crate) const SET_COMPUTE_UNIT_LIMIT_TAG: u8 = 2;
-pub(crate) const SET_COMPUTE_UNIT_PRICE_TAG: u8 = 3;
-pub(crate) const SET_LOADED_DATA_SIZE_TAG: u8 = 4;
 
 const TRANSFER_TAG: [u8; 4] = 2u32.to_le_bytes();
 

@@ -1,12 +1,13 @@
 //! Builds and signs the transaction of a request.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, BuiltTransaction, Request, Slot};
+use quorate_types::{BuildError, BuiltTransaction, RefusalReason, Request, Slot};
 use solana_address::Address;
 
+use crate::build_failure::BuildFailure;
 use crate::{
-    Action, FeePayer, Limits, MessageBuilder, SettingsError, SlotState, SlotWindow, StrategyRegistry,
-    TransactionOptions, UnsignedTransaction, ValidationError,
+    Action, FeePayer, Limits, MAX_PIN_AGE_SLOTS, MessageBuilder, SettingsError, SlotState, SlotWindow,
+    StrategyRegistry, TransactionOptions, UnsignedTransaction, ValidationError,
 };
 
 /// A [`MessageBuilder`] with the fee payers' keys. It is immutable, so all shards share one.
@@ -37,7 +38,26 @@ impl TransactionBuilder {
 
     /// Builds `request` from its pinned slot in `window`, checks the limits and signs.
     pub fn build(&self, request: &Request, window: &SlotWindow) -> Result<BuiltTransaction, BuildError> {
-        let unsigned = self.build_message(request, window.get_pinned_state(request.pinned_slot)?)?;
+        self.build_with_detail(request, window).map_err(|failure| failure.error)
+    }
+
+    pub(crate) fn build_with_detail(
+        &self,
+        request: &Request,
+        window: &SlotWindow,
+    ) -> Result<BuiltTransaction, BuildFailure> {
+        let state = window.get_pinned_state(request.pinned_slot).map_err(|error| match error {
+            BuildError::Refused(RefusalReason::StalePin) => {
+                let (pinned_slot, newest_slot) = (request.pinned_slot, window.get_newest_slot());
+                let detail = format!(
+                    "pinned_slot is {pinned_slot}; this executor keeps slot {newest_slot} and at most \
+                     {MAX_PIN_AGE_SLOTS} before it"
+                );
+                BuildFailure { error, detail }
+            }
+            _ => error.into(),
+        })?;
+        let unsigned = self.message_builder.build_from_state(request, state)?;
         let signature = self.fee_payers[unsigned.fee_payer_index].sign_message(unsigned.get_message());
         Ok(unsigned.attach_signature(signature))
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hash_parts;
 
-/// The first 16 bytes of the SHA-256 of an intent id. Its lowercase hex form is the transaction's memo.
+/// The first 16 bytes of the SHA-256 of an intent id. It starts the transaction's intent address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IntentKey(pub [u8; 16]);
 
@@ -24,16 +24,10 @@ impl IntentKey {
         Self(hash_parts(&[&[0xff], &triggered_at_ms.to_le_bytes(), intent_id.as_bytes()]))
     }
 
-    /// Parses the text of a memo. Returns `None` unless `memo` is 32 hex digits.
-    pub fn from_memo(memo: &[u8]) -> Option<Self> {
+    /// Parses the `Display` form. Returns `None` unless `text` is 32 hex digits.
+    pub fn from_hex(text: &[u8]) -> Option<Self> {
         let mut key = [0; 16];
-        hex::decode_to_slice(memo, &mut key).ok().map(|()| Self(key))
-    }
-
-    pub fn to_memo(self) -> [u8; 32] {
-        let mut memo = [0; 32];
-        hex::encode_to_slice(self.0, &mut memo).expect("16 bytes are 32 hex digits");
-        memo
+        hex::decode_to_slice(text, &mut key).ok().map(|()| Self(key))
     }
 
     pub fn to_prefix(self) -> KeyPrefix {

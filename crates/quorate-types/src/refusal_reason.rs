@@ -50,9 +50,10 @@ define_refusal_reasons! {
     InvalidAccount = 18, "invalid_account", "An account that the action reads has the wrong owner, layout or value.";
     TransferLimitExceeded = 19, "transfer_limit_exceeded", "The transaction's System Program transfers exceed the limit.";
     UnknownSigner = 20, "unknown_signer", "The transaction needs a signature of a key other than a configured fee payer.";
-    ReservedMemo = 21, "reserved_memo", "A memo of the action contains text in the form of an intent key.";
+    ReservedMemo = 21, "reserved_memo", "Only in outcomes of release 0.1.0: a memo contained text in the form of an intent key.";
     PortfolioBalanced = 22, "portfolio_balanced", "The portfolio already has its target weights at the pinned slot.";
     StrategyDeclined = 23, "strategy_declined", "A custom strategy found nothing to do at the pinned slot.";
+    StrategyPanicked = 30, "strategy_panicked", "A custom strategy panicked on the request.";
 }
 
 impl RefusalReason {

@@ -33,8 +33,7 @@ impl ValidationError {
             RefusalReason::TransactionTooLarge => ErrorClass::TooLarge,
             RefusalReason::ProgramNotAllowed
             | RefusalReason::FeeLimitExceeded
-            | RefusalReason::TransferLimitExceeded
-            | RefusalReason::ReservedMemo => ErrorClass::Forbidden,
+            | RefusalReason::TransferLimitExceeded => ErrorClass::Forbidden,
             _ => ErrorClass::Invalid,
         };
         Self { class, code: reason.to_code(), reason, message: message.into() }

@@ -38,6 +38,7 @@ enum LogFormat {
 
 /// Parses the process's arguments and runs the command. `quorate executor` builds with `strategies`.
 pub fn run_with_strategies(strategies: StrategyRegistry) -> ExitCode {
+    quorate_transaction::abort_on_panic_outside_strategies();
     let arguments = Arguments::parse();
     let filter = EnvFilter::builder().with_default_directive(tracing_subscriber::filter::LevelFilter::INFO.into());
     let subscriber = tracing_subscriber::fmt()

@@ -65,7 +65,7 @@ export interface Intent {
   readonly dryRun?: boolean;
 }
 
-/** Returns the text that identifies the intent in its transaction's memo and in the outcome stream. */
+/** Returns the text that identifies the intent in the outcome stream. Its bytes start the intent address. */
 export function computeIntentKey(intentId: string): string {
   return createHash("sha256").update(intentId).digest("hex").slice(0, 32);
 }

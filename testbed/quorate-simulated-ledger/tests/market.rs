@@ -134,7 +134,7 @@ fn state_and_documented_addresses_match_golden_values() {
         ActionKind::ALL.map(|kind| build_action(&market.generate_action(kind, 3, SLOT), &window).unwrap().digest);
     assert_eq!(
         format!("{digests:?}"),
-        "[b5c116578951c6f95949a3e33d5d4db6, 3ea7f9a655bf969238cb3ea85229bbe4, d9ba5225e63b6dfc9b9495390700bcc6]"
+        "[c3fcf47a8eab2b2b73b08d6bf26c5379, b9da82e7346e364962ce421c8f1ca872, 3e77f57a4b2b98d8593284b3054ca726]"
     );
     let addresses =
         AccountClass::ALL.map(|class| class.derive_address(0)).into_iter().chain([get_lookup_table_address()]);

@@ -5,10 +5,28 @@ use serde_json::Value;
 use solana_account::Account;
 use solana_address::Address;
 use solana_clock::Clock;
+use solana_program_runtime::declare_process_instruction;
+use solana_program_runtime::solana_sbpf::program::BuiltinFunctionDefinition;
 use solana_transaction::versioned::VersionedTransaction;
+use solana_transaction::{InstructionError, VersionedMessage};
 
 const GOLDEN_VECTORS: &str = include_str!("../../../crates/quorate-transaction/tests/golden_vectors.json");
 const INITIAL_LAMPORTS: u64 = 1_000_000_000;
+
+// Like a lending program, it reads the Instructions sysvar. Its data is the index and the instruction count it expects.
+declare_process_instruction!(InspectingProgram, 100, |invoke_context| {
+    let instruction = invoke_context.transaction_context.get_current_instruction_context()?;
+    let sysvar = instruction.try_borrow_instruction_account(0)?;
+    // The sysvar starts with the instruction count and ends with the current index, each a `u16`.
+    let [instruction_count, .., index, _] = *sysvar.get_data() else {
+        return Err(InstructionError::InvalidAccountData);
+    };
+    if instruction.get_instruction_data() == [index, instruction_count] {
+        Ok(())
+    } else {
+        Err(InstructionError::Custom(1))
+    }
+});
 
 fn decode_hex(value: &Value) -> Vec<u8> {
     hex::decode(value.as_str().unwrap()).unwrap()
@@ -21,6 +39,7 @@ fn load_vector(name: &str) -> (LiteSVM, VersionedTransaction, Value) {
     let transaction: VersionedTransaction = wincode::deserialize(&decode_hex(&vector["transaction"])).unwrap();
     // The vectors' blockhash belongs to another ledger. Signature verification stays on.
     let mut runtime = LiteSVM::new().with_blockhash_check(false);
+    runtime.add_builtin("Lending111111111111111111111111111111111111".parse().unwrap(), InspectingProgram::register);
     runtime.warp_to_slot(runtime.get_sysvar::<Clock>().slot + 1);
     runtime.airdrop(&transaction.message.static_account_keys()[0], INITIAL_LAMPORTS).unwrap();
     let table = Account {
@@ -34,19 +53,38 @@ fn load_vector(name: &str) -> (LiteSVM, VersionedTransaction, Value) {
 }
 
 #[test]
-fn transfers_execute_with_the_computed_fee_and_the_intent_key_as_memo() {
+fn transfers_execute_with_the_computed_fee() {
     // The fee is 5,000 lamports plus compute_unit_limit * compute_unit_price / 1,000,000, rounded up.
     for (name, fee_lamports) in
-        [("transfers", 5_000 + 494), ("transfers_with_options", 5_000 + 4), ("transfers_v0", 5_494)]
+        [("transfers", 5_000 + 8), ("transfers_with_options", 5_000 + 4), ("transfers_v0", 5_008)]
     {
-        let (mut runtime, transaction, vector) = load_vector(name);
+        let (mut runtime, transaction, _) = load_vector(name);
         let fee_payer = transaction.message.static_account_keys()[0];
-        let metadata = runtime.send_transaction(transaction).unwrap_or_else(|error| panic!("name={name}: {error:?}"));
+        runtime.send_transaction(transaction).unwrap_or_else(|error| panic!("name={name}: {error:?}"));
         let balances = [0xa1, 0xa2].map(|byte| runtime.get_balance(&Address::new_from_array([byte; 32])));
         assert_eq!(balances, [Some(2_000_000), Some(3_000_000)], "name={name}");
         assert_eq!(runtime.get_balance(&fee_payer), Some(INITIAL_LAMPORTS - 5_000_000 - fee_lamports), "name={name}");
-        let intent_key = vector["intent_key"].as_str().unwrap();
-        assert!(metadata.logs.iter().any(|line| line.contains(intent_key)), "name={name}, logs={:?}", metadata.logs);
+    }
+}
+
+#[test]
+fn lists_that_depend_on_their_indexes_or_limits_succeed_with_the_computed_fee() {
+    let names = ["inspected_list", "precompile", "own_price", "simulated_limit", "simulated_limit_with_budget"];
+    for name in names {
+        let (mut runtime, transaction, vector) = load_vector(name);
+        let metadata = runtime.send_transaction(transaction).unwrap_or_else(|error| panic!("name={name}: {error:?}"));
+        assert_eq!(vector["fee_lamports"], metadata.fee, "name={name}");
+    }
+}
+
+#[test]
+fn lists_that_depend_on_their_indexes_fail_when_shifted() {
+    for name in ["inspected_list", "precompile"] {
+        let (runtime, mut transaction, _) = load_vector(name);
+        let VersionedMessage::Legacy(message) = &mut transaction.message else { panic!("name={name} is not legacy") };
+        message.instructions.rotate_right(1);
+        let failure = runtime.with_sigverify(false).send_transaction(transaction).unwrap_err();
+        assert!(format!("{:?}", failure.err).starts_with("InstructionError"), "name={name}, error={:?}", failure.err);
     }
 }
 

@@ -153,5 +153,5 @@ fn encodings_match_the_golden_vectors() {
 #[test]
 fn intent_key_is_the_start_of_the_sha_256() {
     // The "abc" vector of FIPS 180.
-    assert_eq!(&IntentKey::from_intent_id("abc").to_memo(), b"ba7816bf8f01cfea414140de5dae2223");
+    assert_eq!(IntentKey::from_intent_id("abc").to_string(), "ba7816bf8f01cfea414140de5dae2223");
 }

@@ -9,7 +9,8 @@ use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 
 use crate::message::KeySet;
-use crate::strategy::COMPUTE_UNITS_PER_INSTRUCTION;
+use crate::message::compute_budget::{FRAME_COMPUTE_UNITS, get_default_compute_units};
+use crate::programs::MEMO_PROGRAM;
 use crate::wire::{Reader, write_prefixed_bytes, write_varint};
 use crate::{
     MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, PinnedState, Plan,
@@ -22,6 +23,8 @@ pub const VERSION: u16 = 1;
 const SIGNER_FLAG: u8 = 0x80;
 const WRITABLE_FLAG: u8 = 0x40;
 const KEY_INDEX_MASK: u8 = 0x3f;
+/// The Memo program formats its text for the log, so a long memo exceeds the default of an instruction.
+const MEMO_COMPUTE_UNITS_PER_BYTE: u32 = 1_000;
 
 /// Passes the bot's own instructions through.
 #[derive(Clone, Copy, Debug)]
@@ -52,39 +55,67 @@ pub fn encode_input(
     Ok((lookup_tables.iter().chain(keys.get_keys().iter().copied()).copied().collect(), parameters))
 }
 
+/// One instruction of the parameters.
+struct EncodedInstruction<'a> {
+    program_id: &'a Address,
+    accounts: &'a [u8],
+    data: &'a [u8],
+}
+
+/// A cursor over an input. As an iterator it ends at the first malformed instruction.
+struct InputReader<'a> {
+    lookup_tables: &'a [Address],
+    keys: &'a [Address],
+    instruction_count: usize,
+    reader: Reader<'a>,
+}
+
+impl<'a> InputReader<'a> {
+    fn new(input: StrategyInput<'a>) -> Option<Self> {
+        let mut reader = Reader(input.parameters);
+        let (lookup_tables, keys) = input.addresses.split_at_checked(reader.read_u8()?.into())?;
+        Some(Self { lookup_tables, keys, instruction_count: reader.read_u8()?.into(), reader })
+    }
+}
+
+impl<'a> Iterator for InputReader<'a> {
+    type Item = EncodedInstruction<'a>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(EncodedInstruction {
+            program_id: self.keys.get(usize::from(self.reader.read_u8()?))?,
+            accounts: self.reader.read_prefixed_bytes()?,
+            data: self.reader.read_prefixed_bytes()?,
+        })
+    }
+}
+
 pub fn decode_input(input: StrategyInput<'_>) -> Option<Plan> {
-    let mut reader = Reader(input.parameters);
-    let (lookup_tables, keys) = input.addresses.split_at_checked(reader.read_u8()?.into())?;
-    let instruction_count = reader.read_u8()?;
-    let mut instructions = Vec::with_capacity(instruction_count.into());
-    for _ in 0..instruction_count {
-        let program_id = *keys.get(usize::from(reader.read_u8()?))?;
-        let encoded_accounts = reader.read_prefixed_bytes()?;
-        let mut accounts = Vec::with_capacity(encoded_accounts.len());
-        for byte in encoded_accounts {
-            let pubkey = *keys.get(usize::from(byte & KEY_INDEX_MASK))?;
+    let mut input = InputReader::new(input)?;
+    let mut instructions = Vec::with_capacity(input.instruction_count);
+    for _ in 0..input.instruction_count {
+        let encoded = input.next()?;
+        let mut accounts = Vec::with_capacity(encoded.accounts.len());
+        for byte in encoded.accounts {
+            let pubkey = *input.keys.get(usize::from(byte & KEY_INDEX_MASK))?;
             accounts.push(AccountMeta {
                 pubkey,
                 is_signer: byte & SIGNER_FLAG != 0,
                 is_writable: byte & WRITABLE_FLAG != 0,
             });
         }
-        instructions.push(Instruction { program_id, accounts, data: reader.read_prefixed_bytes()?.to_vec() });
+        instructions.push(Instruction { program_id: *encoded.program_id, accounts, data: encoded.data.to_vec() });
     }
-    reader.0.is_empty().then(|| Plan { instructions, lookup_tables: lookup_tables.to_vec() })
+    input.reader.0.is_empty().then(|| Plan { instructions, lookup_tables: input.lookup_tables.to_vec() })
 }
 
-/// Returns the first account that must sign.
-pub fn find_signer(input: StrategyInput<'_>) -> Option<&Address> {
-    let mut reader = Reader(input.parameters);
-    let [table_count, _] = *reader.read_array()?;
-    loop {
-        reader.read_u8()?;
-        if let Some(byte) = reader.read_prefixed_bytes()?.iter().find(|byte| *byte & SIGNER_FLAG != 0) {
-            return input.addresses.get(usize::from(table_count) + usize::from(byte & KEY_INDEX_MASK));
-        }
-        reader.read_prefixed_bytes()?;
-    }
+/// Returns the accounts that must sign, in the order of their use.
+pub fn iter_signers(input: StrategyInput<'_>) -> impl Iterator<Item = &Address> {
+    InputReader::new(input).into_iter().flat_map(|input| {
+        let keys = input.keys;
+        let signers = input.flat_map(|instruction| instruction.accounts).filter(|byte| *byte & SIGNER_FLAG != 0);
+        signers.filter_map(move |byte| keys.get(usize::from(byte & KEY_INDEX_MASK)))
+    })
 }
 
 impl Strategy for InstructionsStrategy {
@@ -97,8 +128,12 @@ impl Strategy for InstructionsStrategy {
     }
 
     fn get_compute_unit_limit(&self, input: StrategyInput<'_>) -> u32 {
-        let instruction_count = input.parameters.get(1).copied().map_or(0, u32::from);
-        (instruction_count.max(1) * COMPUTE_UNITS_PER_INSTRUCTION).min(MAX_COMPUTE_UNIT_LIMIT)
+        let get_units = |EncodedInstruction { program_id, data, .. }| {
+            let memo_bytes = if *program_id == MEMO_PROGRAM { data.len() as u32 } else { 0 };
+            get_default_compute_units(program_id).max(memo_bytes * MEMO_COMPUTE_UNITS_PER_BYTE)
+        };
+        let instruction_units = InputReader::new(input).into_iter().flatten().map(get_units);
+        instruction_units.fold(FRAME_COMPUTE_UNITS, u32::saturating_add).min(MAX_COMPUTE_UNIT_LIMIT)
     }
 
     fn build_plan(&self, input: StrategyInput<'_>, _state: &PinnedState<'_>) -> Result<Plan, RefusalReason> {

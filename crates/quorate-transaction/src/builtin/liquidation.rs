@@ -7,6 +7,7 @@ use solana_instruction::{AccountMeta, Instruction};
 use super::exchange::{encode_data, list_common_accounts, subtract_slippage};
 use super::valuation::{add_values, read_registry, scale_value, select_lookup_tables};
 use super::{ASSET_REGISTRY, AssetRegistry, BASIS_POINTS, Balance, LENDING_PROGRAM, Position, PricedAsset, Swap};
+use crate::programs::CLOCK_SYSVAR;
 use crate::{PinnedState, Plan, Strategy, StrategyInput};
 
 pub const NAME: &str = "liquidation";
@@ -45,17 +46,22 @@ impl Strategy for LiquidationStrategy {
         let registry = read_registry(state)?;
         let balance_count = position.deposits.len() + position.borrows.len();
 
-        let mut refresh_accounts = Vec::with_capacity(2 + 2 * balance_count);
-        refresh_accounts.extend([AccountMeta::new(address, false), AccountMeta::new_readonly(ASSET_REGISTRY, false)]);
+        let mut refresh_accounts = Vec::with_capacity(3 + 2 * balance_count);
+        refresh_accounts.push(AccountMeta::new(address, false));
+        refresh_accounts
+            .extend([ASSET_REGISTRY, CLOCK_SYSVAR].map(|address| AccountMeta::new_readonly(address, false)));
         let deposits = summarize_balances(state, &registry, &position.deposits, &mut refresh_accounts)?;
         let borrows = summarize_balances(state, &registry, &position.borrows, &mut refresh_accounts)?;
         if deposits.collateral_value >= borrows.total_value {
-            return Err(RefusalReason::PositionHealthy);
+            let (collateral, debt) = (deposits.collateral_value, borrows.total_value);
+            let detail = format_args!("position {address} has collateral={collateral}, debt={debt} micro-dollars");
+            return Err(state.describe_refusal(RefusalReason::PositionHealthy, detail));
         }
         let health_bps = scale_value(deposits.collateral_value, BASIS_POINTS, borrows.total_value)?;
         let (Some((collateral, deposit_value)), Some((debt, debt_value))) = (&deposits.largest, &borrows.largest)
         else {
-            return Err(RefusalReason::InvalidAccount);
+            let detail = format_args!("position {address} has no deposit to seize");
+            return Err(state.describe_refusal(RefusalReason::InvalidAccount, detail));
         };
 
         let seizure_bps = BASIS_POINTS + u64::from(collateral.asset.liquidation_bonus_bps);
@@ -68,7 +74,9 @@ impl Strategy for LiquidationStrategy {
         let seized_amount = collateral.compute_amount(scale_value(repay_value, seizure_bps, BASIS_POINTS)?)?;
         let min_proceeds = subtract_slippage(seized_amount)?;
         if repay_amount == 0 || min_proceeds == 0 {
-            return Err(RefusalReason::InvalidAccount);
+            let detail =
+                format_args!("position {address} has repay_amount={repay_amount}, min_proceeds={min_proceeds}");
+            return Err(state.describe_refusal(RefusalReason::InvalidAccount, detail));
         }
 
         let authority = AccountMeta::new(state.get_fee_payer(), true);

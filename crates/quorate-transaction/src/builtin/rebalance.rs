@@ -95,7 +95,10 @@ impl Strategy for RebalanceStrategy {
             Ok::<_, RefusalReason>(())
         };
         for target in &targets {
-            let asset_index = registry.find_asset_index(&target.mint).ok_or(RefusalReason::AccountNotFound)?;
+            let asset_index = registry.find_asset_index(&target.mint).ok_or_else(|| {
+                let detail = format_args!("mint {} is not in the asset registry", target.mint);
+                state.describe_refusal(RefusalReason::AccountNotFound, detail)
+            })?;
             add_to_allocation(asset_index, 0, target.weight_bps)?;
         }
         for holding in &portfolio.holdings {
@@ -124,7 +127,8 @@ impl Strategy for RebalanceStrategy {
             }
         }
         if instructions.is_empty() {
-            return Err(RefusalReason::PortfolioBalanced);
+            let detail = format_args!("portfolio {address} is within {tolerance} micro-dollars of its targets");
+            return Err(state.describe_refusal(RefusalReason::PortfolioBalanced, detail));
         }
         Ok(Plan { instructions, lookup_tables: select_lookup_tables(&registry, allocations.len()) })
     }

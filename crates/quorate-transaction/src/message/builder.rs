@@ -1,20 +1,23 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request, Slot};
+use quorate_types::{BuildError, FeePayerId, Fingerprint, RefusalReason, Request, Slot};
 use smallvec::SmallVec;
 use solana_address::Address;
-use solana_hash::Hash;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::UnsignedTransaction;
-use super::compiler::{Frame, MessageCompiler};
+use super::compiler::MessageCompiler;
+use super::compute_budget::cover_frame_cost;
+use super::intent_address::reject_intent_addresses;
+use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
+use crate::build_failure::BuildFailure;
 use crate::builtin::instructions;
-use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
+use crate::programs::COMPUTE_BUDGET_PROGRAM;
+use crate::strategy::call_strategy;
 use crate::{
-    Action, BLOCKHASH_HISTORY_SLOTS, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, SettingsError, SlotState, Strategy,
-    StrategyRegistry, TransactionOptions, ValidationError, encode_body,
+    Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, SettingsError,
+    SlotState, Strategy, StrategyRegistry, TransactionOptions, ValidationError, encode_body,
 };
 
 #[derive(Clone, Debug)]
@@ -33,6 +36,7 @@ struct ResolvedBody<'a> {
     strategy: &'a dyn Strategy,
     /// `None` stands for the default of the pinned slot.
     fee_payer_index: Option<usize>,
+    /// The limit to write if the executor adds the compute budget.
     compute_unit_limit: u32,
 }
 
@@ -48,8 +52,8 @@ impl MessageBuilder {
         if fee_payers.is_empty() {
             return Err(SettingsError("fee_payers is empty".into()));
         }
-        if let Some(program) = fee_payers.iter().find(|key| [COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM].contains(key)) {
-            return Err(SettingsError(format!("fee_payers contains {program}, which is a program")));
+        if fee_payers.contains(&COMPUTE_BUDGET_PROGRAM) {
+            return Err(SettingsError(format!("fee_payers contains {COMPUTE_BUDGET_PROGRAM}, which is a program")));
         }
         if max_blockhash_age > BLOCKHASH_HISTORY_SLOTS as Slot {
             let message = format!("max_blockhash_age is {max_blockhash_age}; the maximum is {BLOCKHASH_HISTORY_SLOTS}");
@@ -90,30 +94,34 @@ impl MessageBuilder {
     pub fn validate(&self, action: &Action, options: &TransactionOptions) -> Result<Bytes, ValidationError> {
         let body = encode_body(action, options)?;
         let ResolvedBody { fee_payer_index, compute_unit_limit, .. } = self.resolve_body(&BodyView::parse(&body)?)?;
-        let compute_unit_price = options.compute_unit_price.unwrap_or(0);
         let Action::Instructions { instructions, lookup_tables } = action else {
-            self.limits.check_transaction(&[], compute_unit_limit, compute_unit_price)?;
+            let compute_unit_price = options.compute_unit_price.unwrap_or(0);
+            let budget = ComputeBudget { compute_unit_limit, compute_unit_price, precompile_signature_count: 0 };
+            self.limits.check_transaction(&[], &budget)?;
             return Ok(body);
         };
         // The pinned slot may be unknown yet. The values that depend on it have a fixed size.
-        let fee_payer = self.fee_payers[fee_payer_index.unwrap_or_else(|| self.get_default_index(Slot::MAX))];
-        let (blockhash, intent_key) = (Hash::default(), IntentKey([0; 16]));
-        let frame = Frame { fee_payer, blockhash, compute_unit_limit, compute_unit_price, intent_key };
-        MessageCompiler::new(&frame, instructions)?.check_minimum_size(!lookup_tables.is_empty())?;
-        self.limits.check_transaction(instructions, compute_unit_limit, compute_unit_price)?;
+        let fee_payer = &self.fee_payers[fee_payer_index.unwrap_or_else(|| self.get_default_index(Slot::MAX))];
+        let (compiler, budget) = prepare_message(fee_payer, instructions, options, compute_unit_limit, || 0)?;
+        compiler.check_minimum_size(!lookup_tables.is_empty())?;
+        self.limits.check_transaction(instructions, &budget)?;
         Ok(body)
     }
 
     /// Builds the message of `request` and checks the limits. Fails with `SlotUnavailable` unless `state` is that of
     /// the pinned slot.
     pub fn build_message(&self, request: &Request, state: &SlotState) -> Result<UnsignedTransaction, BuildError> {
-        if state.get_slot() != request.pinned_slot {
-            return Err(BuildError::SlotUnavailable);
-        }
-        self.build_from_state(request, state).map_err(BuildError::Refused)
+        self.build_from_state(request, state).map_err(|failure| failure.error)
     }
 
-    fn build_from_state(&self, request: &Request, state: &SlotState) -> Result<UnsignedTransaction, RefusalReason> {
+    pub(crate) fn build_from_state(
+        &self,
+        request: &Request,
+        state: &SlotState,
+    ) -> Result<UnsignedTransaction, BuildFailure> {
+        if state.get_slot() != request.pinned_slot {
+            return Err(BuildError::SlotUnavailable.into());
+        }
         let body = BodyView::parse(&request.body)?;
         let ResolvedBody { strategy, fee_payer_index, compute_unit_limit } = self.resolve_body(&body)?;
         let fee_payer_index = fee_payer_index.unwrap_or_else(|| self.get_default_index(request.pinned_slot));
@@ -122,16 +130,22 @@ impl MessageBuilder {
         // The ledger's own age rule rejects this blockhash after `expiry_slot`.
         let expiry_slot = request.pinned_slot.saturating_add(self.lifetime_slots);
         let blockhash = expiry_slot.checked_sub(self.max_blockhash_age).and_then(|slot| state.get_blockhash(slot));
-        let blockhash = *blockhash.ok_or(RefusalReason::StalePin)?;
+        let blockhash = blockhash.ok_or_else(|| {
+            let message = format!("this executor lacks the blockhash that expires in slot {expiry_slot}");
+            ValidationError::new(RefusalReason::StalePin, message)
+        })?;
 
         let pinned = PinnedState::new(state, fee_payer);
-        let plan = strategy.build_plan(body.input, &pinned)?;
-        let compute_unit_price = body.options.compute_unit_price.unwrap_or_else(|| pinned.read_fee_estimate());
-        self.limits.check_transaction(&plan.instructions, compute_unit_limit, compute_unit_price)?;
-        let tables: SmallVec<[_; 2]> =
-            plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address)).collect::<Result<_, _>>()?;
-        let frame = Frame { fee_payer, blockhash, compute_unit_limit, compute_unit_price, intent_key: request.key };
-        let compiled = MessageCompiler::new(&frame, &plan.instructions)?.compile(&tables)?;
+        let explain_refusal = |reason| pinned.explain_refusal(strategy, reason);
+        let plan = call_strategy(strategy, || strategy.build_plan(body.input, &pinned))?.map_err(explain_refusal)?;
+        let (compiler, budget) =
+            prepare_message(&fee_payer, &plan.instructions, &body.options, compute_unit_limit, || {
+                pinned.read_fee_estimate()
+            })?;
+        self.limits.check_transaction(&plan.instructions, &budget)?;
+        let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
+        let tables: SmallVec<[_; 2]> = tables.collect::<Result<_, _>>().map_err(explain_refusal)?;
+        let compiled = compiler.compile(blockhash, request.key, &tables)?;
 
         let inputs = pinned.get_input_hashes();
         let field_hashes = [
@@ -149,7 +163,7 @@ impl MessageBuilder {
             bytes: compiled.bytes,
             fingerprint,
             fee_payer: FeePayerId::from_address(fee_payer.as_array()),
-            fee_lamports: crate::compute_fee_lamports(1, compute_unit_limit, compute_unit_price),
+            fee_lamports: budget.compute_fee_lamports(1),
             fee_payer_index,
             expiry_slot,
         })
@@ -166,7 +180,9 @@ impl MessageBuilder {
 
     fn resolve_body(&self, body: &BodyView<'_>) -> Result<ResolvedBody<'_>, ValidationError> {
         let strategy = self.registry.find_strategy(body.strategy_name, body.strategy_version)?;
-        strategy.validate_input(body.input).map_err(ValidationError::from_invalid_action)?;
+        reject_intent_addresses(body.input.addresses)?;
+        call_strategy(strategy, || strategy.validate_input(body.input))?
+            .map_err(ValidationError::from_invalid_action)?;
         let fee_payer_index = match &body.options.fee_payer {
             Some(address) => Some(self.find_fee_payer_index(address).ok_or_else(|| {
                 let message = format!("fee_payer is {address}; the configured fee payers are {:?}", self.fee_payers);
@@ -174,16 +190,46 @@ impl MessageBuilder {
             })?),
             // The compiler rejects a signer that is not configured, and names its position.
             None if body.strategy_name == instructions::NAME => {
-                instructions::find_signer(body.input).and_then(|signer| self.find_fee_payer_index(signer))
+                instructions::iter_signers(body.input).find_map(|signer| self.find_fee_payer_index(signer))
             }
             None => None,
         };
-        let compute_unit_limit =
-            body.options.compute_unit_limit.unwrap_or_else(|| strategy.get_compute_unit_limit(body.input));
+        let compute_unit_limit = match body.options.compute_unit_limit {
+            Some(limit) => limit,
+            None => call_strategy(strategy, || strategy.get_compute_unit_limit(body.input))?,
+        };
         if !(1..=MAX_COMPUTE_UNIT_LIMIT).contains(&compute_unit_limit) {
             let message = format!("compute_unit_limit is {compute_unit_limit}; expected 1 to {MAX_COMPUTE_UNIT_LIMIT}");
             return Err(ValidationError::from_invalid_action(message));
         }
-        Ok(ResolvedBody { strategy, fee_payer_index, compute_unit_limit })
+        Ok(ResolvedBody { strategy, fee_payer_index, compute_unit_limit: cover_frame_cost(compute_unit_limit) })
     }
+}
+
+/// Collects the keys of `instructions`, adds the compute budget where no program can observe it, and returns the
+/// budget that the ledger will apply.
+fn prepare_message<'a>(
+    fee_payer: &'a Address,
+    instructions: &'a [Instruction],
+    options: &TransactionOptions,
+    compute_unit_limit: u32,
+    read_fee_estimate: impl FnOnce() -> u64,
+) -> Result<(MessageCompiler<'a>, ComputeBudget), ValidationError> {
+    let mut compiler = MessageCompiler::new(fee_payer, instructions)?;
+    let entries = instructions.iter().map(|entry| (&entry.program_id, entry.accounts.len(), &entry.data[..]));
+    let mut budget = ComputeBudget::from_instructions(entries)?;
+    if let Some(address) = compiler.find_fixing_address() {
+        let limit = options.compute_unit_limit.map(|limit| ("compute_unit_limit", limit.into()));
+        if let Some((name, value)) = limit.or(options.compute_unit_price.map(|price| ("compute_unit_price", price))) {
+            return Err(ValidationError::from_invalid_action(format!(
+                "{name} is {value}, but the instructions use {address}, so they go out unchanged; \
+                 set the value with a compute-budget instruction in the list instead"
+            )));
+        }
+    } else {
+        budget.compute_unit_limit = compute_unit_limit;
+        budget.compute_unit_price = options.compute_unit_price.unwrap_or_else(read_fee_estimate);
+        compiler.add_compute_budget(budget)?;
+    }
+    Ok((compiler, budget))
 }

@@ -1,7 +1,8 @@
 //! Compiles instructions to message bytes.
 //!
-//! The output equals that of `solana_message`'s `Message::new_with_blockhash` and `v0::Message::try_compile`, which a
-//! property test checks. `journal/message-compiler.md` explains why this crate does not call them.
+//! The output equals that of `solana_message`'s `Message::new_with_blockhash` and `v0::Message::try_compile`, with the
+//! intent address appended to the static keys. A property test checks that. `journal/message-compiler.md` explains why
+//! this crate does not call them.
 
 use std::ops::Range;
 
@@ -11,28 +12,19 @@ use solana_address::Address;
 use solana_hash::Hash;
 use solana_instruction::Instruction;
 
+use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG};
+use super::intent_address::reject_intent_addresses;
 use super::{
-    KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MESSAGE_OFFSET, VERSION_0_PREFIX,
+    ComputeBudget, KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MESSAGE_OFFSET,
+    VERSION_0_PREFIX, encode_intent_address,
 };
 use crate::ValidationError;
-use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM, SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG};
+use crate::programs::{COMPUTE_BUDGET_PROGRAM, INSTRUCTIONS_SYSVAR, SIGNATURE_PROGRAMS};
 use crate::state::LookupTable;
 use crate::wire::{write_prefixed_bytes, write_varint};
 
-/// Two compute-budget instructions and the memo.
-const FRAME_INSTRUCTION_COUNT: usize = 3;
+const BUDGET_INSTRUCTION_COUNT: usize = 2;
 const FEE_PAYER_INDEX: u8 = 0;
-const COMPUTE_BUDGET_INDEX: u8 = 1;
-const MEMO_INDEX: u8 = 2;
-
-/// Everything in a message besides the action's instructions and lookup tables.
-pub(super) struct Frame {
-    pub fee_payer: Address,
-    pub blockhash: Hash,
-    pub compute_unit_limit: u32,
-    pub compute_unit_price: u64,
-    pub intent_key: IntentKey,
-}
 
 /// A transaction with a zero signature, and the positions of the parts that a fingerprint covers.
 pub(super) struct CompiledTransaction {
@@ -45,7 +37,6 @@ type KeyIndexes = SmallVec<[u8; MAX_ACCOUNT_COUNT]>;
 
 /// The distinct keys of a message. Bit `i` of a mask stands for the key with index `i` in `keys`.
 pub(super) struct MessageCompiler<'a> {
-    frame: &'a Frame,
     instructions: &'a [Instruction],
     keys: KeySet<'a>,
     writable_mask: u64,
@@ -53,6 +44,8 @@ pub(super) struct MessageCompiler<'a> {
     static_mask: u64,
     /// The key index of each instruction's program and accounts, in order.
     references: SmallVec<[u8; 256]>,
+    /// The key index of the Compute Budget program and the values to set, if the executor adds its instructions.
+    added_budget: Option<(u8, ComputeBudget)>,
 }
 
 /// The keys that one table provides, each as key index and entry index, in message order.
@@ -64,22 +57,18 @@ struct TableLookup {
 
 impl<'a> MessageCompiler<'a> {
     /// Collects the keys. Fails if there are too many keys or instructions, or a signer other than the fee payer.
-    pub fn new(frame: &'a Frame, instructions: &'a [Instruction]) -> Result<Self, ValidationError> {
+    pub fn new(fee_payer: &'a Address, instructions: &'a [Instruction]) -> Result<Self, ValidationError> {
         if instructions.is_empty() {
             return Err(ValidationError::from_invalid_action("instructions is empty"));
         }
-        let max_count = MAX_INSTRUCTION_COUNT - FRAME_INSTRUCTION_COUNT;
-        ValidationError::check_size("the length of instructions", instructions.len(), max_count)?;
+        ValidationError::check_size("the length of instructions", instructions.len(), MAX_INSTRUCTION_COUNT)?;
         let (mut keys, mut references) = (KeySet::new(), SmallVec::new());
-        let (mut writable_mask, mut static_mask) = (1 << FEE_PAYER_INDEX, 0);
-        for key in [&frame.fee_payer, &COMPUTE_BUDGET_PROGRAM, &MEMO_PROGRAM] {
-            static_mask |= 1 << keys.insert(key)?;
-        }
+        let (mut writable_mask, mut static_mask) = (1 << FEE_PAYER_INDEX, 1 << FEE_PAYER_INDEX);
+        keys.insert(fee_payer)?;
         for (instruction_index, instruction) in instructions.iter().enumerate() {
             let program_index = keys.insert(&instruction.program_id)?;
             if program_index == FEE_PAYER_INDEX {
-                let message =
-                    format!("instructions[{instruction_index}].program_id is the fee payer {}", frame.fee_payer);
+                let message = format!("instructions[{instruction_index}].program_id is the fee payer {fee_payer}");
                 return Err(ValidationError::from_invalid_action(message));
             }
             static_mask |= 1 << program_index;
@@ -89,8 +78,8 @@ impl<'a> MessageCompiler<'a> {
                 if account.is_signer && key_index != FEE_PAYER_INDEX {
                     let message = format!(
                         "instructions[{instruction_index}].accounts[{account_index}] needs a signature of {}; \
-                         the only signer is the fee payer {}",
-                        account.pubkey, frame.fee_payer
+                         the only signer is the fee payer {fee_payer}",
+                        account.pubkey
                     );
                     return Err(ValidationError::new(RefusalReason::UnknownSigner, message));
                 }
@@ -98,38 +87,67 @@ impl<'a> MessageCompiler<'a> {
                 references.push(key_index);
             }
         }
-        Ok(Self { frame, instructions, keys, writable_mask, static_mask, references })
+        reject_intent_addresses(keys.get_keys().iter().copied())?;
+        Ok(Self { instructions, keys, writable_mask, static_mask, references, added_budget: None })
+    }
+
+    /// Returns the address because of which the list must go out unchanged: it sets its own compute budget, or a
+    /// program can observe the indexes of its instructions.
+    pub fn find_fixing_address(&self) -> Option<&'a Address> {
+        let mut programs = self.instructions.iter().map(|instruction| &instruction.program_id);
+        programs
+            .find(|program| **program == COMPUTE_BUDGET_PROGRAM || SIGNATURE_PROGRAMS.contains(program))
+            .or_else(|| self.keys.find_index(&INSTRUCTIONS_SYSVAR).map(|_| &INSTRUCTIONS_SYSVAR))
+    }
+
+    /// Puts the instructions that set the limit and the price of `budget` before the list.
+    pub fn add_compute_budget(&mut self, budget: ComputeBudget) -> Result<(), ValidationError> {
+        let max_count = MAX_INSTRUCTION_COUNT - BUDGET_INSTRUCTION_COUNT;
+        ValidationError::check_size("the length of instructions", self.instructions.len(), max_count)?;
+        let key_index = self.keys.insert(&COMPUTE_BUDGET_PROGRAM)?;
+        self.static_mask |= 1 << key_index;
+        self.added_budget = Some((key_index, budget));
+        Ok(())
     }
 
     /// Fails if the transaction is too large whatever its lookup tables contain.
     pub fn check_minimum_size(&self, has_lookup_tables: bool) -> Result<(), ValidationError> {
+        let compile = |tables: &[LookupTable<'_>]| self.compile(&Hash::default(), IntentKey([0; 16]), tables).map(drop);
         if !has_lookup_tables {
-            return self.compile(&[]).map(drop);
+            return compile(&[]);
         }
         let keys = self.keys.get_keys().iter().enumerate();
         let entries: Vec<_> =
             keys.filter(|(index, _)| self.static_mask >> index & 1 == 0).map(|(_, key)| **key).collect();
         // A table costs 34 bytes and an entry saves 31, so the smallest message loads either all keys or none.
-        let compile_with = |entries| self.compile(&[LookupTable { address: Address::default(), entries }]).map(drop);
+        let compile_with = |entries| compile(&[LookupTable { address: Address::default(), entries }]);
         compile_with(&[]).or_else(|_| compile_with(&entries))
     }
 
     /// Writes a legacy transaction if `tables` is empty, and a version 0 transaction otherwise.
-    pub fn compile(&self, tables: &[LookupTable<'_>]) -> Result<CompiledTransaction, ValidationError> {
+    pub fn compile(
+        &self,
+        blockhash: &Hash,
+        intent_key: IntentKey,
+        tables: &[LookupTable<'_>],
+    ) -> Result<CompiledTransaction, ValidationError> {
         let keys = self.keys.get_keys();
+        let name = "the number of distinct accounts, the intent address included,";
+        ValidationError::check_size(name, keys.len() + 1, MAX_ACCOUNT_COUNT)?;
         let mut static_keys = self.sort_keys();
         let mut lookups = Vec::new();
         for table in tables {
             lookups.extend(self.extract_lookup(table, &mut static_keys));
         }
 
-        // Loaded keys follow the static keys: first the writable keys of all tables, then the read-only ones.
+        // Loaded keys follow the intent address: first the writable keys of all tables, then the read-only ones.
         let mut message_indexes = [0; MAX_ACCOUNT_COUNT];
         let writable_entries = lookups.iter().flat_map(|lookup| &lookup.entries[..lookup.writable_count]);
         let readonly_entries = lookups.iter().flat_map(|lookup| &lookup.entries[lookup.writable_count..]);
         let loaded_keys = writable_entries.chain(readonly_entries).map(|(key_index, _)| key_index);
-        static_keys.iter().chain(loaded_keys).enumerate().for_each(|(message_index, key_index)| {
-            message_indexes[usize::from(*key_index)] = message_index as u8;
+        let static_count = static_keys.len() as u8 + 1;
+        (0..).zip(&static_keys).chain((static_count..).zip(loaded_keys)).for_each(|(message_index, key_index)| {
+            message_indexes[usize::from(*key_index)] = message_index;
         });
 
         let mut bytes = Vec::with_capacity(MAX_TRANSACTION_BYTES);
@@ -139,12 +157,13 @@ impl<'a> MessageCompiler<'a> {
             bytes.push(VERSION_0_PREFIX);
         }
         let readonly_count = static_keys.iter().filter(|index| !self.is_writable(**index)).count();
-        bytes.extend([1, 0, readonly_count as u8, static_keys.len() as u8]);
+        bytes.extend([1, 0, readonly_count as u8 + 1, static_count]);
         for key_index in &static_keys {
             bytes.extend_from_slice(keys[usize::from(*key_index)].as_array());
         }
+        bytes.extend_from_slice(encode_intent_address(intent_key).as_array());
         let account_keys = MESSAGE_OFFSET..bytes.len();
-        bytes.extend_from_slice(self.frame.blockhash.as_ref());
+        bytes.extend_from_slice(blockhash.as_ref());
 
         let instructions_offset = bytes.len();
         self.write_instructions(&mut bytes, &message_indexes);
@@ -207,12 +226,13 @@ impl<'a> MessageCompiler<'a> {
 
     fn write_instructions(&self, bytes: &mut Vec<u8>, message_indexes: &[u8; MAX_ACCOUNT_COUNT]) {
         let get_message_index = |key_index: &u8| message_indexes[usize::from(*key_index)];
-        let compute_budget_index = get_message_index(&COMPUTE_BUDGET_INDEX);
-        bytes.push((self.instructions.len() + FRAME_INSTRUCTION_COUNT) as u8);
-        bytes.extend([compute_budget_index, 0, 5, SET_COMPUTE_UNIT_LIMIT_TAG]);
-        bytes.extend(self.frame.compute_unit_limit.to_le_bytes());
-        bytes.extend([compute_budget_index, 0, 9, SET_COMPUTE_UNIT_PRICE_TAG]);
-        bytes.extend(self.frame.compute_unit_price.to_le_bytes());
+        bytes.push((self.instructions.len() + self.added_budget.map_or(0, |_| BUDGET_INSTRUCTION_COUNT)) as u8);
+        if let Some((key_index, budget)) = &self.added_budget {
+            bytes.extend([get_message_index(key_index), 0, 5, SET_COMPUTE_UNIT_LIMIT_TAG]);
+            bytes.extend(budget.compute_unit_limit.to_le_bytes());
+            bytes.extend([get_message_index(key_index), 0, 9, SET_COMPUTE_UNIT_PRICE_TAG]);
+            bytes.extend(budget.compute_unit_price.to_le_bytes());
+        }
 
         let mut references = &self.references[..];
         for instruction in self.instructions {
@@ -223,8 +243,5 @@ impl<'a> MessageCompiler<'a> {
             bytes.extend(own_references[1..].iter().map(get_message_index));
             write_prefixed_bytes(bytes, &instruction.data);
         }
-
-        bytes.extend([get_message_index(&MEMO_INDEX), 0]);
-        write_prefixed_bytes(bytes, &self.frame.intent_key.to_memo());
     }
 }

@@ -2,11 +2,15 @@
 
 mod builder;
 mod compiler;
+pub(crate) mod compute_budget;
+mod intent_address;
 mod key_set;
 mod parser;
 mod unsigned_transaction;
 
 pub use builder::MessageBuilder;
+pub use compute_budget::{ComputeBudget, MAX_COMPUTE_UNIT_LIMIT, compute_fee_lamports};
+pub use intent_address::{decode_intent_address, encode_intent_address};
 pub(crate) use key_set::KeySet;
 pub use parser::{MessageVersion, ParseError, ParsedInstruction, ParsedLookup, ParsedTransaction, parse_transaction};
 pub use unsigned_transaction::UnsignedTransaction;

@@ -4,8 +4,12 @@ use quorate_types::{IntentKey, Signature};
 use solana_address::Address;
 use solana_hash::Hash;
 
-use super::{MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, VERSION_0_PREFIX};
-use crate::programs::MEMO_PROGRAM;
+use super::{
+    ComputeBudget, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, VERSION_0_PREFIX,
+    decode_intent_address,
+};
+use crate::ValidationError;
+use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
 use crate::wire::Reader;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,16 +59,36 @@ pub struct ParsedTransaction<'a> {
     pub account_keys: &'a [Address],
     pub fee_payer: Address,
     pub blockhash: Hash,
-    /// The data of the last Memo instruction. An executor writes its memo last, so no action can replace it.
-    pub memo: Option<&'a [u8]>,
     instruction_bytes: &'a [u8],
     lookup_bytes: &'a [u8],
 }
 
 impl<'a> ParsedTransaction<'a> {
-    /// Returns the intent key, if the last memo is one.
+    /// Returns the intent key, if the transaction has an executor's layout.
     pub fn get_intent_key(&self) -> Option<IntentKey> {
-        IntentKey::from_memo(self.memo?)
+        decode_intent_address(self.account_keys.last()?).or_else(|| self.get_memo_intent_key())
+    }
+
+    /// Reads the layout of release 0.1.0: two compute-budget instructions, the action, and the key in hex as a memo.
+    /// Such bytes can land after an upgrade, and an overlooked landing would be answered `refused`. Later
+    /// transactions have an intent address, so a bot's own memo is never read.
+    fn get_memo_intent_key(&self) -> Option<IntentKey> {
+        let mut instructions = self.iter_instructions();
+        let has_budget = instructions.by_ref().take(2).all(|entry| *self.get_program(&entry) == COMPUTE_BUDGET_PROGRAM);
+        let memo =
+            instructions.skip(1).last().filter(|entry| has_budget && *self.get_program(entry) == MEMO_PROGRAM)?;
+        IntentKey::from_hex(memo.data)
+    }
+
+    pub fn get_program(&self, instruction: &ParsedInstruction<'_>) -> &'a Address {
+        &self.account_keys[usize::from(instruction.program_index)]
+    }
+
+    /// Returns the ledger's fee. Fails if no leader accepts the instructions, although they are well-formed.
+    pub fn compute_fee_lamports(&self) -> Result<u64, ValidationError> {
+        let instructions =
+            self.iter_instructions().map(|entry| (self.get_program(&entry), entry.account_indexes.len(), entry.data));
+        Ok(ComputeBudget::from_instructions(instructions)?.compute_fee_lamports(self.signatures.len()))
     }
 
     pub fn iter_instructions(&self) -> impl Iterator<Item = ParsedInstruction<'a>> + use<'a> {
@@ -115,16 +139,13 @@ pub fn parse_transaction(bytes: &[u8]) -> Result<ParsedTransaction<'_>, ParseErr
 
     let instruction_count = reader.read_length().ok_or(Malformed("instruction count"))?;
     check_range("instruction count", instruction_count, |count| count <= MAX_INSTRUCTION_COUNT)?;
-    let (mut memo, mut max_account_index) = (None, 0);
+    let mut max_account_index = 0;
     let instruction_bytes = reader.0;
     for _ in 0..instruction_count {
         let instruction = read_instruction(&mut reader).ok_or(Malformed("instruction"))?;
         let program_index = usize::from(instruction.program_index);
         check_range("program index", program_index, |index| (1..key_count).contains(&index))?;
         max_account_index = instruction.account_indexes.iter().copied().fold(max_account_index, u8::max);
-        if account_keys[program_index] == MEMO_PROGRAM {
-            memo = Some(instruction.data);
-        }
     }
     let instruction_bytes = &instruction_bytes[..instruction_bytes.len() - reader.0.len()];
 
@@ -153,7 +174,6 @@ pub fn parse_transaction(bytes: &[u8]) -> Result<ParsedTransaction<'_>, ParseErr
         account_keys,
         fee_payer: account_keys[0],
         blockhash,
-        memo,
         instruction_bytes,
         lookup_bytes,
     })

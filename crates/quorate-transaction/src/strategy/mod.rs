@@ -1,10 +1,13 @@
 //! The extension point: a versioned, pure function from a request and pinned state to instructions.
 
 mod determinism;
+mod isolation;
 mod pinned_state;
 mod registry;
 
 pub use determinism::{DeterminismError, check_determinism};
+pub use isolation::abort_on_panic_outside_strategies;
+pub(crate) use isolation::call_strategy;
 pub use pinned_state::PinnedState;
 pub use registry::StrategyRegistry;
 pub(crate) use registry::check_strategy_name;
@@ -13,8 +16,7 @@ use quorate_types::RefusalReason;
 use solana_address::Address;
 use solana_instruction::Instruction;
 
-/// The ledger's default compute-unit limit of one instruction.
-pub(crate) const COMPUTE_UNITS_PER_INSTRUCTION: u32 = 200_000;
+use crate::message::compute_budget::COMPUTE_UNITS_PER_INSTRUCTION;
 
 /// The part of a request that a strategy interprets. It comes from a bot, so it may hold any values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,7 +25,8 @@ pub struct StrategyInput<'a> {
     pub parameters: &'a [u8],
 }
 
-/// The action's part of a transaction. The executor adds the compute budget and the memo, and applies its limits.
+/// The action's part of a transaction. The executor adds the compute budget and the intent address,
+/// and applies its limits.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     pub instructions: Vec<Instruction>,
@@ -38,7 +41,7 @@ pub struct Plan {
 ///   mutable state. [`check_determinism`] tests this.
 /// - **Frozen per version.** A request names a version. Any change to the results needs a new version, registered
 ///   beside the old one, or executors disagree during a rolling upgrade.
-/// - **Free of panics.** A panic aborts the process, and every executor runs the same request.
+/// - **Free of panics.** A panic refuses the request as `strategy_panicked`.
 /// - **Fast.** It runs on a voting thread; the built-in strategies take about a microsecond.
 ///
 /// ```
@@ -90,5 +93,6 @@ pub trait Strategy: Send + Sync + 'static {
     }
 
     /// Returns the instructions, or the reason to refuse the intent. A refusal consumes the intent id.
+    /// [`PinnedState::describe_refusal`] attaches its values.
     fn build_plan(&self, input: StrategyInput<'_>, state: &PinnedState<'_>) -> Result<Plan, RefusalReason>;
 }

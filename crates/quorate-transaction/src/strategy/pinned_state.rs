@@ -1,12 +1,13 @@
 //! A strategy's view of the pinned slot.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::fmt::Display;
 
 use quorate_types::{RefusalReason, Slot};
 use solana_address::Address;
 
 use crate::state::{LookupTable, parse_lookup_table};
-use crate::{Account, SlotState};
+use crate::{Account, SlotState, Strategy, ValidationError};
 
 /// A hash per class of input that a build has read. Zero means that it read none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,11 +25,20 @@ pub struct PinnedState<'a> {
     state: &'a SlotState,
     fee_payer: Address,
     hashes: Cell<InputHashes>,
+    last_read_address: Cell<Option<Address>>,
+    /// The most recent refusal that has a description.
+    described_refusal: RefCell<Option<(RefusalReason, String)>>,
 }
 
 impl<'a> PinnedState<'a> {
     pub fn new(state: &'a SlotState, fee_payer: Address) -> Self {
-        Self { state, fee_payer, hashes: Cell::default() }
+        Self {
+            state,
+            fee_payer,
+            hashes: Cell::default(),
+            last_read_address: Cell::default(),
+            described_refusal: RefCell::default(),
+        }
     }
 
     pub fn get_slot(&self) -> Slot {
@@ -57,9 +67,29 @@ impl<'a> PinnedState<'a> {
         self.read_into(|hashes| &mut hashes.prices, address)
     }
 
+    /// Returns `reason`. If the strategy returns it in turn, the bot gets `detail` with the refusal.
+    pub fn describe_refusal(&self, reason: RefusalReason, detail: impl Display) -> RefusalReason {
+        self.described_refusal.replace(Some((reason, detail.to_string())));
+        reason
+    }
+
+    /// Returns the description of `reason`, or else what the strategy read last.
+    pub(crate) fn explain_refusal(&self, strategy: &dyn Strategy, reason: RefusalReason) -> ValidationError {
+        let detail = match (self.described_refusal.take(), self.last_read_address.get()) {
+            (Some((described_reason, detail)), _) if described_reason == reason => detail,
+            (_, Some(address)) => format!("{reason} after reading account {address}"),
+            (_, None) => reason.to_string(),
+        };
+        let (name, version, slot) = (strategy.get_name(), strategy.get_version(), self.get_slot());
+        ValidationError::new(reason, format!("strategy {name:?} version {version} at slot {slot}: {detail}"))
+    }
+
     pub(crate) fn read_lookup_table(&self, address: &Address) -> Result<LookupTable<'a>, RefusalReason> {
         let account = self.read_into(|hashes| &mut hashes.lookup_tables, address)?;
-        parse_lookup_table(*address, account).ok_or(RefusalReason::InvalidAccount)
+        parse_lookup_table(*address, account).ok_or_else(|| {
+            let detail = format_args!("account {address} is not an active lookup table");
+            self.describe_refusal(RefusalReason::InvalidAccount, detail)
+        })
     }
 
     pub(crate) fn get_input_hashes(&self) -> InputHashes {
@@ -73,7 +103,10 @@ impl<'a> PinnedState<'a> {
     ) -> Result<&'a Account, RefusalReason> {
         let entry = self.state.get_account_entry(address);
         self.record_read(select_hash, entry.map_or(0, |entry| entry.hash));
-        entry.map(|entry| &entry.account).ok_or(RefusalReason::AccountNotFound)
+        self.last_read_address.set(Some(*address));
+        entry.map(|entry| &entry.account).ok_or_else(|| {
+            self.describe_refusal(RefusalReason::AccountNotFound, format_args!("account {address} does not exist"))
+        })
     }
 
     fn record_read(&self, select_hash: impl FnOnce(&mut InputHashes) -> &mut u64, value: u64) {

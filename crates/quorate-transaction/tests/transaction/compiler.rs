@@ -1,10 +1,11 @@
-//! Built messages equal those of `solana_message`, byte for byte.
+//! Built messages equal those of `solana_message` with the intent address appended, byte for byte.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
+use quorate_transaction::programs::COMPUTE_BUDGET_PROGRAM;
 use quorate_transaction::{
     AccountMeta, Action, Address, Instruction, Limits, MAX_TRANSACTION_BYTES, RefusalReason, TransactionOptions,
+    encode_intent_address,
 };
 use quorate_types::{BuildError, IntentKey};
 use solana_message::{AddressLookupTableAccount, Message, VersionedMessage, v0};
@@ -12,26 +13,34 @@ use solana_message::{AddressLookupTableAccount, Message, VersionedMessage, v0};
 use crate::fixture::*;
 
 fn compile_with_solana(instructions: &[Instruction], tables: &[AddressLookupTableAccount]) -> Vec<u8> {
-    let create_instruction =
-        |program_id, data: &[u8]| Instruction { program_id, accounts: vec![], data: data.to_vec() };
     let budget = [
         create_instruction(COMPUTE_BUDGET_PROGRAM, &[2, 0x10, 0x27, 0, 0]),
         create_instruction(COMPUTE_BUDGET_PROGRAM, &[3, 0xd2, 0x04, 0, 0, 0, 0, 0, 0]),
     ];
-    let memo = create_instruction(MEMO_PROGRAM, IntentKey::from_intent_id(INTENT_ID).to_string().as_bytes());
-    let instructions = [&budget, instructions, &[memo]].concat();
+    let instructions = [&budget, instructions].concat();
     let (fee_payer, blockhash) = (get_fee_payer_address(0), get_blockhash(SLOT + 8 - 150));
-    let message = match tables {
+    let mut message = match tables {
         [] => VersionedMessage::Legacy(Message::new_with_blockhash(&instructions, Some(&fee_payer), &blockhash)),
         _ => VersionedMessage::V0(v0::Message::try_compile(&fee_payer, &instructions, tables, blockhash).unwrap()),
     };
+    let (header, keys, compiled) = match &mut message {
+        VersionedMessage::Legacy(message) => {
+            (&mut message.header, &mut message.account_keys, &mut message.instructions)
+        }
+        VersionedMessage::V0(message) => (&mut message.header, &mut message.account_keys, &mut message.instructions),
+        VersionedMessage::V1(_) => unreachable!(),
+    };
+    let loaded_indexes = compiled.iter_mut().flat_map(|entry| &mut entry.accounts);
+    loaded_indexes.filter(|index| usize::from(**index) >= keys.len()).for_each(|index| *index += 1);
+    header.num_readonly_unsigned_accounts += 1;
+    keys.push(encode_intent_address(IntentKey::from_intent_id(INTENT_ID)));
     message.serialize()
 }
 
 /// Generates the keys that the executor adds to every message.
 fn generate_frame_account() -> impl Strategy<Value = AccountMeta> + Clone {
     let fee_payer = get_fee_payer_address(0);
-    (prop::sample::select(vec![fee_payer, COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM]), any::<[bool; 2]>()).prop_map(
+    (prop::sample::select(vec![fee_payer, COMPUTE_BUDGET_PROGRAM]), any::<[bool; 2]>()).prop_map(
         move |(pubkey, [is_signer, is_writable])| AccountMeta {
             pubkey,
             is_signer: is_signer && pubkey == fee_payer,

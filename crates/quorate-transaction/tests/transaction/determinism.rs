@@ -44,7 +44,7 @@ fn find_defect(compute_data: ComputeData) -> DeterminismError {
 fn liquidation_version_1_is_deterministic() {
     let inputs = [StrategyInput { addresses: &[POSITION], parameters: &[] }];
     let digest = check_determinism(|| LiquidationStrategy, &inputs, &create_snapshot(&[])).unwrap();
-    assert_eq!(format!("{digest:?}"), "dde0f43f0d13afad7889c17663fcf99b");
+    assert_eq!(format!("{digest:?}"), "04cf6a48337bffac20ba4e4e81b07d03");
 }
 
 #[test]

@@ -136,14 +136,18 @@ pub fn create_transfers(sender: Address, lookup_tables: &[Address]) -> Action {
     Action::Instructions { instructions, lookup_tables: lookup_tables.to_vec() }
 }
 
+pub fn create_instruction(program_id: Address, data: &[u8]) -> Instruction {
+    Instruction { program_id, accounts: vec![], data: data.to_vec() }
+}
+
 pub fn wrap_instructions(instructions: Vec<Instruction>) -> Action {
     Action::Instructions { instructions, lookup_tables: Vec::new() }
 }
 
-/// Returns the `u64` arguments of each instruction between the compute budget and the memo.
+/// Returns the `u64` arguments of each instruction after the compute budget.
 pub fn decode_arguments(built: &BuiltTransaction) -> Vec<Vec<u64>> {
     let instructions: Vec<_> = parse_transaction(&built.bytes).unwrap().iter_instructions().collect();
-    let action_data = instructions[2..instructions.len() - 1].iter().map(|instruction| &instruction.data[1..]);
+    let action_data = instructions[2..].iter().map(|instruction| &instruction.data[1..]);
     action_data.map(|data| data.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()).collect()
 }
 

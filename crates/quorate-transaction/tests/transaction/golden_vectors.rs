@@ -4,19 +4,48 @@
 
 use std::{env, fs};
 
-use quorate_transaction::{Action, Limits, TransactionOptions};
+use quorate_transaction::builtin::LENDING_PROGRAM;
+use quorate_transaction::programs::{
+    COMPUTE_BUDGET_PROGRAM, INSTRUCTIONS_SYSVAR, MEMO_PROGRAM, SIGNATURE_PROGRAMS, build_transfer_instruction,
+};
+use quorate_transaction::{AccountMeta, Action, Instruction, Limits, TransactionOptions, parse_transaction};
 use serde_json::{Map, Value, json};
 
 use crate::fixture::*;
 
-pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 7] {
+/// Returns an Ed25519 precompile call that finds its key, signature and message in the instruction with index 0.
+fn create_signature_check() -> Instruction {
+    let (signer, message) = (&get_fee_payers()[1], b"quote");
+    let offsets = [48, 0, 16, 0, 112, message.len() as u16, 0].map(u16::to_le_bytes);
+    let data =
+        [&[1, 0], offsets.as_flattened(), signer.get_address().as_ref(), &signer.sign_message(message).0, message]
+            .concat();
+    create_instruction(SIGNATURE_PROGRAMS[0], &data)
+}
+
+/// Returns a call that holds its own index and the length of the list. The program in `tests/litesvm` checks both.
+fn create_inspecting_call(index: u8, instruction_count: u8) -> Instruction {
+    let accounts = vec![AccountMeta::new_readonly(INSTRUCTIONS_SYSVAR, false)];
+    Instruction { accounts, ..create_instruction(LENDING_PROGRAM, &[index, instruction_count]) }
+}
+
+pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 12] {
     let (defaults, second_payer) = (TransactionOptions::default(), get_fee_payer_address(1));
     let options = TransactionOptions {
         compute_unit_limit: Some(50_000),
         compute_unit_price: Some(77),
         fee_payer: Some(second_payer),
     };
+    let transfer = || build_transfer_instruction(get_fee_payer_address(0), RECIPIENTS[0], 2 * MILLION);
+    let price = create_instruction(COMPUTE_BUDGET_PROGRAM, &[&[3][..], &MILLION.to_le_bytes()].concat());
+    let with_limit = |limit| TransactionOptions { compute_unit_limit: Some(limit), ..defaults };
+    let priced_list = vec![create_signature_check(), price, transfer(), create_instruction(MEMO_PROGRAM, b"order 17")];
     [
+        ("inspected_list", wrap_instructions((0..4).map(|index| create_inspecting_call(index, 4)).collect()), defaults),
+        ("precompile", wrap_instructions(vec![create_signature_check(), transfer()]), defaults),
+        ("own_price", wrap_instructions(priced_list), defaults),
+        ("simulated_limit", wrap_instructions(vec![transfer()]), with_limit(165)),
+        ("simulated_limit_with_budget", wrap_instructions(vec![transfer()]), with_limit(495)),
         ("liquidation", create_liquidation(), defaults),
         ("liquidation_with_options", create_liquidation(), options),
         ("rebalance", create_rebalance(&[(0, 2_500), (1, 2_500), (2, 5_000)]), defaults),
@@ -39,6 +68,7 @@ fn bodies_and_transactions_match_golden_vectors() {
             "intent_key": request.key.to_string(),
             "body": hex::encode(&request.body),
             "transaction": hex::encode(&built.bytes),
+            "fee_lamports": parse_transaction(&built.bytes).unwrap().compute_fee_lamports().unwrap(),
             "digest": hex::encode(built.digest.0),
             "fingerprint": hex::encode(built.fingerprint.0.map(u16::to_be_bytes).as_flattened()),
         });

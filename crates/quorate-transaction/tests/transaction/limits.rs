@@ -1,27 +1,26 @@
 //! Each limit holds both at the ingress and in a build, which is all that a forwarded request passes through.
 
-use quorate_transaction::RefusalReason::{FeeLimitExceeded, ProgramNotAllowed, ReservedMemo, TransferLimitExceeded};
+use quorate_transaction::RefusalReason::{FeeLimitExceeded, ProgramNotAllowed, TransferLimitExceeded};
 use quorate_transaction::builtin::LENDING_PROGRAM;
 use quorate_transaction::programs::{
-    COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM, MEMO_PROGRAMS, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM, build_transfer_instruction,
+    COMPUTE_BUDGET_PROGRAM, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM, build_transfer_instruction,
 };
-use quorate_transaction::{Action, Address, ErrorClass, Instruction, Limits, RefusalReason, TransactionOptions};
-use quorate_types::{BuildError, IntentKey};
+use quorate_transaction::{Action, Address, ErrorClass, Limits, RefusalReason, TransactionOptions};
+use quorate_types::BuildError;
 
 use crate::fixture::*;
 
 fn create_call(program_id: Address, data: &[u8]) -> Action {
-    wrap_instructions(vec![Instruction { program_id, accounts: vec![], data: data.to_vec() }])
+    wrap_instructions(vec![create_instruction(program_id, data)])
 }
 
-/// Returns the limit that `action` violates at a compute-unit limit of 1,000,000.
+/// Returns the limit that `action` violates at 1,000,000 compute units, or without options if the price is zero.
 fn find_violation(action: &Action, compute_unit_price: u64) -> Option<RefusalReason> {
-    let mut limits = Limits { max_fee_lamports: 20_000, max_transfer_lamports: 100, ..Limits::default() };
-    limits.allowed_programs.extend([COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAMS[1], SIGNATURE_PROGRAMS[0]]);
-    let builder = create_builder(limits);
+    let builder = create_builder(Limits { max_fee_lamports: 20_000, max_transfer_lamports: 100, ..Limits::default() });
+    let is_priced = compute_unit_price > 0;
     let options = TransactionOptions {
-        compute_unit_limit: Some(1_000_000),
-        compute_unit_price: Some(compute_unit_price),
+        compute_unit_limit: is_priced.then_some(1_000_000),
+        compute_unit_price: is_priced.then_some(compute_unit_price),
         fee_payer: None,
     };
     let error = builder.validate(action, &options).err();
@@ -53,17 +52,19 @@ fn fee_limit_applies_to_the_pinned_fee_estimate() {
 }
 
 #[test]
-fn compute_budget_instructions_cannot_set_the_fee() {
-    let cases: [(&[u8], _); 6] = [
-        (&[3, 0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0], Some(ProgramNotAllowed)),
-        (&[2, 1, 0, 0, 0], Some(ProgramNotAllowed)),
-        (&[0, 1, 0, 0, 0, 9, 9, 9, 9], Some(ProgramNotAllowed)),
-        (&[], Some(ProgramNotAllowed)),
-        (&[1, 0, 0, 1, 0], None),
-        (&[4, 0, 0, 1, 0], None),
-    ];
-    for (data, expected) in cases {
-        assert_eq!(find_violation(&create_call(COMPUTE_BUDGET_PROGRAM, data), 0), expected, "data={data:?}");
+fn fee_limit_applies_to_the_compute_budget_of_the_list() {
+    let create_list = |limit: Option<u32>, price: u64| {
+        let data = [
+            limit.map(|limit| [&[2][..], &limit.to_le_bytes()].concat()),
+            Some([&[3][..], &price.to_le_bytes()].concat()),
+        ];
+        let budget = data.iter().flatten().map(|data| create_instruction(COMPUTE_BUDGET_PROGRAM, data));
+        wrap_instructions(budget.chain([create_instruction(LENDING_PROGRAM, &[])]).collect())
+    };
+    // Without a limit, the ledger grants 3,000 + 200,000 compute units.
+    for (limit, max_price) in [(Some(1_000_000), 15_000), (Some(u32::MAX), 10_714), (None, 73_891)] {
+        assert_eq!(find_violation(&create_list(limit, max_price), 0), None);
+        assert_eq!(find_violation(&create_list(limit, max_price + 1), 0), Some(FeeLimitExceeded));
     }
 }
 
@@ -85,17 +86,6 @@ fn system_instructions_other_than_transfer_are_forbidden() {
         let expected = ((tag, length) != (2, 12)).then_some(ProgramNotAllowed);
         assert_eq!(find_violation(&create_call(SYSTEM_PROGRAM, &data), 0), expected, "tag={tag}, length={length}");
     }
-}
-
-#[test]
-fn memo_cannot_contain_an_intent_key() {
-    let key = IntentKey::from_intent_id("another intent").to_string();
-    for program in MEMO_PROGRAMS {
-        for text in [key.clone(), key.to_uppercase(), format!("note; [32] {key}"), format!("0{key}0")] {
-            assert_eq!(find_violation(&create_call(program, text.as_bytes()), 0), Some(ReservedMemo), "text={text}");
-        }
-    }
-    assert_eq!(find_violation(&create_call(MEMO_PROGRAM, &key.as_bytes()[1..]), 0), None);
 }
 
 #[test]

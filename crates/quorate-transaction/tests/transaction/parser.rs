@@ -2,9 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_transaction::programs::MEMO_PROGRAM;
-use quorate_transaction::{Instruction, Limits, MAX_ACCOUNT_COUNT, MessageVersion, ParseError, parse_transaction};
-use quorate_types::IntentKey;
+use quorate_transaction::{Limits, MAX_ACCOUNT_COUNT, MessageVersion, ParseError, parse_transaction};
 use solana_message::VersionedMessage;
 use solana_transaction::versioned::VersionedTransaction;
 
@@ -63,16 +61,6 @@ fn parser_agrees_with_solana_transaction_on_every_header_value() {
             assert_eq!(parse_transaction(&bytes).is_ok(), is_valid, "offset={offset}, value={value}");
         }
     }
-}
-
-#[test]
-fn intent_key_comes_from_the_last_memo() {
-    let memo = Instruction { program_id: MEMO_PROGRAM, accounts: vec![], data: b"order 17".to_vec() };
-    let built = build_action(&wrap_instructions(vec![memo]), &[]).unwrap();
-    let parsed = parse_transaction(&built.bytes).unwrap();
-    assert_eq!(parsed.iter_instructions().nth(2).unwrap().data, b"order 17");
-    assert_eq!(parsed.get_intent_key(), Some(IntentKey::from_intent_id(INTENT_ID)));
-    assert_eq!((parsed.fee_payer, parsed.signature), (get_fee_payer_address(0), built.signature));
 }
 
 #[test]

@@ -43,9 +43,9 @@ fn invalid_actions_are_rejected() {
         (create_rebalance(&nine_weights), Invalid, "target_weights has 9 entries"),
         (create_custom("large", 5_000), TooLarge, "is 5000; the maximum is 4096"),
         (wrap_instructions(vec![create_call(0, 100_000)]), TooLarge, "is 100003; the maximum is 1232"),
-        (wrap_instructions(vec![create_call(0, 0); 62]), TooLarge, "instructions is 62; the maximum is 61"),
+        (wrap_instructions(vec![create_call(0, 0); 63]), TooLarge, "instructions is 63; the maximum is 62"),
         (wrap_instructions(vec![create_call(40, 0)]), TooLarge, "the maximum is 1232"),
-        (with_table(create_call(61, 0)), TooLarge, "64 distinct accounts"),
+        (with_table(create_call(61, 0)), TooLarge, "the intent address included, is 65; the maximum is 64"),
         (with_table(create_call(40, 900)), TooLarge, "the maximum is 1232"),
     ];
     let builder = create_builder(Limits::default());
@@ -78,7 +78,7 @@ fn invalid_options_are_rejected() {
 
 #[test]
 fn size_limit_is_exact() {
-    let [largest, too_large] = [943, 944].map(|data_bytes| wrap_instructions(vec![create_call(0, data_bytes)]));
+    let [largest, too_large] = [978, 979].map(|data_bytes| wrap_instructions(vec![create_call(0, data_bytes)]));
     let builder = create_builder(Limits::default());
     builder.validate(&largest, &TransactionOptions::default()).unwrap();
     assert_eq!(build_action(&largest, &[]).unwrap().bytes.len(), MAX_TRANSACTION_BYTES);

@@ -73,5 +73,5 @@ class Intent:
 
 
 def compute_intent_key(intent_id: str) -> str:
-    """Returns the text that identifies the intent in its transaction's memo and in the outcome stream."""
+    """Returns the text that identifies the intent in the outcome stream. Its bytes start the intent address."""
     return hashlib.sha256(intent_id.encode()).hexdigest()[:32]

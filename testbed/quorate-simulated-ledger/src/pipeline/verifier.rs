@@ -85,7 +85,9 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
                 arrival.signature = transaction.signature;
                 arrival.fee_payer = transaction.fee_payer;
                 arrival.intent_key = transaction.get_intent_key();
-                if verified_digests.contains(digest) || queued_digests.contains(&digest) {
+                if transaction.compute_fee_lamports().is_err() {
+                    arrival.verdict = Verdict::Rejected(RejectionCause::Malformed);
+                } else if verified_digests.contains(digest) || queued_digests.contains(&digest) {
                     blockhash = Some(transaction.blockhash);
                 } else if has_strong_keys(&transaction, &mut strong_keys) {
                     blockhash = Some(transaction.blockhash);

@@ -1,7 +1,7 @@
 //! The methods that read landed transactions. They block on the disk.
 
 use quorate_protocol::{Signature, Slot};
-use quorate_transaction::{Address, parse_transaction};
+use quorate_transaction::{Address, decode_intent_address, parse_transaction};
 use serde_json::{Value, json};
 
 use super::RpcResult;
@@ -105,7 +105,8 @@ fn append_transactions(view: &LedgerView, slot: Slot, options: &Options, text: &
     Ok(())
 }
 
-/// Scans blocks, newest first. The log names each fee payer; other addresses are found only in retained bodies.
+/// Scans blocks, newest first. The log names each fee payer and intent address; other addresses are found only in
+/// retained bodies.
 pub fn get_signatures_for_address(view: &LedgerView, parameters: &Parameters) -> RpcResult {
     let (address, options) =
         (Address::new_from_array(parameters.parse_base58("address")?), parameters.parse_options(1)?);
@@ -150,12 +151,15 @@ fn find_memo_if_involved(
     landed: &LandedTransaction,
     address: &Address,
 ) -> Option<Option<String>> {
-    let arrival = &landed.arrival;
+    let (arrival, intent_key) = (&landed.arrival, decode_intent_address(address));
+    if intent_key.is_some() && intent_key != arrival.intent_key {
+        return None;
+    }
+    let is_in_log = intent_key.is_some() || arrival.fee_payer == *address;
     match bodies.read_body(landed.ordinal, arrival.digest).and_then(|body| parse_transaction(body).ok()) {
-        Some(transaction) => {
-            has_address(&view.market, &transaction, landed.slot, address).then(|| format_memos(&transaction))
-        }
-        None => (arrival.fee_payer == *address).then(|| arrival.intent_key.map(|key| format!("[32] {key}"))),
+        Some(transaction) => (is_in_log || has_address(&view.market, &transaction, landed.slot, address))
+            .then(|| format_memos(&transaction)),
+        None => is_in_log.then_some(None),
     }
 }
 

@@ -5,20 +5,14 @@
 use crate::market::Market;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_protocol::Slot;
-use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAMS};
-use quorate_transaction::{
-    Address, MAX_COMPUTE_UNIT_LIMIT, MessageVersion, ParsedInstruction, ParsedTransaction, compute_fee_lamports,
-    parse_transaction,
-};
+use quorate_transaction::programs::MEMO_PROGRAMS;
+use quorate_transaction::{Address, MessageVersion, ParsedTransaction, parse_transaction};
 use serde_json::{Value, json};
 
 use super::error::{self, RpcError};
 use super::parameters::{Encoding, Options, TransactionDetails, format_base58};
 
 const LOOKUP_TABLE_HEADER_BYTES: usize = 56;
-const DEFAULT_INSTRUCTION_COMPUTE_UNITS: u32 = 200_000;
-const SET_COMPUTE_UNIT_LIMIT_TAG: u8 = 2;
-const SET_COMPUTE_UNIT_PRICE_TAG: u8 = 3;
 
 /// The addresses that a transaction loads from lookup tables. An entry that does not exist is the zero address.
 #[derive(Default)]
@@ -56,7 +50,7 @@ pub fn has_address(market: &Market, transaction: &ParsedTransaction<'_>, slot: S
 pub fn format_memos(transaction: &ParsedTransaction<'_>) -> Option<String> {
     let memos: Vec<_> = transaction
         .iter_instructions()
-        .filter(|instruction| MEMO_PROGRAMS.contains(get_program(transaction, instruction)))
+        .filter(|instruction| MEMO_PROGRAMS.contains(transaction.get_program(instruction)))
         .map(|memo| format!("[{}] {}", memo.data.len(), str::from_utf8(memo.data).unwrap_or("(unparseable)")))
         .collect();
     (!memos.is_empty()).then(|| memos.join("; "))
@@ -95,7 +89,7 @@ pub fn format_transaction(market: &Market, bytes: &[u8], slot: Slot, options: &O
         "meta": {
             "err": null,
             "status": {"Ok": null},
-            "fee": compute_fee(transaction),
+            "fee": transaction.compute_fee_lamports().ok(),
             "preBalances": balances,
             "postBalances": balances,
             "innerInstructions": [],
@@ -137,7 +131,7 @@ fn format_raw_message(transaction: &ParsedTransaction<'_>) -> Value {
 fn format_parsed_message(transaction: &ParsedTransaction<'_>, loaded: &LoadedAddresses) -> Value {
     let addresses = loaded.list_addresses(transaction);
     let instructions = transaction.iter_instructions().map(|instruction| {
-        let program = get_program(transaction, &instruction);
+        let program = transaction.get_program(&instruction);
         if let (true, Ok(text)) = (MEMO_PROGRAMS.contains(program), str::from_utf8(instruction.data)) {
             return json!({"program": "spl-memo", "programId": program.to_string(), "parsed": text, "stackHeight": 1});
         }
@@ -184,24 +178,6 @@ fn format_annotated_keys(transaction: &ParsedTransaction<'_>, loaded: &LoadedAdd
         })
     });
     keys.collect()
-}
-
-fn compute_fee(transaction: &ParsedTransaction<'_>) -> u64 {
-    let (mut default_limit, mut limit, mut price) = (0, None, None);
-    for instruction in transaction.iter_instructions() {
-        match (*get_program(transaction, &instruction) == COMPUTE_BUDGET_PROGRAM, instruction.data) {
-            (true, [SET_COMPUTE_UNIT_LIMIT_TAG, value @ ..]) => limit = value.try_into().ok().map(u32::from_le_bytes),
-            (true, [SET_COMPUTE_UNIT_PRICE_TAG, value @ ..]) => price = value.try_into().ok().map(u64::from_le_bytes),
-            (true, _) => {}
-            (false, _) => default_limit += DEFAULT_INSTRUCTION_COMPUTE_UNITS,
-        }
-    }
-    let limit = limit.unwrap_or(default_limit).min(MAX_COMPUTE_UNIT_LIMIT);
-    compute_fee_lamports(transaction.signatures.len() as u64, limit, price.unwrap_or(0))
-}
-
-fn get_program<'a>(transaction: &ParsedTransaction<'a>, instruction: &ParsedInstruction<'_>) -> &'a Address {
-    &transaction.account_keys[usize::from(instruction.program_index)]
 }
 
 fn format_addresses(addresses: &[Address]) -> Value {

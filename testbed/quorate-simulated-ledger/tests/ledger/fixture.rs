@@ -11,7 +11,7 @@ use quorate_protocol::{IntentKey, Signature, Slot};
 use quorate_simulated_ledger::market::Market;
 use quorate_simulated_ledger::{Ledger, LedgerSettings};
 use quorate_transaction::programs::MEMO_PROGRAM;
-use quorate_transaction::{FeePayer, parse_transaction};
+use quorate_transaction::{FeePayer, encode_intent_address, parse_transaction};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -53,16 +53,17 @@ pub fn create_key(index: u64) -> IntentKey {
     IntentKey::from_intent_id(&index.to_string())
 }
 
-/// Returns a signed legacy transaction whose only instruction is the memo of `create_key(index)`.
+/// Returns a signed legacy transaction of one memo, with the intent address of `create_key(index)`.
 pub fn create_transaction(index: u64, reference_slot: Slot) -> Vec<u8> {
     let fee_payer = create_fee_payer();
     let message = [
-        &[1, 0, 1, 2][..],
+        &[1, 0, 2, 3][..],
         fee_payer.get_address().as_ref(),
         MEMO_PROGRAM.as_ref(),
+        encode_intent_address(create_key(index)).as_ref(),
         create_market().get_blockhash(reference_slot).as_ref(),
         &[1, 1, 0, 32],
-        &create_key(index).to_memo(),
+        create_key(index).to_string().as_bytes(),
     ]
     .concat();
     [&[1], &fee_payer.sign_message(&message).0[..], &message].concat()

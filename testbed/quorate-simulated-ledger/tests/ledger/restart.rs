@@ -8,6 +8,7 @@ use std::time::Duration;
 use quorate_ledger::Verdict;
 use quorate_simulated_ledger::store::FrameReader;
 use quorate_simulated_ledger::{Ledger, LedgerRecords, LedgerSettings};
+use quorate_transaction::encode_intent_address;
 use serde_json::json;
 
 use crate::fixture::*;
@@ -80,8 +81,13 @@ fn landing_survives_the_loss_of_everything_that_is_written_behind() {
     // A missing body is never reported as a missing landing.
     assert_eq!(fixture.call_method("getTransaction", json!([signature]))["error"]["code"], -32011);
     assert_eq!(fixture.call_method("getBlock", json!([slot]))["error"]["code"], -32001);
-    let history = fixture.call_method("getSignaturesForAddress", json!([create_fee_payer().get_address().to_string()]));
-    assert_eq!(history["result"][0]["memo"], format!("[32] {}", create_key(0)));
+    let addresses = [create_fee_payer().get_address(), encode_intent_address(create_key(0))];
+    for address in addresses {
+        let history = fixture.call_method("getSignaturesForAddress", json!([address.to_string()]));
+        assert_eq!(history["result"][0]["signature"], json!(signature), "address={address}");
+    }
+    let other_address = encode_intent_address(create_key(1)).to_string();
+    assert_eq!(fixture.call_method("getSignaturesForAddress", json!([other_address]))["result"], json!([]));
 }
 
 #[test]

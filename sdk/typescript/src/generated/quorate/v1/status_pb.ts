@@ -294,7 +294,7 @@ export type Explanation = Message<"quorate.v1.Explanation"> & {
   intentId: string;
 
   /**
-   * Lowercase hex, as in the transaction's memo.
+   * Lowercase hex. Its bytes start the transaction's intent address.
    *
    * @generated from field: string intent_key = 2;
    */

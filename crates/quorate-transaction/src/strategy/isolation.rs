@@ -1,0 +1,46 @@
+//! Confines the panic of a strategy to its request, and ends the process on any other panic.
+
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use quorate_types::RefusalReason;
+
+use super::Strategy;
+use crate::ValidationError;
+
+/// A bot can repeat a request that panics at its full rate, so only the first panics print their location.
+const PRINTED_PANIC_COUNT: u64 = 100;
+
+thread_local! {
+    static IS_IN_STRATEGY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `call`, which may execute only code of `strategy`. A panic becomes `strategy_panicked`.
+pub(crate) fn call_strategy<T>(strategy: &dyn Strategy, call: impl FnOnce() -> T) -> Result<T, ValidationError> {
+    IS_IN_STRATEGY.set(true);
+    // A strategy has no mutable state, so an unwound call leaves nothing inconsistent.
+    let result = panic::catch_unwind(AssertUnwindSafe(call));
+    IS_IN_STRATEGY.set(false);
+    result.map_err(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str).or_else(|| payload.downcast_ref().copied());
+        let (name, version, text) = (strategy.get_name(), strategy.get_version(), text.unwrap_or_default());
+        let message = format!("strategy {name:?} version {version} panicked: {text:.200}");
+        ValidationError::new(RefusalReason::StrategyPanicked, message)
+    })
+}
+
+/// Makes a panic on any thread abort the process after its message, unless a strategy caused it. An executor that
+/// outlived one of its threads would look healthy to its peers, and never vote or answer.
+pub fn abort_on_panic_outside_strategies() {
+    let (print_message, strategy_panic_count) = (panic::take_hook(), AtomicU64::new(0));
+    panic::set_hook(Box::new(move |info| {
+        if !IS_IN_STRATEGY.get() {
+            print_message(info);
+            std::process::abort();
+        }
+        if strategy_panic_count.fetch_add(1, Ordering::Relaxed) < PRINTED_PANIC_COUNT {
+            print_message(info);
+        }
+    }));
+}

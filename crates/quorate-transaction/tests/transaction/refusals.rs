@@ -1,0 +1,112 @@
+//! A refusal carries its values, and the panic of a strategy affects only its request.
+
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+
+use quorate_transaction::RefusalReason::*;
+use quorate_transaction::builtin::EXCHANGE_PROGRAM;
+use quorate_transaction::{
+    AccountMeta, Action, ActiveBuilder, Address, Instruction, Limits, PinnedState, Plan, RefusalReason, Strategy,
+    StrategyInput, StrategyRegistry, TransactionBuilder, abort_on_panic_outside_strategies,
+};
+use quorate_types::{BuildError, Request};
+
+use crate::fixture::*;
+
+/// Panics in the method whose number is the first parameter byte.
+struct Fragile;
+
+impl Strategy for Fragile {
+    fn get_name(&self) -> &str {
+        "fragile"
+    }
+
+    fn get_version(&self) -> u16 {
+        2
+    }
+
+    fn validate_input(&self, input: StrategyInput<'_>) -> Result<(), String> {
+        assert!(input.parameters != [0], "validation failed");
+        Ok(())
+    }
+
+    fn get_compute_unit_limit(&self, input: StrategyInput<'_>) -> u32 {
+        assert!(input.parameters != [1], "limit failed");
+        10_000
+    }
+
+    fn build_plan(&self, input: StrategyInput<'_>, _: &PinnedState<'_>) -> Result<Plan, RefusalReason> {
+        panic!("plan {:?} failed", input.parameters)
+    }
+}
+
+fn create_fragile_action(method: u8) -> Action {
+    Action::Custom { strategy: "fragile".into(), version: 2, addresses: vec![], parameters: vec![method].into() }
+}
+
+fn create_active_builder() -> ActiveBuilder {
+    let mut registry = StrategyRegistry::new();
+    registry.register(Fragile).unwrap();
+    ActiveBuilder::new(TransactionBuilder::new(get_fee_payers(), 8, 150, Limits::default(), registry).unwrap())
+}
+
+/// Returns the refusal of `request` and its detail, and checks that the next request of the batch builds.
+fn build_refusal(request: &Request) -> (RefusalReason, String) {
+    let (builder, valid_request) =
+        (create_active_builder(), create_request(&create_liquidation(), &Default::default()));
+    let results = builder.build_batch(&[request, &valid_request], &create_window(&[]));
+    let [Err(BuildError::Refused(reason)), Ok(_)] = results[..] else { panic!("results={results:?}") };
+    assert_eq!(builder.find_refusal_detail(request.key, QuorumTimeout), None);
+    (reason, builder.find_refusal_detail(request.key, reason).unwrap())
+}
+
+#[test]
+fn refusal_detail_has_the_values() {
+    let accounts = (200..240).map(|byte| AccountMeta::new(Address::new_from_array([byte; 32]), false)).collect();
+    let instructions = vec![Instruction { accounts, ..create_instruction(EXCHANGE_PROGRAM, &[]) }];
+    let cases = [
+        (create_transfers(get_fee_payer_address(0), &[OWNER]), AccountNotFound, format!("account {OWNER} does not")),
+        (create_transfers(get_fee_payer_address(0), &[POSITION]), InvalidAccount, format!("{POSITION} is not an")),
+        (
+            Action::Instructions { instructions, lookup_tables: vec![LOOKUP_TABLE] },
+            TransactionTooLarge,
+            "is 1575;".into(),
+        ),
+        (Action::Liquidation { version: 1, position: PORTFOLIO }, InvalidAccount, format!("account {PORTFOLIO}")),
+        (create_rebalance(&[(0, 6_000), (1, 3_000), (3, 1_000)]), PortfolioBalanced, format!("portfolio {PORTFOLIO}")),
+        (create_rebalance(&[(9, 10_000)]), AccountNotFound, format!("mint {}", get_asset(9).mint)),
+        (create_fragile_action(0), StrategyPanicked, "\"fragile\" version 2 panicked: validation failed".into()),
+        (create_fragile_action(1), StrategyPanicked, "\"fragile\" version 2 panicked: limit failed".into()),
+        (create_fragile_action(2), StrategyPanicked, "\"fragile\" version 2 panicked: plan [2] failed".into()),
+    ];
+    for (action, expected_reason, expected_text) in cases {
+        let (reason, detail) = build_refusal(&create_request(&action, &Default::default()));
+        assert!(reason == expected_reason && detail.contains(&expected_text), "reason={reason}, detail={detail}");
+    }
+    let stale_request = Request { pinned_slot: 7, ..create_request(&create_liquidation(), &Default::default()) };
+    let (reason, detail) = build_refusal(&stale_request);
+    assert!(reason == StalePin && detail.contains("is 7; this executor keeps slot 1000"), "detail={detail}");
+}
+
+#[test]
+fn only_a_panic_outside_a_strategy_aborts_the_process() {
+    const CHILD_VARIABLE: &str = "QUORATE_TEST_PANIC_CHILD";
+    const SIGABRT: i32 = 6;
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        abort_on_panic_outside_strategies();
+        let thread = std::thread::spawn(|| {
+            let error = create_active_builder().load().validate(&create_fragile_action(0), &Default::default());
+            panic!("survived {}", error.unwrap_err().code);
+        });
+        return drop(thread.join());
+    }
+    // The shell disables the core dump.
+    let output = Command::new("sh")
+        .args(["-c", "ulimit -c 0; exec \"$0\" only_a_panic_outside_a_strategy --nocapture"])
+        .arg(std::env::current_exe().unwrap())
+        .env(CHILD_VARIABLE, "1")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.signal(), Some(SIGABRT), "output={output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("survived strategy_panicked"), "output={output:?}");
+}
