@@ -8,7 +8,7 @@ use crate::history::{EPOCH_US, IntentHistory};
 use crate::{History, MS};
 
 /// How far the simulated wall clocks and their estimates may be from true time without a fault.
-const CLOCK_ERROR_US: u64 = 2 * MS;
+pub(crate) const CLOCK_ERROR_US: u64 = 2 * MS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Guarantee {
@@ -18,7 +18,7 @@ pub enum Guarantee {
     QuorumMatch,
     /// Nothing is sent after its deadline, and a dry run never.
     Deadline,
-    /// Final answers agree with the ledger and with each other.
+    /// Final answers and stored outcomes agree with the ledger and with each other.
     TrueAnswers,
     /// A final answer is on a quorum of disks, and no executor later denies the intent.
     DurableAnswers,
@@ -117,7 +117,8 @@ fn check_deadline(history: &History, _: IntentKey, intent: &IntentHistory) -> Re
         let deadline_ms = calls.map(|call| call.request.deadline_ms).max().ok_or(format!("no trigger for {send:?}"))?;
         let lateness_us = (EPOCH_US + send.time_us).saturating_sub(deadline_ms * MS);
         // Cluster time is a median, so it is right only while most clocks of every quorum are.
-        if lateness_us > CLOCK_ERROR_US && history.skewed.len() <= 1 {
+        // A slewed executor notices the slew only with the next heartbeats, which a fault can hold back.
+        if lateness_us > CLOCK_ERROR_US + history.slewed_us[send.executor] && history.skewed.len() <= 1 {
             return Err(format!("lateness_us={lateness_us} for {send:?}"));
         }
     }
@@ -126,6 +127,9 @@ fn check_deadline(history: &History, _: IntentKey, intent: &IntentHistory) -> Re
 
 fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     let landing = history.iter_landings(key).next();
+    if landing.is_some() && !intent.refusal_holders.is_empty() && !may_lose_refusal(history, intent) {
+        return Err(format!("executors={:?} stored a refusal of landing={landing:?}", intent.refusal_holders));
+    }
     for (call, given) in intent.iter_answers() {
         let Answer::Final { outcome, is_conflict } = given.answer else { continue };
         let is_true = match (outcome.status, landing) {
@@ -148,10 +152,12 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
 }
 
 fn check_durable_answers(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
-    // The answer for a slot-bound id follows from the ledger alone.
     let answers = intent.iter_answers().filter(|(call, _)| !call.request.flags.is_slot_bound);
     let finals = answers.clone().map(|(_, given)| given).filter(|given| matches!(given.answer, Answer::Final { .. }));
-    if let Some(given) = finals.clone().find(|given| given.outcome_holders.len() < history.quorum_size) {
+    // The answer for a slot-bound id follows from the ledger alone.
+    let needs_quorum = intent.calls.iter().all(|call| !call.request.flags.is_slot_bound);
+    if let Some(given) = finals.clone().find(|given| needs_quorum && given.outcome_holders.len() < history.quorum_size)
+    {
         return Err(format!("too few disks hold {given:?}"));
     }
     let first_final_us = finals.map(|given| given.time_us).min().unwrap_or(u64::MAX);

@@ -77,6 +77,12 @@ pub enum FaultKind {
     ClockSkew {
         offset_us: i64,
     },
+    /// Moves the targets' wall and monotonic clocks by `offset_us` at chrony's highest rate. It is never undone.
+    ClockSlew {
+        offset_us: i64,
+    },
+    /// Connects the targets to another ledger, which has the same slots and none of the transactions.
+    ForeignLedger,
     LedgerLoss {
         submission_fraction: f64,
         receipt_fraction: f64,
@@ -129,6 +135,7 @@ pub(crate) struct ExecutorConditions {
     pub is_down: bool,
     pub is_paused: bool,
     pub is_ledger_cut: bool,
+    pub has_foreign_ledger: bool,
     pub is_disk_full: bool,
     pub has_corrupt_input: bool,
     pub has_divergent_build: bool,
@@ -199,6 +206,7 @@ fn apply_to_target(conditions: &mut ExecutorConditions, kind: FaultKind) {
     match kind {
         FaultKind::Pause => conditions.is_paused = true,
         FaultKind::LedgerPartition => conditions.is_ledger_cut = true,
+        FaultKind::ForeignLedger => conditions.has_foreign_ledger = true,
         FaultKind::FeedLag { delay_us } => conditions.feed_lag_us += delay_us,
         FaultKind::BlockLag { delay_us } => conditions.block_lag_us += delay_us,
         FaultKind::CorruptInput => conditions.has_corrupt_input = true,

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::{Answer, Digest, Event, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Request};
+use quorate_protocol::{
+    Answer, Digest, Event, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Request,
+};
 
 use crate::ledger::{LandedTransaction, Ledger};
 use crate::transaction::Transaction;
@@ -60,6 +62,8 @@ pub struct IntentHistory {
     pub votes: Vec<SyncedVote>,
     /// The executors that have synced an outcome.
     pub outcome_holders: ExecutorSet,
+    /// Those among them that have synced a refusal.
+    pub refusal_holders: ExecutorSet,
     /// The alarms and mismatches that executors reported, by reporter.
     pub reports: Vec<(ExecutorIndex, Event)>,
 }
@@ -79,8 +83,10 @@ pub struct History {
     pub quorum_size: usize,
     pub intents: BTreeMap<IntentKey, IntentHistory>,
     pub ledger: Ledger,
-    /// The executors whose wall clock was ever stepped.
+    /// The executors whose wall clock was ever stepped or slewed.
     pub skewed: ExecutorSet,
+    /// The sum of the corrections by which each executor's clocks were slewed.
+    pub slewed_us: [u64; MAX_EXECUTOR_COUNT],
     /// The executors that ever had a wrong price.
     pub misinformed: ExecutorSet,
     /// The last time at which a rolled-back disk recovered without enough intact peers to hold every refusal. The
@@ -99,6 +105,7 @@ impl History {
             intents: BTreeMap::new(),
             ledger,
             skewed: ExecutorSet::EMPTY,
+            slewed_us: Default::default(),
             misinformed: ExecutorSet::EMPTY,
             blind_recovery_us: None,
             follower_gaps: Vec::new(),
@@ -108,6 +115,14 @@ impl History {
 
     pub(crate) fn get_intent_mut(&mut self, key: IntentKey) -> &mut IntentHistory {
         self.intents.entry(key).or_default()
+    }
+
+    pub(crate) fn record_outcome(&mut self, holder: ExecutorIndex, outcome: &Outcome) {
+        let intent = self.get_intent_mut(outcome.key);
+        intent.outcome_holders.insert(holder);
+        if outcome.get_signature().is_none() {
+            intent.refusal_holders.insert(holder);
+        }
     }
 
     pub(crate) fn extend_trace(&mut self, bytes: &[u8]) {

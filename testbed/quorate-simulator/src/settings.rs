@@ -14,6 +14,10 @@ pub struct Settings {
     pub topology: Topology,
     pub slot_us: u64,
     pub lifetime_slots: u64,
+    /// How long the stores keep outcomes of slot-bound ids. `None` is forever.
+    pub retention_slots: Option<u64>,
+    /// Whether an executor rejects a ledger other than its own, as the product does.
+    pub checks_ledger_identity: bool,
     pub collision_policy: CollisionPolicy,
     pub hedging: Hedging,
     pub shard_count: usize,
@@ -35,6 +39,8 @@ impl Settings {
             topology,
             slot_us: 400 * MS,
             lifetime_slots: 8,
+            retention_slots: None,
+            checks_ledger_identity: true,
             collision_policy: CollisionPolicy::default(),
             hedging: Hedging::default(),
             shard_count: 1,
@@ -53,8 +59,13 @@ impl Settings {
     }
 
     pub fn create_cluster(&self, own_index: ExecutorIndex) -> Cluster {
-        let Self { lifetime_slots, collision_policy, .. } = *self;
-        let settings = quorate_config::Settings { lifetime_slots, collision_policy, ..Default::default() };
+        let Self { lifetime_slots, collision_policy, retention_slots: slot_bound_retention_slots, .. } = *self;
+        let settings = quorate_config::Settings {
+            lifetime_slots,
+            collision_policy,
+            slot_bound_retention_slots,
+            ..Default::default()
+        };
         settings.create_cluster(&self.topology, own_index)
     }
 }

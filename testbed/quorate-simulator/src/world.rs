@@ -94,6 +94,12 @@ impl World {
         self.find_active_executors() == all && all.iter().all(sees_all)
     }
 
+    /// Returns how far the cluster time of each running executor is behind the true time, at most.
+    pub fn find_max_clock_lag_us(&self) -> i64 {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.map(|process| process.compute_clock_lag_us(self.environment.now_us)).max().unwrap_or(0)
+    }
+
     pub fn get_open_call_count(&self) -> usize {
         self.clients.open_call_count
     }
@@ -206,7 +212,13 @@ impl World {
                 self.damaged = damaged;
                 self.damage_disk(target, fault.kind);
             }
-            if let FaultKind::ClockSkew { .. } = fault.kind {
+            if let FaultKind::ClockSlew { offset_us } = fault.kind {
+                let machine = &mut self.machines[target];
+                machine.clock.start_slew(self.environment.now_us, offset_us);
+                machine.process.iter_mut().for_each(|process| process.clock = machine.clock);
+                self.environment.history.slewed_us[target] += offset_us.unsigned_abs();
+            }
+            if let FaultKind::ClockSkew { .. } | FaultKind::ClockSlew { .. } = fault.kind {
                 self.environment.history.skewed.insert(target);
             }
         }
@@ -244,6 +256,9 @@ impl World {
     fn update_conditions(&mut self) {
         let environment = &mut self.environment;
         environment.conditions = compute_conditions(&environment.settings.topology, self.faults.iter().flatten());
+        for conditions in &mut environment.conditions {
+            conditions.is_ledger_cut |= conditions.has_foreign_ledger && environment.settings.checks_ledger_identity;
+        }
         for machine in 0..self.machines.len() {
             let index = to_executor_index(machine);
             let conditions = &self.environment.conditions[index];

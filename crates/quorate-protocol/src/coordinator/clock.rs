@@ -1,7 +1,8 @@
 //! Cluster time: the median of the executors' wall clocks, tracked against the local monotonic clock.
 //!
 //! Heartbeats bound each peer's *monotonic* offset, which changes only by drift, and carry its wall clock's offset from
-//! that. A stepped wall clock therefore shows at once, and never disturbs the bounds.
+//! that. A stepped wall clock therefore shows at once, and never disturbs the bounds. A time daemon also slews the
+//! monotonic clock, far faster than any drift; the bounds then move with the samples and keep their width.
 
 use smallvec::SmallVec;
 
@@ -31,19 +32,24 @@ impl PeerClock {
         self.echo
     }
 
-    pub fn add_sample(&mut self, now_us: u64, sample: &ClockSample) {
+    pub fn add_sample(&mut self, now_us: u64, sample: &ClockSample, configured_round_trip_us: u64) {
         self.echo = Some((sample.sent_us, now_us));
         self.wall_offset_us = sample.wall_offset_us;
         let Some((echoed_us, echo_arrival_us)) = sample.echo else { return };
-        let (low_us, high_us) = (subtract(sample.sent_us, now_us), subtract(echo_arrival_us, echoed_us));
+        let (low_us, high_us) =
+            (compute_difference_us(sample.sent_us, now_us), compute_difference_us(echo_arrival_us, echoed_us));
         let Ok(round_trip_us) = u64::try_from(high_us.saturating_sub(low_us)) else { return };
         self.round_trip_us = Some(round_trip_us);
         let drift_us = (now_us - self.widened_at_us) / DRIFT_DIVISOR;
         self.widened_at_us += drift_us * DRIFT_DIVISOR;
-        let intersection = self.bounds_us.map(|(low, high)| {
-            (low_us.max(low.saturating_sub_unsigned(drift_us)), high_us.min(high.saturating_add_unsigned(drift_us)))
+        let (old_low_us, old_high_us) = self.bounds_us.map_or((low_us, high_us), |(low, high)| {
+            (low.saturating_sub_unsigned(drift_us), high.saturating_add_unsigned(drift_us))
         });
-        self.bounds_us = intersection.filter(|(low, high)| low <= high).or(Some((low_us, high_us)));
+        // No packet is faster than the topology says, so an intersection narrower than a round trip is a moved clock.
+        let min_width_us = round_trip_us.min(configured_round_trip_us);
+        let new_low_us = old_low_us.min(high_us.saturating_sub_unsigned(min_width_us)).max(low_us);
+        self.bounds_us =
+            Some((new_low_us, old_high_us.max(new_low_us.saturating_add_unsigned(min_width_us)).min(high_us)));
     }
 
     /// Returns the peer's wall clock minus the local monotonic clock.
@@ -61,7 +67,7 @@ impl PeerClock {
     }
 }
 
-fn subtract(left_us: u64, right_us: u64) -> i64 {
+fn compute_difference_us(left_us: u64, right_us: u64) -> i64 {
     left_us.wrapping_sub(right_us).cast_signed()
 }
 
@@ -95,7 +101,7 @@ mod tests {
     fn exchange_heartbeats(outbound_us: u64, inbound_us: u64) -> PeerClock {
         let mut clock = PeerClock::default();
         let sample = ClockSample { sent_us: outbound_us, wall_offset_us: 0, echo: Some((0, outbound_us)) };
-        clock.add_sample(outbound_us + inbound_us, &sample);
+        clock.add_sample(outbound_us + inbound_us, &sample, ROUND_TRIP_US);
         clock
     }
 
@@ -106,6 +112,17 @@ mod tests {
         assert_eq!(queued.estimate_wall_offset_us(), Some(-50_000));
         assert_eq!(queued.bound_wall_offset_us(ROUND_TRIP_US), Some(0));
         assert_eq!(exchange_heartbeats(140_000, 40_000).bound_wall_offset_us(ROUND_TRIP_US), Some(100_000));
+    }
+
+    #[test]
+    fn bound_follows_a_slewed_clock_with_the_next_sample() {
+        for slew_us in [-60_000_i64, -10_000, 10_000, 60_000] {
+            let mut clock = exchange_heartbeats(40_000, 40_000);
+            let sent_us = 1_040_000_u64.strict_add_signed(slew_us);
+            let sample = ClockSample { sent_us, wall_offset_us: 0, echo: Some((1_000_000, sent_us)) };
+            clock.add_sample(1_080_000, &sample, ROUND_TRIP_US);
+            assert_eq!(clock.bound_wall_offset_us(ROUND_TRIP_US), Some(slew_us));
+        }
     }
 
     #[test]

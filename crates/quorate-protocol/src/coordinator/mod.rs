@@ -200,7 +200,8 @@ impl Coordinator {
             (peer.heartbeat, peer.heartbeat_us) = (*heartbeat, now_us);
             // Until the peer knows this incarnation, it echoes the monotonic clock of an earlier process.
             let echo = heartbeat.clock.echo.filter(|_| peer.knows_own_incarnation);
-            peer.clock.add_sample(now_us, &ClockSample { echo, ..heartbeat.clock });
+            let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), sender);
+            peer.clock.add_sample(now_us, &ClockSample { echo, ..heartbeat.clock }, round_trip_us);
         }
         if heartbeat.phase == Phase::Active {
             let incarnation = self.progress.incarnations.0[sender];

@@ -10,6 +10,7 @@ use super::durability::sync_store;
 use super::{Input, Process};
 use crate::SECOND;
 use crate::environment::{Environment, Event, ProcessId, to_executor_index};
+use crate::transaction::Transaction;
 
 /// The client abandons a stream that has not delivered after this long.
 const STREAM_TIMEOUT_US: u64 = 2 * SECOND;
@@ -118,8 +119,8 @@ impl Process {
                 self.schedule_server_step(environment, CatchUpInput::ReadOutcomes(stream));
             }
             CatchUpInput::ReadOutcomes(mut stream) => {
-                let outcomes = &self.resources.borrow().disk.store.outcomes;
-                stream.outcomes = outcomes.iter().skip(stream.first_sequence as usize).copied().collect();
+                stream.outcomes =
+                    self.resources.borrow().disk.store.iter_outcomes(stream.first_sequence as usize).collect();
                 self.send_stream(environment, stream);
             }
             CatchUpInput::ActivationSynced => {
@@ -129,7 +130,13 @@ impl Process {
                 let followed_slot = self.shards.iter().map(Shard::get_followed_slot).min().unwrap_or(0);
                 let history = &mut environment.history;
                 let followed = history.ledger.landings.iter().filter(|landing| landing.slot <= followed_slot);
-                let keys = followed.map(|landing| landing.transaction.key);
+                let floor = self.coordinator.get_progress().retention_floor;
+                let is_retained = |transaction: &Transaction| {
+                    let is_slot_bound = history.intents[&transaction.key].calls[0].request.flags.is_slot_bound;
+                    !is_slot_bound || transaction.pinned_slot >= floor
+                };
+                let keys =
+                    followed.map(|landing| landing.transaction).filter(is_retained).map(|transaction| transaction.key);
                 let missing = keys.filter(|&key| resources.disk.store.find_outcome(key).is_none());
                 history.follower_gaps.extend(missing.map(|key| (self.index, key)));
                 drop(resources);

@@ -77,6 +77,20 @@ impl Store {
         true
     }
 
+    /// Returns the outcomes from `sequence` on that the retention has kept.
+    pub fn iter_outcomes(&self, sequence: usize) -> impl Iterator<Item = Outcome> {
+        let is_kept = |&(index, outcome): &(usize, &Outcome)| self.indexes.get(&outcome.key) == Some(&index);
+        self.outcomes.iter().enumerate().skip(sequence).filter(is_kept).map(|(_, &outcome)| outcome)
+    }
+
+    /// Drops the synced outcomes of slot-bound ids below `floor`.
+    pub fn apply_retention(&mut self, floor: Slot) {
+        self.indexes.retain(|_, &mut index| {
+            let Outcome { is_slot_bound, pinned_slot, .. } = self.outcomes[index];
+            index >= self.synced_count || !is_slot_bound || pinned_slot.is_none_or(|slot| slot >= floor)
+        });
+    }
+
     /// Returns the outcomes that become durable.
     pub fn sync_through(&mut self, count: usize) -> &[Outcome] {
         let start = self.synced_count;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{ExecutorIndex, LogSequence, Progress, Shard, UnfinishedIntent};
+use quorate_protocol::{ExecutorIndex, LogSequence, Progress, Shard, Slot, UnfinishedIntent};
 
 use super::{Disk, Input, Process};
 use crate::environment::Environment;
@@ -23,8 +23,8 @@ pub(super) struct Durability {
     progress_marks: VecDeque<(u64, LogSequence)>,
     /// The mark of the last complete checkpoint.
     checkpoint_mark: u64,
-    /// The progress sequence that completes a checkpoint, and that checkpoint's mark.
-    pending_checkpoint: Option<(LogSequence, u64)>,
+    /// The progress sequence that completes a checkpoint, and that checkpoint's mark and retention floor.
+    pending_checkpoint: Option<(LogSequence, u64, Slot)>,
 }
 
 impl Durability {
@@ -77,9 +77,7 @@ fn sync_log(environment: &mut Environment, index: ExecutorIndex, disk: &mut Disk
                 });
                 environment.history.get_intent_mut(key).votes.extend(votes);
             }
-            LogRecord::Outcome(outcome) => {
-                environment.history.get_intent_mut(outcome.key).outcome_holders.insert(index)
-            }
+            LogRecord::Outcome(outcome) => environment.history.record_outcome(index, &outcome),
             LogRecord::Progress(_) => {}
         }
     }
@@ -87,7 +85,7 @@ fn sync_log(environment: &mut Environment, index: ExecutorIndex, disk: &mut Disk
 
 pub(super) fn sync_store(environment: &mut Environment, index: ExecutorIndex, disk: &mut Disk, outcome_count: usize) {
     for outcome in disk.store.sync_through(outcome_count) {
-        environment.history.get_intent_mut(outcome.key).outcome_holders.insert(index);
+        environment.history.record_outcome(index, outcome);
     }
 }
 
@@ -130,7 +128,12 @@ impl Process {
             DurabilityInput::CheckpointStoreSynced { mark, outcome_count } => {
                 sync_store(environment, self.index, &mut self.resources.borrow_mut().disk, outcome_count);
                 self.advance_coordinator(environment);
-                self.durability.pending_checkpoint = Some((self.coordinator.append_progress(), mark));
+                let followed_slot = self.coordinator.get_progress().followed_slot;
+                self.coordinator.raise_retention_floor(
+                    environment.settings.retention_slots.map_or(0, |count| followed_slot.saturating_sub(count)),
+                );
+                let floor = self.coordinator.get_progress().retention_floor;
+                self.durability.pending_checkpoint = Some((self.coordinator.append_progress(), mark, floor));
             }
         }
     }
@@ -142,12 +145,14 @@ impl Process {
         while let Some((_, sequence)) = self.durability.progress_marks.pop_front_if(|entry| entry.0 <= mark) {
             self.coordinator.handle_synced(sequence);
             self.serve_synced_requests(environment, sequence);
-            if let Some((_, checkpoint_mark)) = self.durability.pending_checkpoint.take_if(|entry| entry.0 <= sequence)
+            if let Some((_, checkpoint_mark, floor)) =
+                self.durability.pending_checkpoint.take_if(|entry| entry.0 <= sequence)
             {
                 let previous_mark = std::mem::replace(&mut self.durability.checkpoint_mark, checkpoint_mark);
                 if previous_mark > 0 {
                     self.resources.borrow_mut().disk.log.truncate_before(previous_mark);
                 }
+                self.resources.borrow_mut().disk.store.apply_retention(floor);
                 self.schedule_checkpoint(environment);
             }
         }

@@ -83,6 +83,8 @@ impl Process {
                 // The driver may omit a landing that the store holds; a quarter of the keys exercise the other case.
                 let is_passed = |landing: &Landing| {
                     landing.key.to_prefix().to_shard_index(shard_count) == shard_index
+                        && (environment.settings.checks_ledger_identity
+                            || !environment.conditions[self.index].has_foreign_ledger)
                         && (landing.key.0[15] < 64
                             || self.resources.borrow().disk.store.find_outcome(landing.key).is_none())
                 };

@@ -30,6 +30,8 @@ use crate::transaction::BuildInputs;
 
 /// The time that one build takes.
 const BUILD_US: u64 = 25;
+/// The highest rate at which chrony corrects a clock.
+const SLEW_PPM: i64 = 83_333;
 /// A paused process's socket holds this many packets.
 const MAX_QUEUED_INPUT_COUNT: usize = 300;
 
@@ -55,6 +57,9 @@ pub(crate) struct Clock {
     drift_ppm: i64,
     /// The wall clock's error when no fault has stepped it.
     wall_error_us: i64,
+    /// The sum of the earlier slews, and the start and the offset of the last.
+    slewed_us: i64,
+    slew: (u64, i64),
 }
 
 impl Clock {
@@ -65,11 +70,26 @@ impl Clock {
             origin_us: random.random_range(1_000_000..30_000_000) - environment.now_us.cast_signed(),
             drift_ppm: random.random_range(-20..=20),
             wall_error_us: random.random_range(-100..=100),
+            slewed_us: 0,
+            slew: (0, 0),
         }
     }
 
+    pub fn start_slew(&mut self, time_us: u64, offset_us: i64) {
+        (self.slewed_us, self.slew) = (self.compute_slew_us(time_us), (time_us, offset_us));
+    }
+
+    fn compute_slew_us(self, time_us: u64) -> i64 {
+        let max_us = (time_us - self.slew.0).cast_signed() * SLEW_PPM / 1_000_000;
+        self.slewed_us + self.slew.1.clamp(-max_us, max_us)
+    }
+
     fn to_monotonic_us(self, time_us: u64) -> u64 {
-        time_us.strict_add_signed(self.origin_us + time_us.cast_signed() * self.drift_ppm / 1_000_000)
+        // One rounding of the sum keeps the clock from stepping back.
+        let max_ppm_us = (time_us - self.slew.0).cast_signed() * SLEW_PPM;
+        let slew_ppm_us = (self.slew.1 * 1_000_000).clamp(-max_ppm_us, max_ppm_us);
+        let error_us = (time_us.cast_signed() * self.drift_ppm + slew_ppm_us).div_euclid(1_000_000);
+        time_us.strict_add_signed(self.origin_us + self.slewed_us + error_us)
     }
 }
 
@@ -79,7 +99,7 @@ pub(crate) struct Process {
     /// Whether the process has exited by itself.
     pub has_exited: bool,
     index: ExecutorIndex,
-    clock: Clock,
+    pub clock: Clock,
     /// The monotonic time of the present step.
     now_us: u64,
     shards: Vec<Shard<SimulatedHost>>,
@@ -149,6 +169,13 @@ impl Process {
         self.shards[0].is_active()
     }
 
+    /// Returns how far cluster time is behind the true time.
+    pub fn compute_clock_lag_us(&self, time_us: u64) -> i64 {
+        let cluster_time_us =
+            self.clock.to_monotonic_us(time_us).cast_signed() + self.coordinator.get_view().clock_offset_us;
+        (EPOCH_US + time_us).cast_signed() - cluster_time_us
+    }
+
     pub fn get_unfinished_count(&self) -> usize {
         self.shards.iter().map(Shard::get_unfinished_count).sum()
     }
@@ -202,7 +229,7 @@ impl Process {
             Input::Lookup(key, stored) => self.get_shard(key.to_prefix()).handle_lookup(key, stored),
             Input::CoordinatorTimer => {
                 self.advance_coordinator(environment);
-                let delay_us = self.coordinator.get_next_timeout_us() - self.now_us + 1;
+                let delay_us = self.coordinator.get_next_timeout_us().saturating_sub(self.now_us) + 1;
                 self.schedule_input(environment, delay_us, Input::CoordinatorTimer);
             }
             Input::ShardTimer if environment.now_us < self.shard_timer_us => return,
@@ -260,7 +287,9 @@ impl Process {
 
     fn advance_coordinator(&mut self, environment: &mut Environment) {
         let conditions = &environment.conditions[self.index];
-        let wall_us = (EPOCH_US + environment.now_us).cast_signed() + self.clock.wall_error_us;
+        let wall_us = (EPOCH_US + environment.now_us).cast_signed()
+            + self.clock.wall_error_us
+            + self.clock.compute_slew_us(environment.now_us);
         let build_delay_us = self.shards.iter().map(Shard::get_build_delay_us).max().unwrap_or(0);
         let status = {
             let resources = self.resources.borrow();

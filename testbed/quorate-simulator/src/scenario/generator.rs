@@ -27,7 +27,7 @@ const LAYOUTS: [&[usize]; 12] = [
     &[2, 2, 2, 1],
 ];
 const SNAPSHOT_COUNT: usize = 3;
-const FAULT_KIND_COUNT: usize = 29;
+const FAULT_KIND_COUNT: usize = 31;
 /// The fault kinds with a number below this one restart their targets.
 const RESTART_KIND_COUNT: usize = 6;
 
@@ -119,9 +119,12 @@ impl Generator {
             let flags = match self.random.random_range(0..20) {
                 0 => RequestFlags { is_dry_run: true, ..RequestFlags::default() },
                 1..4 => RequestFlags { is_slot_bound: true, ..RequestFlags::default() },
+                4..12 if scenario.settings.retention_slots.is_some() => {
+                    RequestFlags { is_slot_bound: true, ..RequestFlags::default() }
+                }
                 _ => RequestFlags::default(),
             };
-            let first = Trigger { flags, ..self.draw_trigger(intent_number) };
+            let first = Trigger { flags, is_query: self.random.random_bool(0.05), ..self.draw_trigger(intent_number) };
             scenario.add_trigger(time_us, first);
             self.trigger_times_us.push(time_us);
             for _ in 0..6 {
@@ -191,7 +194,7 @@ impl Generator {
             let (start_us, kind_number) = (self.draw_time_us(), choose(&mut self.random, &kind_numbers));
             let kind = self.draw_fault_kind(kind_number, start_us);
             let targets = match (kind, self.random.random_range(0..20)) {
-                (FaultKind::ClockSkew { .. }, 2..) => skewed,
+                (FaultKind::ClockSkew { .. }, 2..) | (FaultKind::ClockSlew { .. }, _) => skewed,
                 (FaultKind::LedgerLoss { .. } | FaultKind::LedgerDelay { .. }, _) | (_, 0..2) => {
                     ExecutorSet::from_count(self.executor_count)
                 }
@@ -268,6 +271,8 @@ impl Generator {
                 peers: self.draw_subset(),
                 delay_us: self.random.random_range(0..self.recovery_us),
             },
+            28 => FaultKind::ClockSlew { offset_us: choose(&mut self.random, &[-60_000, -10_000, 60_000]) },
+            29 => FaultKind::ForeignLedger,
             _ => FaultKind::LedgerDelay { delay_us: self.random.random_range(0..2 * SECOND) },
         }
     }

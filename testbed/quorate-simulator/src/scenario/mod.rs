@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quorate_protocol::{Answer, ExecutorSet};
 
-use crate::checkers::{Guarantee, Violation, check_history};
+use crate::checkers::{CLOCK_ERROR_US, Guarantee, Violation, check_history};
 use crate::{Fault, History, MS, SECOND, Settings, Trigger, World};
 
 /// Intent numbers from here on belong to the healthy period.
@@ -108,6 +108,14 @@ impl Scenario {
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
+        if world.get_history().slewed_us.iter().any(|&slewed_us| slewed_us > 0) {
+            // The longest slew takes 720 ms, and its last heartbeats one crossing more.
+            world.run_for(SECOND);
+        }
+        let lag_us = world.find_max_clock_lag_us();
+        if lag_us > CLOCK_ERROR_US.cast_signed() && world.get_history().skewed.len() <= 1 {
+            return Err(format!("cluster time is behind by lag_us={lag_us} in the healthy period"));
+        }
         let slack_us = slot_us * (self.settings.lifetime_slots.min(4) - 1);
         let needed_us = max_round_trip_us + 4 * self.settings.sync_us.end() + 40 * MS;
         match world.get_result(call) {

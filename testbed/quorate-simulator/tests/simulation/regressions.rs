@@ -127,3 +127,26 @@ fn first_collision_lands_while_a_member_of_the_pair_has_a_slow_disk() {
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     finish_run(&mut world);
 }
+
+#[test]
+fn foreign_ledger_causes_a_false_refusal_only_without_the_identity_check() {
+    for checks_ledger_identity in [false, true] {
+        let mut world = start_world(Settings { checks_ledger_identity, ..create_settings() });
+        world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+        let call = world.fire_trigger(&create_trigger(A));
+        world.run_for(50 * MS);
+        let fault = world.apply_fault(FaultKind::ForeignLedger.with_targets(ALL));
+        world.run_for(6 * SECOND);
+        world.undo_fault(fault);
+        assert_eq!(count_landings(&world), 1);
+        assert_eq!(await_outcome(&mut world, call).get_signature().is_some(), checks_ledger_identity);
+    }
+}
+
+#[test]
+fn cluster_time_is_right_after_a_slew() {
+    let mut world = start_world(Settings::from_built_in(1, "global"));
+    world.apply_fault(FaultKind::ClockSlew { offset_us: -60_000 }.with_targets([A]));
+    world.run_for(SECOND);
+    assert!(world.find_max_clock_lag_us() < 1_000, "lag_us={}", world.find_max_clock_lag_us());
+}
