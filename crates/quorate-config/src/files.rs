@@ -11,13 +11,11 @@ use serde::Serialize;
 use crate::error::{ConfigError, WithPath};
 use crate::toml_update::update_document;
 
-/// Writes `value` to `path`, and keeps the comments and the layout of an existing file.
+/// Writes `value` to `path`, and keeps the comments and the layout of an existing file that is valid TOML.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
     let text = toml::to_string(value).map_err(ConfigError::from_message).with_path(path)?;
-    if !path.exists() {
-        return write_text(path, &text);
-    }
-    write_text(path, &update_document(&read_text(path)?, &text).with_path(path)?)
+    let updated_text = read_text(path).and_then(|old_text| update_document(&old_text, &text));
+    write_text(path, &updated_text.unwrap_or(text))
 }
 
 /// Replaces `path` atomically and durably with a file of mode 600.
