@@ -1,21 +1,20 @@
-//! Opening the data directory and replaying the log.
+//! Opens the data directory.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
 use quorate_config::ExecutorConfig;
+use quorate_protocol::node::{Replay, ShardInput, replay_log};
 use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{Progress, UnfinishedIntent};
 use quorate_scheduling::{Placement, start_threads};
 use quorate_storage::{
-    DataDirectory, DirectoryState, Log, LogListener, OutcomeStore, RecordBatch, StorageError, StoreOptions, Ticket,
+    DataDirectory, DirectoryState, Log, LogListener, OutcomeStore, StorageError, StoreOptions, Ticket,
 };
 
 use crate::emergency_stop::EmergencyStop;
-use crate::shards::{ShardInput, Shards};
-use crate::shared::ExitSender;
+use crate::failure::exit_with_error;
+use crate::queues::Queues;
 
 pub struct Disk {
     pub directory: DataDirectory,
@@ -25,41 +24,28 @@ pub struct Disk {
     pub sync_count: Arc<AtomicU64>,
 }
 
-/// What the disk knew at the start.
-pub struct Replay {
-    pub progress: Progress,
-    /// The length of the outcome store before the log's outcomes were added.
-    pub initial_outcome_count: u64,
-    pub unfinished: Vec<UnfinishedIntent>,
-}
-
 #[derive(Clone)]
 struct SyncListener {
-    shards: Arc<Shards>,
+    queues: Arc<Queues>,
     sync_count: Arc<AtomicU64>,
-    exit_sender: ExitSender,
 }
 
 impl LogListener for SyncListener {
     fn on_synced(&mut self, ticket: Ticket) {
-        self.shards.broadcast(|| ShardInput::Synced(ticket));
+        self.queues.shards.iter().for_each(|mailbox| mailbox.push(ShardInput::Synced(ticket)));
         self.sync_count.fetch_add(1, Ordering::Relaxed);
     }
 
     fn on_failure(&mut self, error: StorageError) {
-        let _ = self.exit_sender.try_send(Err(anyhow::Error::new(error).context("the log failed")));
+        exit_with_error(anyhow::Error::new(error).context("the log failed"));
     }
 }
 
 impl Disk {
     /// Opens the data directory. Corrupt data is reported and discarded, so that recovery copies it from the peers.
-    pub fn open(
-        config: &ExecutorConfig,
-        shards: Arc<Shards>,
-        exit_sender: ExitSender,
-    ) -> anyhow::Result<(Self, Replay)> {
+    pub fn open(config: &ExecutorConfig, queues: Arc<Queues>) -> anyhow::Result<(Self, Replay)> {
         let directory = DataDirectory::open(&config.data_dir, config.cluster_id.0, config.get_own_index())?;
-        let listener = SyncListener { shards, sync_count: Arc::default(), exit_sender };
+        let listener = SyncListener { queues, sync_count: Arc::default() };
         let mut store_options = StoreOptions::default();
         store_options.filter_budget_bytes =
             config.settings.filter_budget_bytes.unwrap_or(store_options.filter_budget_bytes);
@@ -76,18 +62,11 @@ impl Disk {
             directory.discard_log()?;
             open_log()
         })?;
-        let records: Vec<LogRecord> = decode_records(&records)?;
-        let newest_progress = records.iter().rev().find_map(|record| match record {
-            LogRecord::Progress(progress) => Some(Progress::clone(progress)),
-            _ => None,
-        });
-        let mut progress = newest_progress.unwrap_or_else(|| match directory.get_state() {
-            DirectoryState::Formatted => Progress::from_init(),
-            DirectoryState::Empty => Progress::default(),
-        });
-        let initial_outcome_count = store.get_count();
-        if initial_outcome_count < progress.outcome_count {
-            let (expected, actual) = (progress.outcome_count, initial_outcome_count);
+        let records: Result<_, _> = records.iter().map(LogRecord::decode).collect();
+        let is_formatted = directory.get_state() == DirectoryState::Formatted;
+        let replay = replay_log(records.context("cannot decode a log record")?, is_formatted, store.get_count());
+        if let Some(expected) = replay.expected_outcome_count {
+            let actual = replay.initial_outcome_count;
             tracing::error!(
                 expected,
                 actual,
@@ -96,12 +75,10 @@ impl Disk {
             drop(log);
             directory.discard_log()?;
             log = open_log()?.0;
-            progress = Progress::default();
         }
-        let unfinished = replay_records(&records, &store)?;
+        store.import(&replay.outcomes)?;
         let stop = EmergencyStop::open(directory.get_path()).context("cannot read the emergency stop")?;
-        let disk = Self { directory, stop, log, store, sync_count: listener.sync_count };
-        Ok((disk, Replay { progress, initial_outcome_count, unfinished }))
+        Ok((Self { directory, stop, log, store, sync_count: listener.sync_count }, replay))
     }
 }
 
@@ -112,28 +89,4 @@ fn report_corruption(error: StorageError) -> Result<(), StorageError> {
     }
     tracing::error!("{error}; discarding it to recover from the peers");
     Ok(())
-}
-
-fn decode_records(records: &RecordBatch) -> anyhow::Result<Vec<LogRecord>> {
-    records.iter().map(LogRecord::decode).collect::<Result<_, _>>().context("cannot decode a log record")
-}
-
-/// Adds the logged outcomes to `store`, and returns the logged intents without one.
-fn replay_records(records: &[LogRecord], store: &OutcomeStore) -> anyhow::Result<Vec<UnfinishedIntent>> {
-    let (mut outcomes, mut unfinished) = (Vec::new(), HashMap::new());
-    for record in records {
-        match record {
-            // A later record of an intent restates the earlier ones.
-            LogRecord::Intent { key, deadline_ms, record } => {
-                unfinished.insert(*key, UnfinishedIntent::from_record(*key, *deadline_ms, record));
-            }
-            LogRecord::Outcome(outcome) => {
-                unfinished.remove(&outcome.key);
-                outcomes.push(*outcome);
-            }
-            LogRecord::Progress(_) => {}
-        }
-    }
-    store.import(&outcomes)?;
-    Ok(unfinished.into_values().collect())
 }

@@ -2,63 +2,46 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use quorate_gateway::{Engine, EngineState, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
+use crossbeam_channel::Sender;
+use quorate_config::ExecutorConfig;
+use quorate_gateway::{Engine, ExecutorStatus, Explanation, Waiter};
+use quorate_protocol::node::NodeState;
 use quorate_protocol::{IntentKey, Outcome, Request, Slot};
+use quorate_storage::OutcomeStore;
 use tokio::sync::watch;
 
-use crate::shards::{ShardBatches, ShardInput};
-use crate::shared::Shared;
+use crate::driver::ProcessNode;
+use crate::explain::explain_intent;
 
-pub struct ExecutorEngine(pub Arc<Shared>);
+pub struct ExecutorEngine {
+    pub node: Arc<ProcessNode>,
+    pub config: Arc<ExecutorConfig>,
+    pub state_sender: watch::Sender<NodeState>,
+    pub status_requests: Sender<Sender<ExecutorStatus>>,
+}
 
 impl ExecutorEngine {
-    fn check_ready(&self, key: IntentKey) -> Result<(), Rejection> {
-        let shards = &self.0.shards;
-        if !self.0.is_ready.load(Ordering::Acquire) {
-            Err(Rejection::Recovering)
-        } else if shards.get_handle(key.to_prefix()).get_unfinished_count()
-            > shards.get_max_unfinished_count_per_shard()
-        {
-            Err(Rejection::Overloaded)
-        } else {
-            Ok(())
-        }
+    fn get_store(&self) -> &OutcomeStore {
+        &self.node.get_driver().disk.store
     }
+}
 
-    fn check_admission(&self, key: IntentKey) -> Result<(), Rejection> {
-        self.check_ready(key)?;
-        let own_delay_us = self.0.shards.get_handle(key.to_prefix()).get_build_delay_us();
-        if self.0.is_stopped() {
-            Err(Rejection::Stopped)
-        } else if !self.0.admission.admits_request(key, own_delay_us) {
-            Err(Rejection::Overloaded)
-        } else {
-            Ok(())
-        }
-    }
+fn get_timeout_us(waiter: &Waiter) -> u64 {
+    u64::from(waiter.timeout_ms) * 1000
 }
 
 impl Engine for ExecutorEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
-        let mut batches = ShardBatches::new(&self.0.shards);
-        for (request, waiter) in batch.drain(..) {
-            match self.check_admission(request.key) {
-                Ok(()) => batches.push(request.key.to_prefix(), ShardInput::ClientRequest(request, waiter)),
-                Err(rejection) => waiter.send_reply(Reply::Rejected(rejection)),
-            }
-        }
-        batches.try_send(&self.0.shards);
+        self.node.submit(batch.drain(..).map(|(request, waiter)| {
+            let timeout_us = get_timeout_us(&waiter);
+            (request, waiter, timeout_us)
+        }));
     }
 
     fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
-        if let Err(rejection) = self.check_ready(key) {
-            return waiter.send_reply(Reply::Rejected(rejection));
-        }
-        let mut batches = ShardBatches::new(&self.0.shards);
-        batches.push(key.to_prefix(), ShardInput::ClientQuery { key, bound_slot, waiter });
-        batches.try_send(&self.0.shards);
+        let timeout_us = get_timeout_us(&waiter);
+        self.node.query(key, bound_slot, waiter, timeout_us);
     }
 
     fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
@@ -66,20 +49,22 @@ impl Engine for ExecutorEngine {
     }
 
     fn get_time_ms(&self) -> u64 {
-        self.0.get_cluster_time_us() / 1000
+        self.node.get_cluster_time_us() / 1000
     }
 
-    fn watch_state(&self) -> watch::Receiver<EngineState> {
-        self.0.engine_state.subscribe()
+    fn watch_state(&self) -> watch::Receiver<NodeState> {
+        self.state_sender.subscribe()
     }
 
     fn get_status(&self) -> ExecutorStatus {
-        crate::status::collect_status(&self.0)
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        self.status_requests.send(sender).expect("the network thread never ends");
+        receiver.recv().expect("the network thread answers every request")
     }
 
     fn explain(&self, key: IntentKey) -> io::Result<(Explanation, Option<Outcome>)> {
-        let outcome = self.0.disk.store.read(key).map_err(io::Error::other)?;
-        Ok((crate::explain::explain_intent(&self.0, key), outcome))
+        let outcome = self.get_store().read(key).map_err(io::Error::other)?;
+        Ok((explain_intent(self.node.get_driver(), &self.config, key), outcome))
     }
 
     fn scan_outcomes(&self, mut from_sequence: u64, limit: usize) -> io::Result<Vec<(u64, Outcome)>> {
@@ -87,7 +72,7 @@ impl Engine for ExecutorEngine {
         // A page is empty if the retention has dropped all of it.
         while from_sequence < end_sequence {
             let page_limit = limit.min((end_sequence - from_sequence) as usize);
-            let page = self.0.disk.store.scan(from_sequence, page_limit).map_err(io::Error::other)?;
+            let page = self.get_store().scan(from_sequence, page_limit).map_err(io::Error::other)?;
             if !page.outcomes.is_empty() || page_limit == 0 {
                 return Ok(page.outcomes);
             }
@@ -97,12 +82,13 @@ impl Engine for ExecutorEngine {
     }
 
     fn get_outcome_count(&self) -> u64 {
-        self.0.disk.store.get_synced_count()
+        self.get_store().get_synced_count()
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        self.0.disk.stop.set_applied(is_stopped)?;
-        self.0.engine_state.send_modify(|state| state.is_stopped = self.0.is_stopped());
+        let stop = &self.node.get_driver().disk.stop;
+        stop.set_applied(is_stopped)?;
+        self.state_sender.send_modify(|state| state.is_stopped = stop.is_applied());
         tracing::warn!(is_stopped, "an operator changed the emergency stop");
         Ok(())
     }

@@ -1,26 +1,28 @@
 //! One intent's recent events, for `quorate explain`.
 
+use quorate_config::ExecutorConfig;
 use quorate_gateway::{ExplainedRequest, ExplainedVote, Explanation, Mismatch, TimelineEvent};
 use quorate_protocol::{Event, ExecutorSet, IntentKey, OutcomeSource, RequestHash};
 
-use crate::shards::TimedEvent;
-use crate::shared::Shared;
+use crate::driver::ProcessDriver;
+use crate::event_log::TimedEvent;
 
-pub fn explain_intent(shared: &Shared, key: IntentKey) -> Explanation {
-    let get_name = |index: u8| shared.get_executor_name(usize::from(index)).to_owned();
+pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: IntentKey) -> Explanation {
+    let get_name = |index: u8| config.topology.get_executor_names()[usize::from(index)].clone();
     let get_names = |executors: ExecutorSet| executors.iter().map(|index| get_name(index as u8)).collect::<Vec<_>>();
     let format_hash = |request_hash: RequestHash| format!("{:016x}", request_hash.0);
-    let describe_refusal = |reason| match shared.builder.find_refusal_detail(key, reason) {
+    let describe_refusal = |reason| match driver.builder.find_refusal_detail(key, reason) {
         Some(detail) => format!("{reason}: {detail}"),
         None => reason.to_string(),
     };
     let mut explanation = Explanation::default();
-    for TimedEvent { time_us, event, .. } in shared.shards.get_handle(key.to_prefix()).events.find_events(key) {
+    let event_log = &driver.event_logs[key.to_prefix().to_shard_index(driver.event_logs.len())];
+    for TimedEvent { time_us, event, .. } in event_log.find_events(key) {
         let (event, detail) = match event {
             Event::RequestReceived { sender, request_hash, pinned_slot, deadline_ms } => {
                 let request_hash = format_hash(request_hash);
                 explanation.requests.push(ExplainedRequest { request_hash, pinned_slot, deadline_ms });
-                let is_from_client = usize::from(sender) == shared.cluster.get_own_index();
+                let is_from_client = usize::from(sender) == config.get_own_index();
                 (
                     "request_received",
                     format!("from {}", if is_from_client { "a client".to_owned() } else { get_name(sender) }),

@@ -1,32 +1,26 @@
-//! The executor process: the threads that connect `quorate-protocol` to disks, peers, the ledger and clients.
+//! The executor process: the threads that connect the node core of `quorate-protocol` to disks, peers, the ledger and
+//! clients. Nothing here decides; `driver` carries out what the core asks for.
 //!
-//! ```text
-//! gateway ──▶ shards ◀──▶ network ◀──▶ peers        catch_up ◀──▶ peers
-//!              │ ▲ ▲
-//!          log ◀┘ │ └── ledger (receipts, slot state, blocks)
-//!              lookups
-//! ```
-//!
-//! Threads share [`Shared`](shared::Shared) and pass work through [`Mailbox`](mailbox::Mailbox)es. Only the log's sync
-//! is on the voting path; every other disk access runs on a thread of its own.
+//! Only the log's sync is on the voting path. Every other disk access runs on a thread of its own.
 
-mod admission;
-mod catch_up;
-mod checkpoint;
 mod clock;
+mod cpu_layout;
 mod disk;
+mod driver;
 mod emergency_stop;
 mod engine;
+mod event_log;
 mod explain;
+mod failure;
 mod ledger;
 mod mailbox;
 mod network;
 mod polling;
-mod shards;
-mod shared;
+mod queues;
+mod shard_threads;
 mod startup;
 mod status;
+mod tasks;
 
-pub use catch_up::CatchUpFrame;
 pub use ledger::connect_ledger;
 pub use startup::run_executor;

@@ -2,16 +2,13 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
 use crate::clock::get_monotonic_us;
-
-/// Past this length, [`Mailbox::try_extend`] refuses. Input that cannot be refused is bounded by its source.
-const CAPACITY: usize = 200_000;
 
 struct Queue<T> {
     items: Vec<T>,
@@ -27,8 +24,8 @@ enum Signal {
 
 pub struct Mailbox<T> {
     queue: Mutex<Queue<T>>,
-    /// Lets the receiver poll without the lock.
-    has_items: AtomicBool,
+    /// Lets other threads read the length without the lock.
+    length: AtomicUsize,
     signal: Signal,
 }
 
@@ -44,7 +41,7 @@ impl<T> Mailbox<T> {
 
     fn from_signal(signal: Signal) -> Self {
         let queue = Mutex::new(Queue { items: Vec::new(), is_receiver_asleep: false });
-        Self { queue, has_items: AtomicBool::new(false), signal }
+        Self { queue, length: AtomicUsize::new(0), signal }
     }
 
     pub fn push(&self, item: T) {
@@ -58,23 +55,16 @@ impl<T> Mailbox<T> {
         }
     }
 
-    /// Drains `batch` into the queue unless the queue is full.
-    pub fn try_extend(&self, batch: &mut Vec<T>) {
-        if !batch.is_empty() {
-            self.update(|items| {
-                if items.len() < CAPACITY {
-                    items.append(batch);
-                }
-            });
-        }
+    pub fn get_length(&self) -> usize {
+        self.length.load(Ordering::Relaxed)
     }
 
     fn update(&self, update: impl FnOnce(&mut Vec<T>)) {
         let mut queue = self.queue.lock();
         update(&mut queue.items);
         let must_wake = std::mem::take(&mut queue.is_receiver_asleep);
+        self.length.store(queue.items.len(), Ordering::Relaxed);
         drop(queue);
-        self.has_items.store(true, Ordering::Relaxed);
         match &self.signal {
             _ if !must_wake => {}
             Signal::Condition(condition) => drop(condition.notify_one()),
@@ -85,7 +75,7 @@ impl<T> Mailbox<T> {
 
     /// Spins until the queue may have an item, or until the monotonic clock reaches `end_us`.
     pub fn spin_until(&self, end_us: u64) {
-        while !self.has_items.load(Ordering::Relaxed) && get_monotonic_us() < end_us {
+        while self.get_length() == 0 && get_monotonic_us() < end_us {
             (0..16).for_each(|_| std::hint::spin_loop());
         }
     }
@@ -103,7 +93,7 @@ impl<T> Mailbox<T> {
             }
             queue.is_receiver_asleep = false;
         }
-        self.has_items.store(false, Ordering::Relaxed);
+        self.length.store(0, Ordering::Relaxed);
         std::mem::swap(&mut queue.items, batch);
     }
 }
@@ -136,14 +126,5 @@ mod tests {
             });
             assert_eq!(received, (0..10_000).collect::<Vec<_>>());
         }
-    }
-
-    #[test]
-    fn full_mailbox_leaves_the_batch_with_the_sender() {
-        let mailbox = Mailbox::new();
-        mailbox.try_extend(&mut vec![0; CAPACITY]);
-        let mut batch = vec![1];
-        mailbox.try_extend(&mut batch);
-        assert_eq!(batch, [1]);
     }
 }

@@ -119,15 +119,13 @@ impl Admission<'_> {
 }
 
 pub(crate) fn check_ready(state: &EngineState) -> Result<(), ApiError> {
-    if state.is_ready { Ok(()) } else { Err(Rejection::Recovering.into()) }
+    if state.is_ready { Ok(()) } else { Err(convert_rejection(Rejection::Recovering)) }
 }
 
-impl From<Rejection> for ApiError {
-    fn from(rejection: Rejection) -> Self {
-        match rejection {
-            Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
-            Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
-            Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),
-        }
+pub(crate) fn convert_rejection(rejection: Rejection) -> ApiError {
+    match rejection {
+        Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
+        Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
+        Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),
     }
 }

@@ -167,7 +167,7 @@ impl CallTable {
                     handle_event(tag, CallEvent::Acknowledged);
                     continue;
                 }
-                Reply::Rejected(rejection) => Err(rejection.into()),
+                Reply::Rejected(rejection) => Err(crate::admission::convert_rejection(rejection)),
                 Reply::Answer(answer) => IntentStatus::from_answer(answer).ok_or_else(|| {
                     ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))
                 }),

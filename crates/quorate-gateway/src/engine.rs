@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use quorate_api::proto::{ExecutorStatus, Explanation};
-use quorate_protocol::{Answer, IntentKey, Outcome, Request, Slot};
+pub use quorate_protocol::node::{NodeState as EngineState, Rejection, Reply};
+use quorate_protocol::{IntentKey, Outcome, Request, Slot};
 use tokio::sync::watch;
 
 /// The executor as the gateway sees it. Methods run on the gateway's I/O threads and must not block, except those
@@ -44,30 +45,12 @@ pub trait Engine: Send + Sync + 'static {
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()>;
 }
 
-/// Publish it only when it changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct EngineState {
-    /// The newest slot that the fastest quorum holds.
-    pub pin_slot: Slot,
-    /// The newest slot that this executor or any peer holds.
-    pub newest_slot: Slot,
-    /// Outcomes of slot-bound ids below this slot may be gone, whatever the present retention.
-    pub retention_floor: Slot,
-    /// Recovery is complete, and the slots above are valid.
-    pub is_ready: bool,
-    /// This executor and its unsuspected peers form a quorum.
-    pub has_quorum: bool,
-    pub is_stopped: bool,
-    /// The measured time from taking a request to its first certificate, at any executor. 0 if unknown.
-    pub certificate_delay_us: u64,
-}
-
 /// A client's call that waits for replies.
 #[derive(Clone)]
 pub struct Waiter {
     pub sink: Arc<dyn ReplySink>,
     pub id: u64,
-    /// After this time the engine answers [`Answer::Pending`].
+    /// After this time the engine answers `Pending`.
     pub timeout_ms: u32,
 }
 
@@ -81,20 +64,4 @@ impl Waiter {
 pub trait ReplySink: Send + Sync {
     /// Never blocks on I/O. Only the first reply since the connection last drained the sink wakes it.
     fn push(&self, id: u64, reply: Reply);
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reply {
-    /// The request has been forwarded to the peers.
-    Accepted,
-    Answer(Answer),
-    Rejected(Rejection),
-}
-
-/// Why the engine did not take a request. The request had no effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rejection {
-    Overloaded,
-    Recovering,
-    Stopped,
 }

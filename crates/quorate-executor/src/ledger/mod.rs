@@ -2,30 +2,24 @@
 //!
 //! [`LedgerState`] passes on nothing from a ledger that fails the identity check; the executor exits instead.
 
-mod follower;
 mod identity;
 mod link;
 mod state_feed;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
-pub use follower::start_follower;
 use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_ledger::{Block, LedgerAddresses, LedgerConnection, LedgerError, SimulatedConnection, Subscription};
 use quorate_protocol::{LedgerDelay, Slot};
-use quorate_scheduling::Placement;
 use quorate_storage::{DataDirectory, OutcomeStore};
 
 use self::identity::IdentityCheck;
 use self::link::LedgerReport;
 use self::state_feed::Feed;
-use crate::shards::{ShardBatches, ShardInput};
-use crate::shared::Shared;
 
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 
@@ -130,17 +124,4 @@ impl LedgerState {
         self.identity.revoke();
         bail!("cannot use {}: {cause}", self.connection.get_name())
     }
-}
-
-pub fn start_ledger_threads(shared: &Arc<Shared>) {
-    shared.spawn_thread("receipts", Placement::LastCpu, |shared| {
-        let mut batches = ShardBatches::new(&shared.shards);
-        shared.ledger_state.run_link(|landings| {
-            landings.iter().for_each(|&(key, slot)| batches.push(key.to_prefix(), ShardInput::Receipt { key, slot }));
-            batches.try_send(&shared.shards);
-        })
-    });
-    shared.spawn_thread("state-feed", Placement::Any, |shared| {
-        shared.ledger_state.run_state_feed(|| shared.shards.broadcast(|| ShardInput::NewSlot))
-    });
 }

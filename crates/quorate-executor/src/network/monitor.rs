@@ -1,18 +1,23 @@
 //! Logs changes in the cluster's health, and raises alarms.
 
-use quorate_protocol::{CLOCK_TOLERANCE_US, Coordinator, ExecutorSet, IntentKey, Phase, Slot};
+use std::sync::Arc;
+
+use quorate_config::ExecutorConfig;
+use quorate_protocol::{CLOCK_TOLERANCE_US, Coordinator, Event, ExecutorSet, IntentKey, Phase};
 
 use super::stable_period::StablePeriod;
-use crate::shared::Shared;
+use crate::clock::measure_wall_offset_us;
+use crate::driver::ProcessNode;
 
 /// A longer gap between two observations means that the process was paused and may have lost packets.
 const MAX_GAP_US: u64 = 100_000;
 /// Mismatches and alarms are logged at most this often; the counters in `status` miss none.
 const REPORT_INTERVAL_US: u64 = 1_000_000;
 
-#[derive(Default)]
 pub struct Monitor {
-    pub alarm_count: u64,
+    node: Arc<ProcessNode>,
+    config: Arc<ExecutorConfig>,
+    alarm_count: u64,
     inactive: ExecutorSet,
     skewed: ExecutorSet,
     observed_us: u64,
@@ -23,22 +28,40 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn observe(
-        &mut self,
-        shared: &Shared,
-        coordinator: &Coordinator,
-        now_us: u64,
-        wall_offset_us: i64,
-        lost_datagram_count: u64,
-    ) {
-        let (view, cluster) = (coordinator.get_view(), &shared.cluster);
+    pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>) -> Self {
+        Self {
+            node,
+            config,
+            alarm_count: 0,
+            inactive: ExecutorSet::EMPTY,
+            skewed: ExecutorSet::EMPTY,
+            observed_us: 0,
+            stable_period: StablePeriod::default(),
+            next_report_us: 0,
+            next_alarm_us: 0,
+            reported_mismatch_counts: Default::default(),
+        }
+    }
+
+    pub fn get_alarm_count(&self) -> u64 {
+        self.alarm_count
+    }
+
+    pub fn observe(&mut self, coordinator: &Coordinator, now_us: u64, lost_datagram_count: u64) {
+        let (names, wall_offset_us) = (self.config.topology.get_executor_names(), measure_wall_offset_us());
+        let (view, cluster) = (coordinator.get_view(), self.node.get_cluster());
         let was_paused = now_us - std::mem::replace(&mut self.observed_us, now_us) > MAX_GAP_US;
         let has_quorum =
             coordinator.get_phase() == Phase::Active && cluster.find_quorum_delay_us(view.inactive).is_some();
         let is_interrupted = was_paused || !has_quorum || view.inactive != self.inactive;
-        self.stable_period.observe(now_us, shared.ledger_state.get_ledger_slot(), is_interrupted, lost_datagram_count);
+        self.stable_period.observe(
+            now_us,
+            self.node.get_driver().ledger.get_ledger_slot(),
+            is_interrupted,
+            lost_datagram_count,
+        );
         for peer in cluster.peers.iter().filter(|&peer| view.inactive.contains(peer) != self.inactive.contains(peer)) {
-            let (peer, is_active) = (shared.get_executor_name(peer), !view.inactive.contains(peer));
+            let (peer, is_active) = (&names[peer], !view.inactive.contains(peer));
             tracing::info!(peer, is_active, "a peer's state changed");
         }
         self.inactive = view.inactive;
@@ -51,35 +74,48 @@ impl Monitor {
                 self.skewed.remove(index);
             } else if !self.skewed.contains(index) {
                 self.skewed.insert(index);
-                let executor = shared.get_executor_name(index);
+                let executor = &names[index];
                 tracing::warn!(executor, offset_ms = offset_us / 1000, "a wall clock differs from cluster time");
             }
         }
         if now_us >= self.next_report_us {
             self.next_report_us = now_us + REPORT_INTERVAL_US;
-            self.report_mismatches(shared);
+            self.report_mismatches();
         }
     }
 
-    fn report_mismatches(&mut self, shared: &Shared) {
-        let counters = crate::status::sum_counters(shared);
+    fn report_mismatches(&mut self) {
+        let counters = self.node.get_driver().sum_counters();
         for (index, reported_count) in self.reported_mismatch_counts.iter_mut().enumerate() {
             let count =
                 counters.mismatch_counts[index] - std::mem::replace(reported_count, counters.mismatch_counts[index]);
             if let Some((_, field)) = counters.last_mismatches[index].filter(|_| count > 0) {
-                tracing::warn!(executor = shared.get_executor_name(index), field, count, "digest mismatch");
+                tracing::warn!(
+                    executor = self.config.topology.get_executor_names()[index],
+                    field,
+                    count,
+                    "digest mismatch"
+                );
             }
         }
     }
 
-    /// Raises an alarm if this executor would have heard a vote of any quorum that produced the landing.
-    pub fn check_unknown_landing(&mut self, shared: &Shared, key: IntentKey, slot: Slot) {
-        if self.stable_period.covers_landing(slot, shared.cluster.settings.lifetime_slots) {
-            self.raise_alarm(key, "a transaction of a fee payer landed, and no quorum voted for it");
+    /// Raises an alarm for a contradiction, and for an unknown landing if this executor would have heard a vote of any
+    /// quorum that produced it.
+    pub fn check_event(&mut self, key: IntentKey, event: Event) {
+        let lifetime_slots = self.node.get_cluster().settings.lifetime_slots;
+        match event {
+            Event::UnknownLanding { slot } if self.stable_period.covers_landing(slot, lifetime_slots) => {
+                self.raise_alarm(key, "a transaction of a fee payer landed, and no quorum voted for it");
+            }
+            Event::Contradiction => {
+                self.raise_alarm(key, "a block or a peer contradicts the intent's certificate or outcome");
+            }
+            _ => {}
         }
     }
 
-    pub fn raise_alarm(&mut self, key: IntentKey, description: &str) {
+    fn raise_alarm(&mut self, key: IntentKey, description: &str) {
         self.alarm_count += 1;
         if self.observed_us >= self.next_alarm_us {
             self.next_alarm_us = self.observed_us + REPORT_INTERVAL_US;

@@ -4,7 +4,7 @@ use super::{ControlInput, Driver, Node, ShardInput};
 
 impl<D: Driver> Node<D> {
     /// Runs for the life of the executor.
-    pub async fn run_checkpoints(&self) {
+    pub async fn run_checkpoints(&self) -> ! {
         let mut previous_log_end = None;
         loop {
             self.driver.sleep(self.settings.checkpoint_interval_us).await;

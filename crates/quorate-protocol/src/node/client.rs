@@ -20,6 +20,8 @@ pub struct NodeState {
     /// This executor and the active peers that hear it form a quorum.
     pub has_quorum: bool,
     pub is_stopped: bool,
+    /// The measured time from taking a request to its first certificate, at any executor. 0 if unknown.
+    pub certificate_delay_us: u64,
 }
 
 /// A call gets either `Accepted` (optional) and then one `Answer`, or one `Rejected`.

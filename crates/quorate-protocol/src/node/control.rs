@@ -216,6 +216,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             is_ready: self.node.is_ready(),
             has_quorum: cluster.find_quorum_delay_us(view.inactive | unreached).is_some(),
             is_stopped: self.node.driver.is_stopped(),
+            certificate_delay_us: 0,
         }
     }
 

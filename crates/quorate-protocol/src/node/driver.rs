@@ -96,7 +96,12 @@ pub trait Driver {
     fn build_transactions(&self, requests: &[&Request]) -> BuildResults;
 
     /// Sends each transaction once, unless the monotonic clock plus `clock_offset_us` is past its last send time.
-    fn send_transactions(&self, transactions: &[CertifiedTransaction], clock_offset_us: i64);
+    /// Returns the keys of those that were not sent, each with a code for the cause.
+    fn send_transactions(
+        &self,
+        transactions: &[CertifiedTransaction],
+        clock_offset_us: i64,
+    ) -> Vec<(IntentKey, &'static str)>;
 
     fn get_ledger_status(&self) -> LedgerStatus;
 

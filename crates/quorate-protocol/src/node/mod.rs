@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwap;
-pub use catch_up::{CatchUpFrame, CatchUpStream, CopyCounts};
+pub use catch_up::{CatchUpStream, CopyCounts};
 pub use client::{NodeState, Rejection, Reply};
 pub use control::{Control, Task};
 pub use driver::{Driver, LedgerStatus, PeerChannel, StoreStatus, Ticket};
@@ -43,6 +43,12 @@ pub struct NodeSettings {
     pub checkpoint_interval_us: u64,
     /// How many slots the outcomes of slot-bound ids are kept. `None` keeps them forever.
     pub retention_slots: Option<u64>,
+}
+
+impl NodeSettings {
+    pub fn new(shard_count: usize) -> Self {
+        Self { shard_count, checkpoint_interval_us: 1_000_000, retention_slots: None }
+    }
 }
 
 /// The state that the workers, the control and the tasks of one executor publish to each other.

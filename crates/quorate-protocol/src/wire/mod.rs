@@ -1,5 +1,6 @@
 //! The encodings of peer messages and log records. Both use postcard, so variants and fields keep their order.
 
+mod catch_up;
 mod dictionary;
 mod frame;
 mod header;
@@ -8,6 +9,7 @@ mod message;
 mod packet;
 mod request;
 
+pub use catch_up::CatchUpFrame;
 pub use frame::{Frame, decode_frame};
 pub use header::{HeaderCodec, PROTOCOL_VERSION};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};

@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use super::{CatchUpFrame, CatchUpStream};
+use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
+use crate::wire::CatchUpFrame;
 use crate::{CatchUpReply, CatchUpRequest, ExecutorIndex};
 
 #[derive(Clone, Copy, Debug, Default)]

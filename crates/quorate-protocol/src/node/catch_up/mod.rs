@@ -6,23 +6,8 @@ mod server;
 use std::io;
 
 pub use client::CopyCounts;
-use serde::{Deserialize, Serialize};
 
-use crate::{CatchUpReply, CatchUpRequest, Outcome, UnfinishedIntent};
-
-/// The recovering executor sends `Request`. The peer sends the others, in the order of the variants.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CatchUpFrame {
-    Request(CatchUpRequest),
-    Outcomes(Vec<Outcome>),
-    Unfinished(Vec<UnfinishedIntent>),
-    Reply(CatchUpReply),
-}
-
-impl CatchUpFrame {
-    /// The most outcomes or intents in one frame.
-    pub const MAX_ITEM_COUNT: usize = 4096;
-}
+use crate::wire::CatchUpFrame;
 
 /// A reliable, ordered connection to one peer. Both methods fail after a timeout.
 pub trait CatchUpStream {

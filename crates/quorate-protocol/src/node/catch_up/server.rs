@@ -2,9 +2,10 @@
 
 use std::io;
 
-use super::{CatchUpFrame, CatchUpStream};
+use super::CatchUpStream;
 use crate::ExecutorIndex;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
+use crate::wire::CatchUpFrame;
 
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened.

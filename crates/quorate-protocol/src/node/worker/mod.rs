@@ -13,7 +13,7 @@ use self::deferred::DeferredInputs;
 use self::host::BufferedHost;
 use super::{ControlInput, Driver, Node, Reply, ShardInput, Ticket};
 use crate::wire::Message;
-use crate::{LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot};
+use crate::{Event, LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot};
 
 /// The most builds in one pass. A vote that completes a certificate waits for at most this many.
 const BUILD_BATCH_COUNT: usize = 4;
@@ -176,18 +176,30 @@ impl<D: Driver> ShardWorker<D> {
 
     /// Carries out the collected effects, the most urgent first.
     fn flush_effects(&mut self) {
+        self.send_transactions();
         let (driver, host) = (&self.node.driver, &mut self.shard.host);
-        driver.record_events(self.shard_index, self.time_us, &mut host.events);
-        if !host.transactions.is_empty() && !driver.is_stopped() {
-            driver.send_transactions(&host.transactions, self.clock_offset_us);
-        }
-        host.transactions.clear();
         driver.send_to_control(&mut host.outgoing);
         if !host.log_batch.is_empty() {
             self.unsynced_batches.push_back((driver.append_log(&host.log_batch), host.log_sequence));
             host.log_batch.clear();
             host.log_sequence += 1;
         }
+        driver.record_events(self.shard_index, self.time_us, &mut host.events);
+    }
+
+    fn send_transactions(&mut self) {
+        let (driver, BufferedHost { transactions, events, .. }) = (&self.node.driver, &mut self.shard.host);
+        let unsent = if transactions.is_empty() || driver.is_stopped() {
+            transactions.iter().map(|transaction| (transaction.get_key(), "stopped")).collect()
+        } else {
+            driver.send_transactions(transactions, self.clock_offset_us)
+        };
+        for (key, cause) in unsent {
+            if let Some((_, event)) = events.iter_mut().rfind(|event| **event == (key, Event::Sent)) {
+                *event = Event::NotSent { cause };
+            }
+        }
+        transactions.clear();
     }
 
     fn publish_state(&mut self) {

@@ -2,12 +2,11 @@
 
 use std::io::{self, Read, Write};
 
-use quorate_protocol::wire::{PROTOCOL_VERSION, decode_value, encode_value};
-use quorate_protocol::{CatchUpReply, CatchUpRequest, Outcome, UnfinishedIntent};
 use serde::{Deserialize, Serialize};
 
-/// The most outcomes or intents in one frame.
-pub const MAX_ITEM_COUNT: usize = 4096;
+use super::{PROTOCOL_VERSION, decode_value, encode_value};
+use crate::{CatchUpReply, CatchUpRequest, Outcome, UnfinishedIntent};
+
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
 /// The recovering executor sends `Request`. The peer sends the others, in the order of the variants.
@@ -20,6 +19,9 @@ pub enum CatchUpFrame {
 }
 
 impl CatchUpFrame {
+    /// The most outcomes or intents in one frame.
+    pub const MAX_ITEM_COUNT: usize = 4096;
+
     pub fn write_to(&self, writer: &mut impl Write) -> io::Result<()> {
         let mut bytes = vec![0; 4];
         encode_value(&(PROTOCOL_VERSION, self), &mut bytes);
@@ -50,7 +52,7 @@ impl CatchUpFrame {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::IntentKey;
+    use crate::IntentKey;
 
     use super::*;
 

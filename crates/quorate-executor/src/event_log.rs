@@ -110,10 +110,13 @@ impl EventLog {
         Self(Mutex::new(State { counters: Counters::default(), rings }))
     }
 
-    /// Drains `events` into the log.
-    pub fn append(&self, events: &mut Vec<TimedEvent>) {
+    /// Drains `events`, which happened at `time_us`, into the log.
+    pub fn append(&self, time_us: u64, events: &mut Vec<(IntentKey, Event)>) {
+        if events.is_empty() {
+            return;
+        }
         let mut state = self.0.lock();
-        for event in events.drain(..) {
+        for event in events.drain(..).map(|(key, event)| TimedEvent { key, time_us, event }) {
             let is_exceptional = state.counters.count_event(&event);
             state.rings[usize::from(is_exceptional)].push(event);
         }
@@ -150,10 +153,10 @@ mod tests {
         let (log, key) = (EventLog::new(64), IntentKey([1; 16]));
         let mismatch = TimedEvent { key, time_us: 2, event: Event::Mismatch { executor: 3, field: "prices" } };
         let sent = TimedEvent { key, time_us: 1, event: Event::Sent };
-        log.append(&mut vec![mismatch, sent]);
+        [mismatch, sent].iter().for_each(|timed| log.append(timed.time_us, &mut vec![(key, timed.event)]));
         assert_eq!(log.find_events(key), [sent, mismatch]);
 
-        log.append(&mut vec![TimedEvent { key: IntentKey([2; 16]), ..sent }; ROUTINE_EVENT_COUNT / 64]);
+        log.append(1, &mut vec![(IntentKey([2; 16]), Event::Sent); ROUTINE_EVENT_COUNT / 64]);
         assert_eq!(log.find_events(key), [mismatch]);
         assert_eq!(log.get_counters().last_mismatches[3], Some((2, "prices")));
     }

@@ -1,0 +1,197 @@
+//! Connects the node core to this process's clocks, queues, disk and ledger connection.
+//!
+//! Every task has a thread of its own, so the methods that return futures simply block.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::Sender;
+use quorate_gateway::Waiter;
+use quorate_ledger::Submission;
+use quorate_protocol::node::{ControlInput, Driver, LedgerStatus, Node, Reply, ShardInput, StoreStatus, Ticket};
+use quorate_protocol::wire::LogRecord;
+use quorate_protocol::{
+    BuildError, BuildResults, CertifiedTransaction, Event, IntentKey, LedgerDelay, Lookup, Outcome, Request, Slot,
+};
+use quorate_storage::{Probe, RecordBatch};
+use quorate_transaction::ActiveBuilder;
+
+use crate::clock::{get_monotonic_us, measure_wall_offset_us};
+use crate::disk::Disk;
+use crate::event_log::{Counters, EventLog};
+use crate::failure::unwrap_or_exit;
+use crate::ledger::LedgerState;
+use crate::queues::Queues;
+
+const STORE_FAILURE: &str = "the outcome store failed";
+
+pub type ProcessNode = Node<ProcessDriver>;
+
+pub struct ProcessDriver {
+    pub queues: Arc<Queues>,
+    pub disk: Disk,
+    pub ledger: LedgerState,
+    pub builder: Arc<ActiveBuilder>,
+    /// One for each shard.
+    pub event_logs: Vec<EventLog>,
+    /// The keys whose outcomes need a disk read. Each is an unfinished intent, whose number is bounded.
+    pub lookup_sender: Sender<IntentKey>,
+    pub slot_us: u64,
+}
+
+impl ProcessDriver {
+    pub fn sum_counters(&self) -> Counters {
+        self.event_logs.iter().map(EventLog::get_counters).fold(Counters::default(), Counters::add)
+    }
+}
+
+impl Driver for ProcessDriver {
+    type Waiter = Waiter;
+
+    fn get_monotonic_us(&self) -> u64 {
+        get_monotonic_us()
+    }
+
+    fn measure_wall_offset_us(&self) -> i64 {
+        measure_wall_offset_us()
+    }
+
+    async fn sleep(&self, duration_us: u64) {
+        std::thread::sleep(Duration::from_micros(duration_us));
+    }
+
+    fn send_to_shard(&self, shard_index: usize, inputs: &mut Vec<ShardInput<Waiter>>) {
+        self.queues.shards[shard_index].extend(inputs);
+    }
+
+    fn get_shard_queue_length(&self, shard_index: usize) -> usize {
+        self.queues.shards[shard_index].get_length()
+    }
+
+    fn send_to_control(&self, inputs: &mut Vec<ControlInput<Waiter>>) {
+        self.queues.control.extend(inputs);
+    }
+
+    fn send_reply(&self, waiter: Waiter, reply: Reply) {
+        waiter.send_reply(reply);
+    }
+
+    fn record_events(&self, shard_index: usize, time_us: u64, events: &mut Vec<(IntentKey, Event)>) {
+        self.event_logs[shard_index].append(time_us, events);
+    }
+
+    fn append_log(&self, records: &[LogRecord]) -> Ticket {
+        thread_local!(static BATCH: RefCell<RecordBatch> = RefCell::new(RecordBatch::new()));
+        BATCH.with_borrow_mut(|batch| {
+            batch.clear();
+            records.iter().for_each(|record| batch.push_with(|output| record.encode(output)));
+            self.disk.log.append(batch)
+        })
+    }
+
+    fn get_log_end(&self) -> Ticket {
+        self.disk.log.get_mark()
+    }
+
+    fn get_synced_ticket(&self) -> Ticket {
+        self.disk.log.get_synced_ticket()
+    }
+
+    fn get_log_backlog_us(&self) -> u64 {
+        self.disk.log.get_backlog_age().as_micros() as u64
+    }
+
+    fn truncate_log(&self, ticket: Ticket) {
+        self.disk.log.truncate_before(ticket);
+    }
+
+    async fn sync_log(&self) {
+        unwrap_or_exit(self.disk.log.sync(), "the log failed");
+    }
+
+    fn find_outcome(&self, key: IntentKey) -> Lookup {
+        match self.disk.store.probe(key) {
+            Probe::Absent => Lookup::Absent,
+            Probe::Found(outcome) => Lookup::Found(outcome),
+            Probe::NeedsRead => {
+                self.lookup_sender.send(key).expect("the lookup threads never end");
+                Lookup::Deferred
+            }
+        }
+    }
+
+    fn insert_outcome(&self, outcome: &Outcome) {
+        unwrap_or_exit(self.disk.store.insert(outcome), STORE_FAILURE);
+    }
+
+    fn get_store_status(&self) -> StoreStatus {
+        let store = &self.disk.store;
+        // The synced count is read first, so that the slot covers it.
+        let synced_count = store.get_synced_count();
+        StoreStatus { outcome_count: store.get_count(), synced_count, highest_slot: store.get_highest_slot() }
+    }
+
+    fn set_retention_floor(&self, slot: Slot) {
+        self.disk.store.set_retention_floor(slot);
+    }
+
+    async fn read_outcome(&self, key: IntentKey) -> Option<Outcome> {
+        unwrap_or_exit(self.disk.store.read(key), STORE_FAILURE)
+    }
+
+    async fn import_outcomes(&self, outcomes: &[Outcome]) -> usize {
+        unwrap_or_exit(self.disk.store.import(outcomes), STORE_FAILURE)
+    }
+
+    async fn scan_outcomes(&self, sequence: u64, limit: usize) -> (Vec<Outcome>, u64) {
+        let page = unwrap_or_exit(self.disk.store.scan(sequence, limit), STORE_FAILURE);
+        (page.outcomes.into_iter().map(|(_, outcome)| outcome).collect(), page.next_sequence)
+    }
+
+    async fn sync_store(&self) -> u64 {
+        unwrap_or_exit(self.disk.store.sync(), STORE_FAILURE)
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.disk.stop.is_applied()
+    }
+
+    fn build_transactions(&self, requests: &[&Request]) -> BuildResults {
+        match self.ledger.feed.load().as_ref() {
+            Some(feed) => self.builder.build_batch(requests, &feed.window),
+            None => requests.iter().map(|_| Err(BuildError::SlotUnavailable)).collect(),
+        }
+    }
+
+    fn send_transactions(
+        &self,
+        transactions: &[CertifiedTransaction],
+        clock_offset_us: i64,
+    ) -> Vec<(IntentKey, &'static str)> {
+        let submissions = transactions.iter().map(|transaction| Submission {
+            tag: transaction.get_key(),
+            bytes: transaction.get_bytes(),
+            deadline_us: transaction.get_last_send_us(),
+        });
+        let get_cluster_time_us = || get_monotonic_us().saturating_add_signed(clock_offset_us);
+        let unsent = self.ledger.send_transactions(&submissions.collect::<Vec<_>>(), &get_cluster_time_us);
+        unsent.into_iter().map(|(key, failure)| (key, failure.to_code())).collect()
+    }
+
+    fn get_ledger_status(&self) -> LedgerStatus {
+        LedgerStatus { newest_slot: self.ledger.get_newest_slot(), is_reachable: self.ledger.can_submit() }
+    }
+
+    fn get_ledger_delay(&self) -> LedgerDelay {
+        **self.ledger.delay.load()
+    }
+
+    fn get_slot_age_us(&self, slot: Slot) -> u64 {
+        let age_us = self.ledger.feed.load().as_ref().and_then(|feed| {
+            let age_slots = feed.window.get_newest_slot().checked_sub(slot)?;
+            Some(get_monotonic_us() - feed.updated_us + age_slots * self.slot_us)
+        });
+        age_us.unwrap_or(0)
+    }
+}

@@ -1,0 +1,61 @@
+//! The threads that run the shards, and those that read outcomes from the disk for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::Receiver;
+use quorate_protocol::IntentKey;
+use quorate_protocol::node::{ShardInput, ShardWorker};
+use quorate_scheduling::Placement;
+
+use crate::clock::get_monotonic_us;
+use crate::cpu_layout::CpuLayout;
+use crate::driver::ProcessNode;
+use crate::failure::spawn_thread;
+use crate::polling::PollPolicy;
+
+const IDLE_TIMEOUT_US: u64 = 1_000_000;
+/// Reads wait for the disk, not for a core.
+const LOOKUP_THREAD_COUNT: usize = 4;
+
+pub fn start_shard_threads(node: &Arc<ProcessNode>, layout: CpuLayout, lookup_receiver: &Receiver<IntentKey>) {
+    for shard_index in 0..layout.shard_count {
+        let node = Arc::clone(node);
+        spawn_thread(format!("shard-{shard_index}"), layout.get_shard_placement(shard_index), move || {
+            run_shard(&node, shard_index, PollPolicy::new(layout.has_own_cpus()))
+        });
+    }
+    for thread_index in 0..LOOKUP_THREAD_COUNT {
+        let (node, receiver) = (Arc::clone(node), lookup_receiver.clone());
+        spawn_thread(format!("lookup-{thread_index}"), Placement::LastCpu, move || run_lookups(&node, receiver));
+    }
+}
+
+fn run_shard(node: &Arc<ProcessNode>, shard_index: usize, mut poll_policy: PollPolicy) -> ! {
+    let mailbox = &node.get_driver().queues.shards[shard_index];
+    let (mut worker, mut inputs) = (ShardWorker::new(Arc::clone(node), shard_index), Vec::new());
+    loop {
+        let now_us = get_monotonic_us();
+        let mut timeout_us =
+            worker.find_next_timeout_us().map_or(IDLE_TIMEOUT_US, |due_us| due_us.saturating_sub(now_us));
+        if let Some(end_us) = poll_policy.find_poll_end_us(now_us) {
+            mailbox.spin_until(end_us.min(now_us + std::mem::take(&mut timeout_us)));
+        }
+        mailbox.receive(&mut inputs, Duration::from_micros(timeout_us), None);
+        let start_us = (!inputs.is_empty()).then(get_monotonic_us);
+        worker.run_pass(&mut inputs);
+        if let Some(start_us) = start_us {
+            poll_policy.record_work(start_us, get_monotonic_us());
+        }
+    }
+}
+
+fn run_lookups(node: &ProcessNode, receiver: Receiver<IntentKey>) -> anyhow::Result<()> {
+    let driver = node.get_driver();
+    for key in receiver {
+        let stored = driver.disk.store.read(key)?.map(Box::new);
+        let shard_index = key.to_prefix().to_shard_index(driver.queues.shards.len());
+        driver.queues.shards[shard_index].push(ShardInput::Lookup { key, stored });
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! The threads that run the node core's tasks, and those that pass it the ledger's input.
+
+mod catch_up;
+
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use quorate_config::ExecutorConfig;
+use quorate_protocol::node::{ShardInput, Task};
+use quorate_protocol::{FeePayerId, Landing, Slot};
+use quorate_scheduling::Placement;
+use quorate_transport::StreamEndpoint;
+
+use crate::driver::ProcessNode;
+use crate::failure::spawn_thread;
+
+pub struct Tasks {
+    node: Arc<ProcessNode>,
+    config: Arc<ExecutorConfig>,
+    streams: StreamEndpoint,
+}
+
+impl Tasks {
+    /// Starts the threads that run for the life of the executor.
+    pub fn start(
+        node: Arc<ProcessNode>,
+        config: Arc<ExecutorConfig>,
+        streams: StreamEndpoint,
+    ) -> anyhow::Result<Arc<Self>> {
+        let listener = streams.listen()?;
+        let tasks = Arc::new(Self { node, config, streams });
+        tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
+        tasks.spawn("state-feed", Placement::Any, |tasks| {
+            tasks.node.get_driver().ledger.run_state_feed(|| tasks.node.broadcast_input(|| ShardInput::NewSlot))
+        });
+        tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
+        tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
+        Ok(tasks)
+    }
+
+    pub fn start_task(self: &Arc<Self>, task: Task) {
+        match task {
+            Task::FetchState { peer, request } => self.spawn("catch-up-fetch", Placement::Any, move |tasks| {
+                tasks.fetch_state(peer, *request);
+                Ok(())
+            }),
+            Task::ScanBlocks { followed_slot } => {
+                self.spawn("block-scanner", Placement::Idle, move |tasks| tasks.scan_blocks(followed_slot));
+            }
+            Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
+                block_on(tasks.node.activate());
+                tracing::info!("recovery is complete");
+                Ok(())
+            }),
+        }
+    }
+
+    fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        placement: Placement,
+        task: impl FnOnce(&Arc<Self>) -> anyhow::Result<()> + Send + 'static,
+    ) {
+        let tasks = Arc::clone(self);
+        spawn_thread(name, placement, move || task(&tasks));
+    }
+
+    fn pass_receipts(&self) -> anyhow::Result<()> {
+        let mut batches = self.node.create_shard_batches();
+        self.node.get_driver().ledger.run_link(|landings| {
+            landings.iter().for_each(|&(key, slot)| batches.push(key.to_prefix(), ShardInput::Receipt { key, slot }));
+            self.node.send_to_shards(&mut batches);
+        })
+    }
+
+    fn scan_blocks(&self, followed_slot: Slot) -> anyhow::Result<()> {
+        let driver = self.node.get_driver();
+        driver.ledger.follow_blocks(followed_slot, &driver.disk.store, |block| {
+            let builder = driver.builder.load();
+            let fee_payers = builder.get_fee_payer_addresses();
+            let entries = block.transactions.iter().filter(|entry| fee_payers.contains(&entry.fee_payer));
+            let landings = entries.filter_map(|entry| {
+                Some(Landing {
+                    key: entry.intent_key?,
+                    signature: entry.signature,
+                    fee_payer: FeePayerId::from_address(entry.fee_payer.as_array()),
+                    execution: Default::default(),
+                })
+            });
+            block_on(self.node.scan_block(block.slot, landings));
+            Ok(())
+        })
+    }
+}
