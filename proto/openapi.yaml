@@ -90,13 +90,25 @@ paths:
           in: query
           description: "`earliest`, `latest`, or a `next_cursor` of this executor."
           schema: { type: string, default: earliest }
+        - name: since_ms
+          in: query
+          description: Only outcomes with this `time_ms` or a later one.
+          schema: { type: integer, minimum: 0 }
+        - name: until_ms
+          in: query
+          description: Only outcomes with an earlier `time_ms`.
+          schema: { type: integer, minimum: 0 }
+        - name: token
+          in: query
+          description: Only outcomes of the API token with this name.
+          schema: { type: string }
         - name: limit
           in: query
           schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
         - $ref: "#/components/parameters/WaitMs"
       responses:
         "200":
-          description: The page is empty if no outcome arrived within `wait_ms`.
+          description: The page is empty if no outcome arrived within `wait_ms`, or none of the next ones matches.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/OutcomePage" }
@@ -104,6 +116,35 @@ paths:
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/RateLimited" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/outcomes/find:
+    post:
+      operationId: findOutcomes
+      summary: Look ids up in this executor's store, without asking its peers. Scope `read`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [intent_ids]
+              properties:
+                intent_ids: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/IntentId" } }
+            example: { intent_ids: [a] }
+      responses:
+        "200":
+          description: The ids without an outcome at this executor are left out.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/FoundOutcomes" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "408": { $ref: "#/components/responses/RequestTimeout" }
+        "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/RateLimited" }
         "500": { $ref: "#/components/responses/Internal" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -430,10 +471,18 @@ components:
     OutcomePage:
       type: object
       additionalProperties: false
-      required: [outcomes, next_cursor]
+      required: [outcomes, next_cursor, position, end_position]
       properties:
         outcomes: { type: array, items: { $ref: "#/components/schemas/StoredOutcome" } }
         next_cursor: { type: string }
+        position: { type: integer, minimum: 0, description: How many outcomes precede `next_cursor`. }
+        end_position: { type: integer, minimum: 0, description: How many outcomes the executor has. }
+    FoundOutcomes:
+      type: object
+      additionalProperties: false
+      required: [outcomes]
+      properties:
+        outcomes: { type: array, items: { $ref: "#/components/schemas/StoredOutcome" } }
     StoredOutcome:
       type: object
       additionalProperties: false
@@ -446,6 +495,10 @@ components:
         pinned_slot: { type: [integer, "null"], minimum: 0 }
         voters: { type: array, items: { type: string } }
         reason: { type: [string, "null"] }
+        time_ms: { type: [integer, "null"], description: Unix time at which the outcome was recorded. }
+        token: { type: [string, "null"], description: The name of the request's API token. }
+        fee_payer: { type: [string, "null"] }
+        intent_id: { type: [string, "null"], description: Only in the reply of findOutcomes. }
         has_failed:
           description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.
           type: boolean

@@ -132,6 +132,7 @@ pub fn list_names(executors: ExecutorSet, executor_names: &[String]) -> Vec<Stri
 }
 
 impl proto::StoredOutcome {
+    /// The caller fills in the names of the token and the fee payer.
     pub fn from_outcome(outcome: &Outcome, executor_names: &[String]) -> Self {
         let (status, slot, reason) = match outcome.status {
             OutcomeStatus::Submitted { slot, .. } => ("submitted", Some(slot), None),
@@ -146,6 +147,10 @@ impl proto::StoredOutcome {
             pinned_slot: outcome.pinned_slot,
             voters: list_names(outcome.voters, executor_names),
             reason,
+            time_ms: outcome.details.time_ms.map(u64::from),
+            token: None,
+            fee_payer: None,
+            intent_id: None,
             has_failed: error.is_some(),
             execution_error: error.map(|error| error.to_string()),
             fee_lamports,

@@ -4,10 +4,10 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use quorate_api::config::Endpoint;
-use quorate_api::limits::HTTP2_WINDOW_BYTES;
+use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
-    ExecutorStatus, ExplainIntentRequest, Explanation, GetStatusRequest, OutcomePage, SetStoppedRequest, StopState,
-    StreamOutcomesRequest, executor_client,
+    ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest, GetStatusRequest, OutcomePage,
+    SetStoppedRequest, StopState, StoredOutcome, StreamOutcomesRequest, executor_client,
 };
 use quorate_api::{ApiError, ErrorCode};
 use tonic::metadata::AsciiMetadataValue;
@@ -110,7 +110,25 @@ impl ExecutorClient {
 
     /// `cursor` is `"earliest"`, `"latest"`, or the `next_cursor` of a page from this executor.
     pub fn subscribe_outcomes(&self, cursor: &str) -> OutcomeSubscription {
-        OutcomeSubscription { executor: self.clone(), cursor: cursor.to_owned(), pages: None }
+        self.subscribe_matching_outcomes(StreamOutcomesRequest {
+            cursor: Some(cursor.to_owned()),
+            ..Default::default()
+        })
+    }
+
+    /// As [`Self::subscribe_outcomes`], for the outcomes of a period or of one API token.
+    pub fn subscribe_matching_outcomes(&self, request: StreamOutcomesRequest) -> OutcomeSubscription {
+        OutcomeSubscription { executor: self.clone(), request, pages: None }
+    }
+
+    /// Returns the outcomes that this executor has stored for `intent_ids`, in their order.
+    pub async fn find_outcomes(&self, intent_ids: &[String]) -> Result<Vec<StoredOutcome>, ApiError> {
+        let (mut client, mut outcomes) = (self.connect().await?, Vec::new());
+        for intent_ids in intent_ids.chunks(MAX_OUTCOME_PAGE_LENGTH) {
+            let request = FindOutcomesRequest { intent_ids: intent_ids.to_vec() };
+            outcomes.extend(client.find_outcomes(request).await?.into_inner().outcomes);
+        }
+        Ok(outcomes)
     }
 }
 
@@ -121,7 +139,7 @@ pub(crate) async fn wait_before_reconnect() {
 /// One executor's outcomes in the order of its store, without gaps or repeats across reconnects.
 pub struct OutcomeSubscription {
     executor: ExecutorClient,
-    cursor: String,
+    request: StreamOutcomesRequest,
     pages: Option<Streaming<OutcomePage>>,
 }
 
@@ -131,7 +149,7 @@ impl OutcomeSubscription {
         loop {
             match self.try_read_page().await {
                 Ok(page) => {
-                    self.cursor.clone_from(&page.next_cursor);
+                    self.request.cursor = Some(page.next_cursor.clone());
                     return Ok(page);
                 }
                 Err(error) => {
@@ -149,7 +167,7 @@ impl OutcomeSubscription {
         let pages = match &mut self.pages {
             Some(pages) => pages,
             None => {
-                let request = StreamOutcomesRequest { cursor: Some(self.cursor.clone()) };
+                let request = self.request.clone();
                 self.pages.insert(self.executor.connect().await?.stream_outcomes(request).await?.into_inner())
             }
         };

@@ -67,22 +67,8 @@ impl Engine for ExecutorEngine {
         Ok((explain_intent(self.node.get_driver(), &self.config, key), outcome))
     }
 
-    fn scan_outcomes(&self, mut from_sequence: u64, limit: usize) -> io::Result<Vec<(u64, Outcome)>> {
-        let end_sequence = self.get_outcome_count();
-        // A page is empty if the retention has dropped all of it.
-        while from_sequence < end_sequence {
-            let page_limit = limit.min((end_sequence - from_sequence) as usize);
-            let page = self.get_store().scan(from_sequence, page_limit).map_err(io::Error::other)?;
-            if !page.outcomes.is_empty() || page_limit == 0 {
-                return Ok(page.outcomes);
-            }
-            from_sequence = page.next_sequence;
-        }
-        Ok(Vec::new())
-    }
-
-    fn get_outcome_count(&self) -> u64 {
-        self.get_store().get_synced_count()
+    fn get_outcome_store(&self) -> &OutcomeStore {
+        self.get_store()
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {

@@ -13,6 +13,7 @@ use quorate_config::{Scope, TokenGrant, TokenSet};
 use quorate_gateway::{Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Reply, Waiter, serve};
 use quorate_protocol::{Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Request, Signature, Slot};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
+use quorate_storage::{DataDirectory, OutcomeStore};
 use quorate_transaction::{ActiveBuilder, FeePayer, StrategyRegistry, TransactionBuilder};
 use tokio::sync::watch;
 
@@ -29,6 +30,7 @@ const CASES: [(usize, u32, u32); 7] =
 struct EchoEngine {
     batches: mpsc::SyncSender<Vec<(Request, Waiter)>>,
     state: watch::Sender<EngineState>,
+    store: OutcomeStore,
 }
 
 impl Engine for EchoEngine {
@@ -54,11 +56,8 @@ impl Engine for EchoEngine {
     fn explain(&self, _: IntentKey) -> io::Result<(Explanation, Option<Outcome>)> {
         Ok(Default::default())
     }
-    fn scan_outcomes(&self, _: u64, _: usize) -> io::Result<Vec<(u64, Outcome)>> {
-        Ok(Vec::new())
-    }
-    fn get_outcome_count(&self) -> u64 {
-        0
+    fn get_outcome_store(&self) -> &OutcomeStore {
+        &self.store
     }
     fn set_stopped(&self, _: bool) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
@@ -206,7 +205,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let builder =
         TransactionBuilder::new(vec![FeePayer::generate()], 8, 150, get_testbed_limits(), StrategyRegistry::default())?;
-    let gateway = serve(settings, Arc::new(EchoEngine { batches, state }), Arc::new(ActiveBuilder::new(builder)))?;
+    let store = OutcomeStore::open(&DataDirectory::open(&directory.path().join("data"), [0; 16], 0)?)?;
+    let gateway =
+        serve(settings, Arc::new(EchoEngine { batches, state, store }), Arc::new(ActiveBuilder::new(builder)))?;
     let url = format!("http://{}", gateway.get_local_address());
     let endpoints = vec![Endpoint { name: "local-1".into(), region: "local".into(), url }];
     let options = ClientOptions { observer: Some(timings.clone()), ..ClientOptions::new(endpoints, token) };

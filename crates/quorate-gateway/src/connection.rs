@@ -1,14 +1,16 @@
-//! One TCP connection: TLS, HTTP/1.1 or HTTP/2, and the timeouts that end an idle or slow one.
+//! One TCP connection: TLS, HTTP/1.1 or HTTP/2, the quotas of its token, and the timeouts that end an idle or slow one.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::body::{Body, Bytes};
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
+use parking_lot::Mutex;
 use quorate_api::ApiError;
 use quorate_api::limits::HTTP2_WINDOW_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -17,13 +19,15 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service as _;
 
+use crate::quotas::{Permit, Resource};
 use crate::service::Service;
 use crate::tokens::Caller;
+use crate::unadmitted::UnadmittedEntry;
 
 /// The extension that every request gets before it is routed.
 pub(crate) type Authentication = Result<Arc<Caller>, ApiError>;
 
-/// A connection ends this long after it opened, unless it has presented a valid token.
+/// A connection ends this long after it opened, unless a valid token's quota covers it.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long such a connection may take to finish a request that is in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +37,47 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_HTTP2_STREAM_COUNT: u32 = 1_024;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+/// A connection counts against the first token that has room for it.
+enum Account {
+    Unadmitted { _entry: UnadmittedEntry },
+    Token { _permit: Permit },
+}
+
+/// A piece of a response, which holds its permit for as long as it waits in the connection's buffer.
+struct CountedBytes {
+    bytes: Bytes,
+    _permit: Arc<Permit>,
+}
+
+impl AsRef<[u8]> for CountedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Returns what a request holds. The emergency stop needs no quota, because a runaway bot may share the operator's token.
+fn find_resource(path: &str) -> Option<Resource> {
+    match path.strip_prefix("/quorate.v1.Executor/").unwrap_or(path) {
+        "/v1/stop" | "/v1/resume" | "SetStopped" => None,
+        "StreamIntents" => Some(Resource::IntentStream),
+        "/v1/outcomes" | "/v1/outcomes/find" | "StreamOutcomes" | "FindOutcomes" => Some(Resource::OutcomeReader),
+        _ => Some(Resource::Request),
+    }
+}
+
+fn acquire_permits(caller: &Caller, account: &mut Account, resource: Resource) -> Result<Permit, ApiError> {
+    if let Account::Unadmitted { .. } = account {
+        *account = Account::Token { _permit: caller.acquire_permit(Resource::Connection)? };
+    }
+    caller.acquire_permit(resource)
+}
+
+fn attach_permit(body: Body, permit: Option<Permit>) -> Body {
+    let Some(permit) = permit.map(Arc::new) else { return body };
+    let count_bytes = move |bytes| Bytes::from_owner(CountedBytes { bytes, _permit: permit.clone() });
+    Body::new(body.map_frame(move |frame| frame.map_data(&count_bytes)))
+}
 
 pub(crate) struct ConnectionHandler {
     pub service: Arc<Service>,
@@ -62,31 +107,43 @@ impl ConnectionHandler {
         Self { service, router, builder, tls_acceptor }
     }
 
-    pub async fn serve_socket(&self, socket: std::net::TcpStream) -> Result<(), BoxError> {
+    pub async fn serve_socket(&self, socket: std::net::TcpStream, entry: UnadmittedEntry) -> Result<(), BoxError> {
         socket.set_nodelay(true)?;
         let socket = TcpStream::from_std(socket)?;
         match &self.tls_acceptor {
-            Some(acceptor) => self.serve_http(timeout(AUTHENTICATION_TIMEOUT, acceptor.accept(socket)).await??).await,
-            None => self.serve_http(socket).await,
+            Some(acceptor) => {
+                self.serve_http(timeout(AUTHENTICATION_TIMEOUT, acceptor.accept(socket)).await??, entry).await
+            }
+            None => self.serve_http(socket, entry).await,
         }
     }
 
-    async fn serve_http(&self, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> Result<(), BoxError> {
-        let is_authenticated = AtomicBool::new(false);
+    async fn serve_http(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        entry: UnadmittedEntry,
+    ) -> Result<(), BoxError> {
+        let account = Mutex::new(Account::Unadmitted { _entry: entry });
+        let is_admitted = || matches!(*account.lock(), Account::Token { .. });
         let handle_request = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            let authentication: Authentication = self.service.tokens.authenticate(request.headers());
-            is_authenticated.fetch_or(authentication.is_ok(), Relaxed);
+            let mut permit = None;
+            let authentication: Authentication =
+                self.service.tokens.authenticate(request.headers()).and_then(|caller| {
+                    let acquire = |resource| acquire_permits(&caller, &mut account.lock(), resource);
+                    permit = find_resource(request.uri().path()).map(acquire).transpose()?;
+                    Ok(caller)
+                });
             request.extensions_mut().insert(authentication);
-            self.router.clone().call(request)
+            self.router.clone().call(request).map_ok(|response| response.map(|body| attach_permit(body, permit)))
         });
         let mut connection = pin!(self.builder.serve_connection(TokioIo::new(socket), handle_request));
         match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {
             Ok(result) => result,
-            Err(_) if is_authenticated.load(Relaxed) => connection.await,
+            Err(_) if is_admitted() => connection.await,
             Err(_) => {
                 connection.as_mut().graceful_shutdown();
                 match timeout(SHUTDOWN_TIMEOUT, connection.as_mut()).await {
-                    Err(_) if is_authenticated.load(Relaxed) => connection.await,
+                    Err(_) if is_admitted() => connection.await,
                     result => result?,
                 }
             }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quorate_api::proto::{ExecutorStatus, Explanation};
 pub use quorate_protocol::node::{NodeState as EngineState, Rejection, Reply};
 use quorate_protocol::{IntentKey, Outcome, Request, Slot};
+use quorate_storage::OutcomeStore;
 use tokio::sync::watch;
 
 /// The executor as the gateway sees it. Methods run on the gateway's I/O threads and must not block, except those
@@ -35,11 +36,7 @@ pub trait Engine: Send + Sync + 'static {
     /// Blocking. Returns the requests, votes, mismatches and timeline, and the outcome; the gateway fills in the rest.
     fn explain(&self, key: IntentKey) -> io::Result<(Explanation, Option<Outcome>)>;
 
-    /// Blocking. Returns at most `limit` synced outcomes with their sequence numbers, from `from_sequence` upward.
-    fn scan_outcomes(&self, from_sequence: u64, limit: usize) -> io::Result<Vec<(u64, Outcome)>>;
-
-    /// Returns the sequence number that follows the last synced outcome.
-    fn get_outcome_count(&self) -> u64;
+    fn get_outcome_store(&self) -> &OutcomeStore;
 
     /// Blocking. Applies or lifts the emergency stop durably, and publishes it in [`EngineState::is_stopped`].
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()>;

@@ -8,8 +8,9 @@ use futures::stream::BoxStream;
 use quorate_api::limits::{MAX_MESSAGE_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
 use quorate_api::proto::{
-    CallBatch, ExecutorStatus, ExplainIntentRequest, Explanation, GetIntentRequest, GetStatusRequest, IntentAnswer,
-    OutcomePage, SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
+    CallBatch, ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest, FoundOutcomes, GetIntentRequest,
+    GetStatusRequest, IntentAnswer, OutcomePage, SetStoppedRequest, SettleIntentRequest, StopState,
+    StreamOutcomesRequest, SubmitIntentRequest,
 };
 use quorate_api::{ApiError, ErrorCode, Intent};
 use quorate_config::Scope;
@@ -92,17 +93,17 @@ impl Executor for GrpcService {
     }
 
     async fn explain_intent(&self, request: Request<ExplainIntentRequest>) -> Result<Response<Explanation>, Status> {
-        let (_, ExplainIntentRequest { intent_id }) = self.authorize(request, Scope::Read)?;
-        self.respond(self.service.explain_intent(intent_id).await)
+        let (caller, ExplainIntentRequest { intent_id }) = self.authorize(request, Scope::Read)?;
+        self.respond(self.service.explain_intent(&caller, intent_id).await)
     }
 
     async fn stream_outcomes(
         &self,
         request: Request<StreamOutcomesRequest>,
     ) -> Result<Response<Self::StreamOutcomesStream>, Status> {
-        let (caller, StreamOutcomesRequest { cursor }) = self.authorize(request, Scope::Read)?;
-        let reader = OutcomeReader::open(self.service.clone(), cursor.as_deref()).await;
+        let (caller, request) = self.authorize(request, Scope::Read)?;
         let (tokens, token_hash) = (self.service.tokens.clone(), caller.record.sha256);
+        let reader = OutcomeReader::open(self.service.clone(), caller, request).await;
         self.respond(reader.map(|reader| {
             let pages = futures::stream::try_unfold((reader, Duration::ZERO), move |(mut reader, wait)| {
                 let tokens = tokens.clone();
@@ -114,6 +115,11 @@ impl Executor for GrpcService {
             });
             pages.boxed()
         }))
+    }
+
+    async fn find_outcomes(&self, request: Request<FindOutcomesRequest>) -> Result<Response<FoundOutcomes>, Status> {
+        let (caller, FindOutcomesRequest { intent_ids }) = self.authorize(request, Scope::Read)?;
+        self.respond(self.service.find_outcomes(&caller, intent_ids).await)
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Result<Response<ExecutorStatus>, Status> {

@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use quorate_api::limits::{MAX_JSON_BODY_BYTES, MAX_OUTCOME_PAGE_LENGTH};
-use quorate_api::proto::{ExecutorStatus, Explanation, OutcomePage, StopState};
+use quorate_api::proto::{ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, IntentStatus, parse_intent_json};
 use quorate_config::Scope;
 use serde::Deserialize;
@@ -55,6 +55,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         )
         .route("/v1/explanations/{*intent_id}", get(explain_intent))
         .route("/v1/outcomes", get(list_outcomes))
+        .route("/v1/outcomes/find", post(find_outcomes))
         .route("/v1/status", get(get_status))
         .route("/v1/stop", post(async |service, authentication| set_stopped(service, authentication, true).await))
         .route("/v1/resume", post(async |service, authentication| set_stopped(service, authentication, false).await))
@@ -100,6 +101,9 @@ impl IntoResponse for HttpError {
         if is_body_unread {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
@@ -130,6 +134,9 @@ struct WaitParameters {
 #[serde(deny_unknown_fields)]
 struct OutcomeParameters {
     cursor: Option<String>,
+    since_ms: Option<u64>,
+    until_ms: Option<u64>,
+    token: Option<String>,
     limit: Option<usize>,
     wait_ms: Option<u32>,
 }
@@ -160,6 +167,18 @@ async fn read_body(body: Body) -> Result<Bytes, ApiError> {
     }
 }
 
+/// The body is read also for a caller without the scope or above its limits, so that the connection stays usable.
+async fn authorize_with_body(
+    authentication: Extension<Authentication>,
+    scope: Scope,
+    body: Body,
+) -> Result<(Arc<Caller>, Bytes), ApiError> {
+    match authorize(authentication, scope) {
+        Err(error) if error.has_code(ErrorCode::Unauthenticated) => Err(error),
+        authorization => read_body(body).await.and_then(|body| Ok((authorization?, body))),
+    }
+}
+
 fn create_answer(service: &Service, intent_id: &str, status: &IntentStatus) -> Response {
     let http_status = if status.is_final() { StatusCode::OK } else { StatusCode::ACCEPTED };
     (http_status, Json(status.to_json(intent_id, &service.settings.executor_names))).into_response()
@@ -167,14 +186,11 @@ fn create_answer(service: &Service, intent_id: &str, status: &IntentStatus) -> R
 
 async fn submit_intent(
     State(service): State<Arc<Service>>,
-    Extension(authentication): Extension<Authentication>,
+    authentication: Extension<Authentication>,
     parameters: Result<Query<WaitParameters>, QueryRejection>,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let caller = authentication?;
-    // The body is read also for a caller without the scope or above its rate, so that the connection stays usable.
-    let (authorization, body) = (caller.authorize(Scope::Submit, Instant::now()), read_body(body).await?);
-    authorization?;
+    let (caller, body) = authorize_with_body(authentication, Scope::Submit, body).await?;
     let intent = parse_intent_json(&body)?;
     let status = service.submit_intent(&caller, &intent, parameters?.wait_ms).await?;
     Ok(create_answer(&service, &intent.intent_id, &status))
@@ -198,8 +214,8 @@ async fn explain_intent(
     authentication: Extension<Authentication>,
     intent_id: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Explanation>, HttpError> {
-    authorize(authentication, Scope::Read)?;
-    Ok(Json(service.explain_intent(intent_id?.0).await?))
+    let caller = authorize(authentication, Scope::Read)?;
+    Ok(Json(service.explain_intent(&caller, intent_id?.0).await?))
 }
 
 async fn list_outcomes(
@@ -207,14 +223,32 @@ async fn list_outcomes(
     authentication: Extension<Authentication>,
     parameters: Result<Query<OutcomeParameters>, QueryRejection>,
 ) -> Result<Json<OutcomePage>, HttpError> {
-    authorize(authentication, Scope::Read)?;
-    let Query(OutcomeParameters { cursor, limit, wait_ms }) = parameters?;
+    let caller = authorize(authentication, Scope::Read)?;
+    let Query(OutcomeParameters { cursor, since_ms, until_ms, token, limit, wait_ms }) = parameters?;
     let limit = limit.unwrap_or(MAX_OUTCOME_PAGE_LENGTH);
     if !(1..=MAX_OUTCOME_PAGE_LENGTH).contains(&limit) {
         return Err(ApiError::from_field("limit", limit, format_args!("1 to {MAX_OUTCOME_PAGE_LENGTH}")).into());
     }
     let wait = Duration::from_millis(resolve_wait_ms(wait_ms)?.into());
-    Ok(Json(OutcomeReader::open(service, cursor.as_deref()).await?.read_page(limit, wait).await?))
+    let request = StreamOutcomesRequest { cursor, since_ms, until_ms, token };
+    Ok(Json(OutcomeReader::open(service, caller, request).await?.read_page(limit, wait).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FindBody {
+    intent_ids: Vec<String>,
+}
+
+async fn find_outcomes(
+    State(service): State<Arc<Service>>,
+    authentication: Extension<Authentication>,
+    body: Body,
+) -> Result<Json<FoundOutcomes>, HttpError> {
+    let (caller, body) = authorize_with_body(authentication, Scope::Read, body).await?;
+    let body: FindBody =
+        serde_json::from_slice(&body).map_err(|error| ErrorCode::MalformedRequest.with_message(error))?;
+    Ok(Json(service.find_outcomes(&caller, body.intent_ids).await?))
 }
 
 async fn get_status(

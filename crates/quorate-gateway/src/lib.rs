@@ -5,11 +5,14 @@
 mod admission;
 mod calls;
 mod connection;
+mod cursor;
 mod engine;
 mod grpc;
 mod http;
 mod metrics;
+mod names;
 mod outcomes;
+mod quotas;
 mod server;
 mod server_state;
 mod service;
@@ -17,9 +20,10 @@ mod settings;
 mod status_page;
 mod stream;
 mod tokens;
+mod unadmitted;
 
+pub use cursor::OutcomeCursor;
 pub use engine::{Engine, EngineState, Rejection, Reply, ReplySink, Waiter};
-pub use outcomes::OutcomeCursor;
 pub use quorate_api::proto::{
     ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, Mismatch, PeerStatus, TimelineEvent,
 };

@@ -42,8 +42,10 @@ impl Metrics {
             "From the trigger to the final answer, for requests that arrived here inside their window.",
         );
         let latency_bounds = LATENCY_BOUNDS_MS.map(|bound_ms| f64::from(bound_ms) / 1e3).to_vec();
-        let refused_connections =
-            IntCounter::new("quorate_api_refused_connections_total", "Connections closed because 8,192 were open.");
+        let refused_connections = IntCounter::new(
+            "quorate_api_refused_connections_total",
+            "Connections closed because too many had no valid token.",
+        );
         Self {
             connection_count: add_gauge("quorate_api_connections", "Open API connections."),
             refused_connection_count: register(&registry, refused_connections),

@@ -1,127 +1,125 @@
-//! The resumable stream of one executor's outcomes.
+//! Reads of one executor's outcome store: the resumable stream, and look-ups by intent id.
 
-use std::fmt;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_api::proto::{OutcomePage, StoredOutcome};
-use quorate_api::{ApiError, ErrorCode};
-use quorate_protocol::{ExecutorIndex, IntentKey};
+use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
+use quorate_api::proto::{FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
+use quorate_api::{ApiError, ErrorCode, parse_intent_id};
+use quorate_protocol::{IntentKey, TokenId};
+use quorate_storage::{OutcomeFilter, VERSION_1_EPOCH};
 use tokio::time::Instant;
 
 use crate::admission::check_ready;
+use crate::cursor::OutcomeCursor;
 use crate::service::{Service, report_disk_error};
+use crate::tokens::Caller;
 
 /// How often a reader at the end of the store looks for new outcomes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A position in one executor's outcome store: `v1.EXECUTOR.SEQUENCE` and, after the first outcome, `.KEY`.
-///
-/// Each store has its own order, and a replaced disk has a new one. `last_key` detects a cursor from another order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OutcomeCursor {
-    pub executor_index: ExecutorIndex,
-    pub next_sequence: u64,
-    /// The key of the outcome at `next_sequence - 1`.
-    pub last_key: Option<IntentKey>,
-}
-
-impl fmt::Display for OutcomeCursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "v1.{}.{}", self.executor_index, self.next_sequence)?;
-        self.last_key.map_or(Ok(()), |key| write!(formatter, ".{key}"))
-    }
-}
-
-impl FromStr for OutcomeCursor {
-    type Err = ApiError;
-
-    fn from_str(text: &str) -> Result<Self, ApiError> {
-        let parse = || {
-            let mut parts = text.strip_prefix("v1.")?.splitn(3, '.');
-            Some(Self {
-                executor_index: parts.next()?.parse().ok()?,
-                next_sequence: parts.next()?.parse().ok()?,
-                last_key: match parts.next() {
-                    Some(key) => Some(IntentKey::from_hex(key.as_bytes())?),
-                    None => None,
-                },
-            })
-        };
-        let expected = "\"earliest\", \"latest\" or a next_cursor";
-        parse().ok_or_else(|| ApiError::from_field("cursor", format_args!("{text:?}"), expected))
-    }
-}
-
 pub(crate) struct OutcomeReader {
     service: Arc<Service>,
-    cursor: OutcomeCursor,
+    caller: Arc<Caller>,
+    filter: OutcomeFilter,
+    next_sequence: u64,
 }
 
 impl OutcomeReader {
-    pub async fn open(service: Arc<Service>, cursor: Option<&str>) -> Result<Self, ApiError> {
-        let start = OutcomeCursor { executor_index: service.settings.executor_index, next_sequence: 0, last_key: None };
+    pub async fn open(
+        service: Arc<Service>,
+        caller: Arc<Caller>,
+        request: StreamOutcomesRequest,
+    ) -> Result<Self, ApiError> {
         check_ready(&service.get_engine_state())?;
-        let outcome_count = service.engine.get_outcome_count();
-        let cursor = match cursor.unwrap_or("earliest") {
-            "earliest" => start,
-            "latest" => {
-                let last_key = read_previous_key(&service, outcome_count).await?;
-                OutcomeCursor { next_sequence: outcome_count, last_key, ..start }
-            }
+        let StreamOutcomesRequest { cursor, since_ms, until_ms, token } = request;
+        let store = service.engine.get_outcome_store();
+        let next_sequence = match cursor.as_deref().unwrap_or("earliest") {
+            "earliest" => 0,
+            "latest" => store.get_synced_count(),
             text => {
-                let cursor: OutcomeCursor = text.parse()?;
-                let is_valid = cursor.executor_index == start.executor_index
-                    && cursor.next_sequence <= outcome_count
-                    // The retention may have dropped the outcome.
-                    && (read_previous_key(&service, cursor.next_sequence).await?)
-                        .is_none_or(|key| Some(key) == cursor.last_key);
+                let OutcomeCursor { executor_index, next_sequence, epoch } = text.parse()?;
+                let is_valid = executor_index == service.settings.executor_index
+                    && store.has_kept_prefix(epoch, next_sequence)
+                    && (epoch != VERSION_1_EPOCH || has_previous_key(&service, &caller, text, next_sequence).await?);
                 if !is_valid {
                     let name = service.settings.get_executor_name();
                     let message = format!("cursor {text:?} does not match the outcome store of {name}");
                     return Err(ErrorCode::CursorInvalidated.with_message(message));
                 }
-                cursor
+                next_sequence
             }
         };
-        Ok(Self { service, cursor })
+        let filter = OutcomeFilter { since_ms, until_ms, token: token.as_deref().map(TokenId::from_name) };
+        Ok(Self { service, caller, filter, next_sequence })
     }
 
-    /// Returns the next outcomes, or an empty page if none arrives within `wait`.
+    /// Waits at most `wait` for an outcome after the cursor, and returns the next ones that match the filter.
     pub async fn read_page(&mut self, max_length: usize, wait: Duration) -> Result<OutcomePage, ApiError> {
-        let deadline = Instant::now() + wait;
-        while self.service.engine.get_outcome_count() <= self.cursor.next_sequence && Instant::now() < deadline {
+        let (store, deadline) = (self.service.engine.get_outcome_store(), Instant::now() + wait);
+        while store.get_synced_count() <= self.next_sequence && Instant::now() < deadline {
             tokio::time::sleep_until(deadline.min(Instant::now() + POLL_INTERVAL)).await;
         }
-        let mut cursor = self.cursor;
-        let scan = move |service: &Service| {
+        let Self { filter, next_sequence, .. } = *self;
+        let search = move |service: &Service| {
             check_ready(&service.get_engine_state())?;
-            let outcome_count = service.engine.get_outcome_count();
-            let records = service.engine.scan_outcomes(cursor.next_sequence, max_length).map_err(report_disk_error)?;
-            match records.last() {
-                Some((sequence, outcome)) => {
-                    (cursor.next_sequence, cursor.last_key) = (sequence + 1, Some(outcome.key))
-                }
-                // The retention has dropped every outcome after the cursor.
-                None if outcome_count > cursor.next_sequence => {
-                    (cursor.next_sequence, cursor.last_key) = (outcome_count, None);
-                }
-                None => {}
-            }
-            let names = &service.settings.executor_names;
-            Ok((cursor, records.iter().map(|(_, outcome)| StoredOutcome::from_outcome(outcome, names)).collect()))
+            let (store, names) = (service.engine.get_outcome_store(), service.update_names());
+            let page = store.search(next_sequence, max_length, &filter).map_err(report_disk_error)?;
+            let (executor_index, executor_names) = (service.settings.executor_index, &service.settings.executor_names);
+            let cursor = OutcomeCursor { executor_index, next_sequence: page.next_sequence, epoch: store.get_epoch() };
+            Ok(OutcomePage {
+                outcomes: page
+                    .outcomes
+                    .iter()
+                    .map(|(_, outcome)| names.describe_outcome(outcome, executor_names))
+                    .collect(),
+                next_cursor: cursor.to_string(),
+                position: page.next_sequence,
+                end_position: store.get_count(),
+            })
         };
-        let outcomes;
-        (self.cursor, outcomes) = self.service.run_blocking(scan).await?;
-        Ok(OutcomePage { outcomes, next_cursor: self.cursor.to_string() })
+        let page = self.service.run_read(&self.caller, search).await?;
+        self.next_sequence = page.position;
+        Ok(page)
     }
 }
 
-/// Returns the key of the outcome at `next_sequence - 1`, if the store holds one.
-async fn read_previous_key(service: &Arc<Service>, next_sequence: u64) -> Result<Option<IntentKey>, ApiError> {
-    let Some(sequence) = next_sequence.checked_sub(1) else { return Ok(None) };
-    let scan = move |service: &Service| service.engine.scan_outcomes(sequence, 1).map_err(report_disk_error);
-    let records = service.run_blocking(scan).await?;
-    Ok(records.first().filter(|record| record.0 == sequence).map(|(_, outcome)| outcome.key))
+/// Format version 1 did not record a store's starts. Its cursors end with the key of the outcome before them instead.
+async fn has_previous_key(
+    service: &Arc<Service>,
+    caller: &Caller,
+    cursor: &str,
+    next_sequence: u64,
+) -> Result<bool, ApiError> {
+    let Some(sequence) = next_sequence.checked_sub(1) else { return Ok(true) };
+    let scan = move |service: &Service| service.engine.get_outcome_store().scan(sequence, 1).map_err(report_disk_error);
+    let page = service.run_read(caller, scan).await?;
+    Ok(page.outcomes.iter().all(|(_, outcome)| cursor.ends_with(&outcome.key.to_string())))
+}
+
+impl Service {
+    pub async fn find_outcomes(
+        self: &Arc<Self>,
+        caller: &Caller,
+        intent_ids: Vec<String>,
+    ) -> Result<FoundOutcomes, ApiError> {
+        if intent_ids.len() > MAX_OUTCOME_PAGE_LENGTH {
+            let message =
+                format_args!("intent_ids: expected at most {MAX_OUTCOME_PAGE_LENGTH}, got {}", intent_ids.len());
+            return Err(ErrorCode::RequestTooLarge.with_message(message));
+        }
+        intent_ids.iter().try_for_each(|intent_id| parse_intent_id(intent_id).map(drop))?;
+        check_ready(&self.get_engine_state())?;
+        let find = move |service: &Self| {
+            let (store, names, mut outcomes) = (service.engine.get_outcome_store(), service.update_names(), Vec::new());
+            for intent_id in intent_ids {
+                if let Some(outcome) = store.read(IntentKey::from_intent_id(&intent_id)).map_err(report_disk_error)? {
+                    let outcome = names.describe_outcome(&outcome, &service.settings.executor_names);
+                    outcomes.push(StoredOutcome { intent_id: Some(intent_id), ..outcome });
+                }
+            }
+            Ok(FoundOutcomes { outcomes })
+        };
+        self.run_read(caller, find).await
+    }
 }

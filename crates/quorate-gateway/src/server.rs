@@ -19,8 +19,8 @@ use crate::engine::Engine;
 use crate::service::Service;
 use crate::settings::GatewaySettings;
 use crate::tokens::TokenTable;
+use crate::unadmitted::UnadmittedConnections;
 
-const MAX_CONNECTION_COUNT: i64 = 8_192;
 /// After a restart, all bots connect at once.
 const LISTEN_BACKLOG: u32 = 4_096;
 /// An exhausted file table makes `accept` fail at once, again and again.
@@ -94,6 +94,7 @@ pub fn serve(
     let service = Arc::new(Service::new(settings, engine, builder, tokens));
     tokio::spawn(service.tokens.clone().reload_continuously(signal(SignalKind::hangup())?));
     tokio::spawn(service.clone().follow_engine_state());
+    tokio::spawn(service.clone().update_names_continuously());
     tokio::spawn(accept_connections(listener, Arc::new(ConnectionHandler::new(service, tls_acceptor)), runtimes));
     Ok(gateway)
 }
@@ -115,7 +116,8 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 async fn accept_connections(listener: TcpListener, handler: Arc<ConnectionHandler>, runtimes: Vec<Handle>) {
-    for runtime in runtimes.iter().cycle() {
+    let unadmitted = Arc::<UnadmittedConnections>::default();
+    for (connection_number, runtime) in (0..).zip(runtimes.iter().cycle()) {
         let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
             Ok(socket) => socket,
             Err(error) => {
@@ -124,16 +126,14 @@ async fn accept_connections(listener: TcpListener, handler: Arc<ConnectionHandle
                 continue;
             }
         };
-        let metrics = &handler.service.metrics;
-        if metrics.connection_count.get() >= MAX_CONNECTION_COUNT {
-            metrics.refused_connection_count.inc();
-            continue;
-        }
-        metrics.connection_count.inc();
-        let handler = handler.clone();
+        handler.service.metrics.connection_count.inc();
+        let (handler, (entry, eviction)) = (handler.clone(), unadmitted.insert(connection_number));
         runtime.spawn(async move {
-            if let Err(error) = handler.serve_socket(socket).await {
-                tracing::debug!(error, "an API connection failed");
+            tokio::select! {
+                Ok(()) = eviction => handler.service.metrics.refused_connection_count.inc(),
+                result = handler.serve_socket(socket, entry) => {
+                    _ = result.inspect_err(|error| tracing::debug!(error, "an API connection failed"));
+                }
             }
             handler.service.metrics.connection_count.dec();
         });

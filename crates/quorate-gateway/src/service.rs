@@ -1,11 +1,11 @@
 //! The API's operations, independent of gRPC and HTTP. The transports authorize a caller before they decode its input.
 
 use std::future::poll_fn;
-use std::io;
 use std::sync::Arc;
 use std::task::Poll;
 
-use quorate_api::proto::{ExecutorStatus, Explanation, StopState, StoredOutcome};
+use parking_lot::Mutex;
+use quorate_api::proto::{ExecutorStatus, Explanation, StopState};
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, parse_intent_id};
 use quorate_protocol::IntentKey;
 use quorate_transaction::ActiveBuilder;
@@ -15,6 +15,7 @@ use crate::admission::{Admission, SlotClock, check_ready};
 use crate::calls::{CallEvent, CallTable, IdOperation};
 use crate::engine::{Engine, EngineState};
 use crate::metrics::Metrics;
+use crate::names::Names;
 use crate::server_state::StatePublisher;
 use crate::settings::GatewaySettings;
 use crate::tokens::{Caller, TokenTable};
@@ -29,7 +30,8 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
-    builder: Arc<ActiveBuilder>,
+    pub builder: Arc<ActiveBuilder>,
+    pub names: Mutex<Arc<Names>>,
     engine_state: watch::Receiver<EngineState>,
     blocking_permits: Arc<Semaphore>,
 }
@@ -52,6 +54,7 @@ impl Service {
             metrics: Metrics::new(),
             server_state,
             builder,
+            names: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_CALL_COUNT)),
         }
     }
@@ -132,17 +135,18 @@ impl Service {
         })
     }
 
-    pub async fn explain_intent(self: &Arc<Self>, intent_id: String) -> Result<Explanation, ApiError> {
+    pub async fn explain_intent(self: &Arc<Self>, caller: &Caller, intent_id: String) -> Result<Explanation, ApiError> {
         parse_intent_id(&intent_id)?;
         check_ready(&self.get_engine_state())?;
         let key = IntentKey::from_intent_id(&intent_id);
-        let (explanation, outcome) =
-            self.run_blocking(move |service| service.engine.explain(key).map_err(report_disk_error)).await?;
+        let explain =
+            move |service: &Self| Ok((service.engine.explain(key).map_err(report_disk_error)?, service.update_names()));
+        let ((explanation, outcome), names) = self.run_read(caller, explain).await?;
         Ok(Explanation {
             intent_id,
             intent_key: key.to_string(),
             executor: self.settings.get_executor_name().to_owned(),
-            outcome: outcome.map(|outcome| StoredOutcome::from_outcome(&outcome, &self.settings.executor_names)),
+            outcome: outcome.map(|outcome| names.describe_outcome(&outcome, &self.settings.executor_names)),
             ..explanation
         })
     }
@@ -160,6 +164,16 @@ impl Service {
         })
     }
 
+    /// Runs a read whose cost its caller chooses, so that it waits behind the reads of the same token first.
+    pub async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        caller: &Caller,
+        operation: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let _permit = caller.usage.read_permits.acquire().await.expect("the semaphore is never closed");
+        self.run_blocking(operation).await
+    }
+
     pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Self) -> Result<T, ApiError> + Send + 'static,
@@ -174,7 +188,7 @@ impl Service {
     }
 }
 
-pub(crate) fn report_disk_error(error: io::Error) -> ApiError {
+pub(crate) fn report_disk_error(error: impl std::fmt::Display) -> ApiError {
     tracing::error!(%error, "an API call failed on the disk");
     ErrorCode::Internal.with_message(error)
 }

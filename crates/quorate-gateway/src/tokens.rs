@@ -14,8 +14,12 @@ use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet};
 use quorate_protocol::TokenId;
 use tokio::signal::unix::Signal;
+use tokio::sync::Semaphore;
+
+use crate::quotas::{HeldCounts, Permit, Quota, Resource};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_READ_COUNT: usize = 2;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
 /// What a token has consumed. It survives a reload.
@@ -26,6 +30,9 @@ pub(crate) struct Usage {
     arrival_time_ns: AtomicU64,
     call_count: AtomicU64,
     pub waiting_call_count: AtomicUsize,
+    quota: Arc<Quota>,
+    /// Keeps the token's reads from occupying every blocking thread.
+    pub read_permits: Semaphore,
 }
 
 /// The holder of a valid token.
@@ -35,6 +42,10 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    pub fn acquire_permit(&self, resource: Resource) -> Result<Permit, ApiError> {
+        self.usage.quota.acquire_permit(resource, &self.record.name)
+    }
+
     pub fn check_scope(&self, scope: Scope) -> Result<(), ApiError> {
         if !self.record.scopes.contains(&scope) {
             let message = format_args!("token {:?} lacks the scope {:?}", self.record.name, scope.to_name());
@@ -72,12 +83,13 @@ impl Caller {
 /// The tokens in force.
 pub(crate) struct TokenTable {
     path: PathBuf,
+    held_counts: Arc<HeldCounts>,
     callers: ArcSwap<HashMap<TokenHash, Arc<Caller>>>,
 }
 
 impl TokenTable {
     pub fn load(path: PathBuf) -> Result<Self, ConfigError> {
-        let table = Self { path, callers: ArcSwap::default() };
+        let table = Self { path, held_counts: Arc::default(), callers: ArcSwap::default() };
         table.reload()?;
         Ok(table)
     }
@@ -103,6 +115,8 @@ impl TokenTable {
                         arrival_time_ns,
                         call_count,
                         waiting_call_count,
+                        quota: Quota::new(self.held_counts.clone()),
+                        read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
                     })
                 });
             (record.sha256, Arc::new(Caller { record, usage }))
@@ -143,6 +157,10 @@ impl TokenTable {
     pub fn find_caller(&self, hash: &TokenHash) -> Result<Arc<Caller>, ApiError> {
         let caller = self.callers.load().get(hash).cloned();
         caller.ok_or_else(|| ErrorCode::Unauthenticated.with_message("the bearer token is unknown or revoked"))
+    }
+
+    pub fn list_names(&self) -> Vec<String> {
+        self.callers.load().values().map(|caller| caller.record.name.clone()).collect()
     }
 
     /// Returns each token's name and number of calls.

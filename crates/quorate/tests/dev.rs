@@ -348,3 +348,50 @@ fn feed_that_is_delayed_beyond_its_timeout_goes_on() {
     let slot = get_slot();
     wait_until("the delayed feed advances", || (get_slot() > slot + 15).then_some(()));
 }
+
+/// `tests/upgrade/record_fixture.py` has recorded the directory, whose transactions have the memo layout.
+#[test]
+fn cluster_that_commit_fdfd5ff_left_after_a_crash_resumes_with_every_answer() {
+    let directory = create_directory();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/upgrade/fdfd5ff.tar.gz");
+    let arguments = ["--extract", "--no-same-owner", "--exclude=cluster.json", "--file", archive];
+    assert!(Command::new("tar").args(arguments).current_dir(&directory).status().unwrap().success());
+    let expected: Value =
+        serde_json::from_slice(&std::fs::read(directory.path().join("expected.json")).unwrap()).unwrap();
+    let [answered, in_flight] = ["answered", "in_flight"].map(|key| expected[key].as_array().unwrap());
+
+    // The second start reads what the first has written beside the old files.
+    for start_index in 0..2 {
+        let cluster = DevCluster::start(directory.path(), "dev");
+        cluster.wait_until_ready();
+        for index in 0..3 {
+            let resend = |entry: &Value| {
+                cluster.send_request(index, "POST /v1/intents?wait_ms=60000", &entry["request"].to_string()).unwrap().1
+            };
+            for entry in answered {
+                let answer = resend(entry);
+                entry["answer"]
+                    .as_object()
+                    .unwrap()
+                    .iter()
+                    .for_each(|(key, value)| assert_eq!(&answer[key], value, "{answer}"));
+            }
+            for entry in in_flight {
+                let (answer, status) =
+                    (resend(entry), if entry["signature"].is_null() { "refused" } else { "submitted" });
+                assert_eq!(
+                    (answer["status"].as_str(), &answer["signature"]),
+                    (Some(status), &entry["signature"]),
+                    "{answer}"
+                );
+            }
+        }
+        cluster.land_transfer(0, &format!("new/{start_index}"));
+        let export = cluster.run_command("outcomes --executor east-1");
+        let rows: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        assert_eq!(rows.len(), answered.len() + in_flight.len() + 1 + start_index, "{export}");
+        assert_eq!([rows[0]["token"].is_null(), rows[rows.len() - 1]["token"].is_null()], [true, false], "{export}");
+        let target = format!("GET /v1/outcomes?cursor={}", expected["cursor"].as_str().unwrap());
+        assert_eq!(cluster.send_request(0, &target, "").unwrap().1["outcomes"], json!(rows[3..]));
+    }
+}

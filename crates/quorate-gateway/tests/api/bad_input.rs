@@ -12,7 +12,6 @@ use quorate_api::proto::CallBatch;
 use quorate_api::{Call, Intent, Operation};
 use quorate_config::{Scope, Token};
 use quorate_gateway::{Engine, OutcomeCursor};
-use quorate_protocol::IntentKey;
 use quorate_transaction::programs::{MEMO_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{Action, Address, Instruction, TransactionOptions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -214,8 +213,8 @@ proptest! {
     })]
 
     #[test]
-    fn cursor_survives_text(executor_index in 0..7usize, next_sequence: u64, key: Option<[u8; 16]>, text in "(v1\\.)?.*") {
-        let cursor = OutcomeCursor { executor_index, next_sequence, last_key: key.map(IntentKey) };
+    fn cursor_survives_text(executor_index in 0..7usize, next_sequence: u64, epoch: u64, text in "(v[12]\\.)?.*") {
+        let cursor = OutcomeCursor { executor_index, next_sequence, epoch };
         prop_assert_eq!(cursor.to_string().parse(), Ok(cursor));
         prop_assert!(text.parse::<OutcomeCursor>().err().is_none_or(|error| error.http_status == 400));
     }

@@ -84,6 +84,8 @@ impl Fixture {
 
     pub fn restart(&mut self, tls_identity: Option<TlsIdentity>) -> Result<(), GatewayError> {
         self.gateway = None;
+        // The old client's pool holds closed connections.
+        self.http_client = reqwest::Client::builder().no_proxy().build().unwrap();
         self.tokens.save(&self.get_tokens_path()).unwrap();
         let settings = GatewaySettings {
             listen_address: self.address,

@@ -6,7 +6,7 @@ use quorate_gateway::{Engine, EngineState, GatewayError, Rejection, Reply};
 use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason};
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::fixture::{Fixture, OPENAPI, RETENTION_SLOTS, create_intent, get_error, wait_until};
 use crate::scripted_engine::{READY, Script, create_outcome};
@@ -128,7 +128,10 @@ async fn every_documented_operation_enforces_its_documented_scope() {
         for (method, operation) in item.as_object().unwrap() {
             let (method, target): (Method, _) =
                 (method.to_uppercase().parse().unwrap(), template.replace("{intent_id}", "a"));
-            let body = operation.get("requestBody").map(|_| format_intent_json(&create_intent("a")).to_string());
+            let body = operation.get("requestBody").map(|body| {
+                let example = body["content"]["application/json"].get("example").cloned();
+                example.unwrap_or_else(|| format_intent_json(&create_intent("a"))).to_string()
+            });
             let send = async |token: Option<&Token>| {
                 fixture.send_request(method.clone(), &target, token, body.clone().unwrap_or_default().into()).await.0
             };
@@ -178,32 +181,6 @@ async fn tokens_rotate_without_a_restart() {
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
     fixture.token = new_token;
     assert_eq!(fixture.get("/v1/status").await.0, 200);
-}
-
-#[tokio::test]
-async fn outcome_pages_resume_without_gaps_and_detect_a_replaced_store() {
-    let fixture = Fixture::start();
-    let keys: Vec<_> = (0..5).map(|index| IntentKey([index; 16])).collect();
-    fixture.engine.outcomes.lock().extend(keys.iter().copied().map(create_outcome));
-    let (mut cursor, mut read_keys) = ("earliest".to_owned(), Vec::<Value>::new());
-    for _ in 0..4 {
-        let (_, page) = fixture.get(&format!("/v1/outcomes?cursor={cursor}&limit=2&wait_ms=0")).await;
-        read_keys.extend(page["outcomes"].as_array().unwrap().iter().map(|outcome| outcome["intent_key"].clone()));
-        cursor = page["next_cursor"].as_str().unwrap().to_owned();
-    }
-    assert_eq!(read_keys, keys.iter().map(IntentKey::to_string).collect::<Vec<_>>());
-    assert_eq!(cursor, "v1.0.5.04040404040404040404040404040404");
-    assert_eq!(fixture.get("/v1/outcomes?cursor=latest&wait_ms=0").await.1["next_cursor"], cursor);
-
-    let (target, intent) = (format!("/v1/outcomes?cursor={cursor}&wait_ms=20000"), create_intent("a"));
-    let ((_, page), _) = tokio::join!(fixture.get(&target), fixture.submit(&intent));
-    assert_eq!(page["outcomes"][0]["intent_key"], IntentKey::from_intent_id("a").to_string());
-
-    assert_eq!(get_error(&fixture.get(&target.replace("v1.0.", "v1.1.")).await), (410, "cursor_invalidated"));
-    fixture.engine.outcomes.lock().reverse();
-    assert_eq!(get_error(&fixture.get(&target).await), (410, "cursor_invalidated"));
-    fixture.engine.outcomes.lock().clear();
-    assert_eq!(get_error(&fixture.get(&target).await), (410, "cursor_invalidated"));
 }
 
 #[test]

@@ -5,6 +5,8 @@ mod bad_input;
 mod fixture;
 mod grpc;
 mod http;
+mod isolation;
+mod outcomes;
 mod references;
 mod scripted_engine;
 mod sdk;

@@ -11,6 +11,7 @@ use quorate_gateway::{
 use quorate_protocol::{
     Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason, Request, Signature, Slot,
 };
+use quorate_storage::{DataDirectory, OutcomeStore, StoreOptions};
 use tokio::sync::watch;
 
 pub const READY: EngineState = EngineState {
@@ -37,13 +38,18 @@ pub struct ScriptedEngine {
     pub state: watch::Sender<EngineState>,
     pub script: Mutex<Script>,
     pub requests: Mutex<Vec<(Request, Waiter)>>,
-    pub outcomes: Mutex<Vec<Outcome>>,
+    pub store: OutcomeStore,
+    _directory: tempfile::TempDir,
 }
 
 impl Default for ScriptedEngine {
     fn default() -> Self {
-        let (script, requests, outcomes) = Default::default();
-        Self { state: watch::Sender::new(READY), script, requests, outcomes }
+        let (script, requests) = Default::default();
+        let directory = tempfile::tempdir().unwrap();
+        let options = StoreOptions { segment_capacity: 4_096, ..StoreOptions::default() };
+        let store =
+            OutcomeStore::open_with_options(&DataDirectory::open(directory.path(), [0; 16], 0).unwrap(), options);
+        Self { state: watch::Sender::new(READY), script, requests, store: store.unwrap(), _directory: directory }
     }
 }
 
@@ -65,8 +71,13 @@ impl ScriptedEngine {
         self.requests.lock().iter().map(|(request, _)| request.clone()).collect()
     }
 
+    pub fn add_outcomes(&self, outcomes: impl IntoIterator<Item = Outcome>) {
+        outcomes.into_iter().for_each(|outcome| _ = self.store.insert(&outcome).unwrap());
+        self.store.sync().unwrap();
+    }
+
     fn find_outcome(&self, key: IntentKey) -> Option<Outcome> {
-        self.outcomes.lock().iter().find(|outcome| outcome.key == key).copied()
+        self.store.read(key).unwrap()
     }
 
     fn run_script(&self, waiter: &Waiter, create_answer: impl FnOnce() -> Answer) {
@@ -88,7 +99,7 @@ impl Engine for ScriptedEngine {
                     return Answer::DryRunCertified { pinned_slot: request.pinned_slot, voters: ExecutorSet(0b11) };
                 }
                 let outcome = self.find_outcome(request.key).unwrap_or_else(|| {
-                    self.outcomes.lock().push(create_outcome(request.key));
+                    self.store.insert(&create_outcome(request.key)).unwrap();
                     create_outcome(request.key)
                 });
                 Answer::Final { outcome, is_conflict: false }
@@ -146,12 +157,8 @@ impl Engine for ScriptedEngine {
         Ok((explanation, self.find_outcome(key)))
     }
 
-    fn scan_outcomes(&self, from_sequence: u64, limit: usize) -> io::Result<Vec<(u64, Outcome)>> {
-        Ok((0..).zip(self.outcomes.lock().iter().copied()).skip(from_sequence as usize).take(limit).collect())
-    }
-
-    fn get_outcome_count(&self) -> u64 {
-        self.outcomes.lock().len() as u64
+    fn get_outcome_store(&self) -> &OutcomeStore {
+        &self.store
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {

@@ -137,7 +137,7 @@ async fn outcome_subscription_resumes_after_a_restart() {
     assert_eq!(subscription.read_page().await.unwrap().outcomes, []);
     for key in [IntentKey([1; 16]), IntentKey([2; 16])] {
         fixture.restart(None).unwrap();
-        fixture.engine.outcomes.lock().push(create_outcome(key));
+        fixture.engine.add_outcomes([create_outcome(key)]);
         let page = subscription.read_page().await.unwrap();
         assert_eq!(page.outcomes.iter().map(|outcome| &outcome.intent_key).collect::<Vec<_>>(), [&key.to_string()]);
     }

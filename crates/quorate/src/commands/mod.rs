@@ -6,6 +6,7 @@ mod executor;
 mod explain;
 mod fee_payer;
 mod init;
+mod outcomes;
 mod replace;
 mod status;
 mod stop;
@@ -30,6 +31,8 @@ pub enum Command {
     Status(client_arguments::ClientArguments),
     /// Shows one intent's requests, votes, timeline and outcome, from all reachable executors.
     Explain(explain::Arguments),
+    /// Exports outcomes as JSON lines or CSV. Exits with 4 if an id of --ids has no outcome.
+    Outcomes(outcomes::Arguments),
     /// Applies the emergency stop on all executors. Exits with 3 if only a majority confirmed.
     Stop(client_arguments::ClientArguments),
     /// Lifts the emergency stop on all executors. Exits with 3 if only a majority confirmed.
@@ -54,6 +57,7 @@ impl Command {
             Self::Submit(arguments) => submit::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
+            Self::Outcomes(arguments) => outcomes::run(arguments),
             Self::Stop(arguments) => stop::run(arguments, true),
             Self::Resume(arguments) => stop::run(arguments, false),
             Self::Init(arguments) => init::run(arguments),

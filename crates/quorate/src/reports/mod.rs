@@ -1,6 +1,7 @@
 //! Reports that combine the views of all executors, for the command line. `Display` gives text and `Serialize` JSON.
 
 mod explanation;
+mod export;
 mod status;
 mod stop;
 
@@ -9,6 +10,7 @@ use std::io::Write;
 use std::time::Duration;
 
 pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote};
+pub use export::{ExportFormat, OutcomeWriter};
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;

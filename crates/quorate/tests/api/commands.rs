@@ -1,9 +1,9 @@
-//! `submit`, `status`, `explain`, `stop` and `resume`.
+//! `submit`, `status`, `explain`, `outcomes`, `stop` and `resume`.
 
 use quorate_cluster::FaultKind;
 use serde_json::{Value, json};
 
-use crate::cluster::{TIMEOUT, TestCluster, WINDOW_MS, wait_until};
+use crate::cluster::{TIMEOUT, TestCluster, WINDOW_MS, create_intent, wait_until};
 
 fn submit_example(cluster: &TestCluster, intent_id: &str, kind: &str) -> (i32, Value) {
     cluster.run_json_command(&["submit", intent_id, "--example", kind, "--window-ms", &WINDOW_MS.to_string()])
@@ -63,4 +63,43 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
     assert_eq!(cluster.list_sent_signatures("a"), [""; 0]);
     assert_eq!(cluster.run_command(&["resume"]).0, 0);
     assert_eq!(submit_example(&cluster, "a", "liquidation").1["status"], "submitted");
+}
+
+#[tokio::test]
+async fn outcomes_are_exported_by_period_token_and_id() {
+    let cluster = TestCluster::start().await;
+    let first = cluster.submit(0, &create_intent("=first", 1)).await;
+    let export = |arguments: &[&str]| {
+        let (exit_code, text) = cluster.run_command(&[&["outcomes"], arguments].concat());
+        assert_eq!(exit_code, 0, "{text}");
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<serde_json::Value>>()
+    };
+    let [row] = &export(&[])[..] else { panic!("expected one outcome") };
+    assert_eq!((&row["signature"], &row["fee_lamports"]), (&first["signature"], &first["fee_lamports"]));
+    assert!(row["fee_lamports"].as_u64().unwrap() >= 5_000, "{row}");
+    assert_eq!(row["fee_payer"], cluster.description.fee_payer);
+    let (token, boundary_ms) = (row["token"].as_str().unwrap(), (row["time_ms"].as_u64().unwrap() + 1).to_string());
+
+    let late = quorate_api::Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 2) };
+    cluster.submit(0, &late).await;
+    let cases = [
+        (vec!["--until", &boundary_ms], vec!["submitted"]),
+        (vec!["--since", &boundary_ms, "--token", token], vec!["refused"]),
+        (vec!["--token", "other"], vec![]),
+    ];
+    for (arguments, expected) in cases {
+        assert_eq!(export(&arguments).iter().map(|row| row["status"].clone()).collect::<Vec<_>>(), expected);
+    }
+    for executor in &cluster.description.executors {
+        let rows = export(&["--executor", &executor.name]);
+        let actual = ["token", "fee_payer", "fee_lamports"].map(|key| &rows[0][key]);
+        assert_eq!(actual, ["token", "fee_payer", "fee_lamports"].map(|key| &row[key]), "executor={}", executor.name);
+    }
+
+    let ids_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&ids_file, "\u{feff}=first\r\nnever fired\r\n").unwrap();
+    let (exit_code, text) =
+        cluster.run_command(&["outcomes", "--format", "csv", "--ids", ids_file.path().to_str().unwrap()]);
+    assert_eq!((exit_code, text.lines().count()), (4, 3), "{text}");
+    assert!(text.contains(&format!(",{token},'=first,")) && text.contains("no outcome of \"never fired\""), "{text}");
 }

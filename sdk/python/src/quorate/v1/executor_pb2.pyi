@@ -107,10 +107,22 @@ class ExplainIntentRequest(_message.Message):
     def __init__(self, intent_id: _Optional[str] = ...) -> None: ...
 
 class StreamOutcomesRequest(_message.Message):
-    __slots__ = ("cursor",)
+    __slots__ = ("cursor", "since_ms", "until_ms", "token")
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    SINCE_MS_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_MS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
     cursor: str
-    def __init__(self, cursor: _Optional[str] = ...) -> None: ...
+    since_ms: int
+    until_ms: int
+    token: str
+    def __init__(self, cursor: _Optional[str] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
+
+class FindOutcomesRequest(_message.Message):
+    __slots__ = ("intent_ids",)
+    INTENT_IDS_FIELD_NUMBER: _ClassVar[int]
+    intent_ids: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, intent_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ()

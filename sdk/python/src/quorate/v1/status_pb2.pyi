@@ -164,7 +164,7 @@ class TimelineEvent(_message.Message):
     def __init__(self, time_us: _Optional[int] = ..., event: _Optional[str] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class StoredOutcome(_message.Message):
-    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot")
+    __slots__ = ("intent_key", "status", "signature", "slot", "pinned_slot", "voters", "reason", "has_failed", "execution_error", "fee_lamports", "solana_slot", "time_ms", "token", "fee_payer", "intent_id")
     INTENT_KEY_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURE_FIELD_NUMBER: _ClassVar[int]
@@ -176,6 +176,10 @@ class StoredOutcome(_message.Message):
     EXECUTION_ERROR_FIELD_NUMBER: _ClassVar[int]
     FEE_LAMPORTS_FIELD_NUMBER: _ClassVar[int]
     SOLANA_SLOT_FIELD_NUMBER: _ClassVar[int]
+    TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FEE_PAYER_FIELD_NUMBER: _ClassVar[int]
+    INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     intent_key: str
     status: str
     signature: str
@@ -187,15 +191,29 @@ class StoredOutcome(_message.Message):
     execution_error: str
     fee_lamports: int
     solana_slot: int
-    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
+    time_ms: int
+    token: str
+    fee_payer: str
+    intent_id: str
+    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ...) -> None: ...
 
 class OutcomePage(_message.Message):
-    __slots__ = ("outcomes", "next_cursor")
+    __slots__ = ("outcomes", "next_cursor", "position", "end_position")
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    END_POSITION_FIELD_NUMBER: _ClassVar[int]
     outcomes: _containers.RepeatedCompositeFieldContainer[StoredOutcome]
     next_cursor: str
-    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ...) -> None: ...
+    position: int
+    end_position: int
+    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...
+
+class FoundOutcomes(_message.Message):
+    __slots__ = ("outcomes",)
+    OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    outcomes: _containers.RepeatedCompositeFieldContainer[StoredOutcome]
+    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ...) -> None: ...
 
 class StopState(_message.Message):
     __slots__ = ("executor", "is_stopped", "quorum_size")

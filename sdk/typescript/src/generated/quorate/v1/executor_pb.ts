@@ -9,7 +9,7 @@ import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegen
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Error, Intent, IntentAnswer, IntentAnswerSchema } from "./intent_pb.js";
 import { file_quorate_v1_intent } from "./intent_pb.js";
-import type { ExecutorStatusSchema, ExplanationSchema, OutcomePageSchema, StopStateSchema } from "./status_pb.js";
+import type { ExecutorStatusSchema, ExplanationSchema, FoundOutcomesSchema, OutcomePageSchema, StopStateSchema } from "./status_pb.js";
 import { file_quorate_v1_status } from "./status_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/executor.proto.
  */
 export const file_quorate_v1_executor: GenFile = /*@__PURE__*/
-  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCLRAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIABIdChBkZWZhdWx0X3Bpbl9zbG90GAYgASgESAKIAQFCCwoJb3BlcmF0aW9uQgoKCF93YWl0X21zQhMKEV9kZWZhdWx0X3Bpbl9zbG90IrcBCgpSZXBseUJhdGNoEhkKEWFja25vd2xlZGdlZF90YWdzGAEgAygEEiIKB3JlcGxpZXMYAiADKAsyES5xdW9yYXRlLnYxLlJlcGx5EiYKBXN0YXRlGAMgASgLMhcucXVvcmF0ZS52MS5TZXJ2ZXJTdGF0ZRIgCgVoZWxsbxgEIAEoCzIRLnF1b3JhdGUudjEuSGVsbG8SFAoHdGltZV9tcxgFIAEoBEgAiAEBQgoKCF90aW1lX21zIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJ3CgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiSgoTU2V0dGxlSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkcKEEdldEludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyIpChRFeHBsYWluSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkiNwoVU3RyZWFtT3V0Y29tZXNSZXF1ZXN0EhMKBmN1cnNvchgBIAEoCUgAiAEBQgkKB19jdXJzb3IiEgoQR2V0U3RhdHVzUmVxdWVzdCInChFTZXRTdG9wcGVkUmVxdWVzdBISCgppc19zdG9wcGVkGAEgASgIMtAECghFeGVjdXRvchJCCg1TdHJlYW1JbnRlbnRzEhUucXVvcmF0ZS52MS5DYWxsQmF0Y2gaFi5xdW9yYXRlLnYxLlJlcGx5QmF0Y2goATABEkkKDFN1Ym1pdEludGVudBIfLnF1b3JhdGUudjEuU3VibWl0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkkKDFNldHRsZUludGVudBIfLnF1b3JhdGUudjEuU2V0dGxlSW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkMKCUdldEludGVudBIcLnF1b3JhdGUudjEuR2V0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkoKDUV4cGxhaW5JbnRlbnQSIC5xdW9yYXRlLnYxLkV4cGxhaW5JbnRlbnRSZXF1ZXN0GhcucXVvcmF0ZS52MS5FeHBsYW5hdGlvbhJOCg5TdHJlYW1PdXRjb21lcxIhLnF1b3JhdGUudjEuU3RyZWFtT3V0Y29tZXNSZXF1ZXN0GhcucXVvcmF0ZS52MS5PdXRjb21lUGFnZTABEkUKCUdldFN0YXR1cxIcLnF1b3JhdGUudjEuR2V0U3RhdHVzUmVxdWVzdBoaLnF1b3JhdGUudjEuRXhlY3V0b3JTdGF0dXMSQgoKU2V0U3RvcHBlZBIdLnF1b3JhdGUudjEuU2V0U3RvcHBlZFJlcXVlc3QaFS5xdW9yYXRlLnYxLlN0b3BTdGF0ZWIGcHJvdG8z", [file_quorate_v1_intent, file_quorate_v1_status]);
+  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCLRAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIABIdChBkZWZhdWx0X3Bpbl9zbG90GAYgASgESAKIAQFCCwoJb3BlcmF0aW9uQgoKCF93YWl0X21zQhMKEV9kZWZhdWx0X3Bpbl9zbG90IrcBCgpSZXBseUJhdGNoEhkKEWFja25vd2xlZGdlZF90YWdzGAEgAygEEiIKB3JlcGxpZXMYAiADKAsyES5xdW9yYXRlLnYxLlJlcGx5EiYKBXN0YXRlGAMgASgLMhcucXVvcmF0ZS52MS5TZXJ2ZXJTdGF0ZRIgCgVoZWxsbxgEIAEoCzIRLnF1b3JhdGUudjEuSGVsbG8SFAoHdGltZV9tcxgFIAEoBEgAiAEBQgoKCF90aW1lX21zIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJ3CgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiSgoTU2V0dGxlSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkcKEEdldEludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyIpChRFeHBsYWluSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkinQEKFVN0cmVhbU91dGNvbWVzUmVxdWVzdBITCgZjdXJzb3IYASABKAlIAIgBARIVCghzaW5jZV9tcxgCIAEoBEgBiAEBEhUKCHVudGlsX21zGAMgASgESAKIAQESEgoFdG9rZW4YBCABKAlIA4gBAUIJCgdfY3Vyc29yQgsKCV9zaW5jZV9tc0ILCglfdW50aWxfbXNCCAoGX3Rva2VuIikKE0ZpbmRPdXRjb21lc1JlcXVlc3QSEgoKaW50ZW50X2lkcxgBIAMoCSISChBHZXRTdGF0dXNSZXF1ZXN0IicKEVNldFN0b3BwZWRSZXF1ZXN0EhIKCmlzX3N0b3BwZWQYASABKAgynAUKCEV4ZWN1dG9yEkIKDVN0cmVhbUludGVudHMSFS5xdW9yYXRlLnYxLkNhbGxCYXRjaBoWLnF1b3JhdGUudjEuUmVwbHlCYXRjaCgBMAESSQoMU3VibWl0SW50ZW50Eh8ucXVvcmF0ZS52MS5TdWJtaXRJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISSQoMU2V0dGxlSW50ZW50Eh8ucXVvcmF0ZS52MS5TZXR0bGVJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISQwoJR2V0SW50ZW50EhwucXVvcmF0ZS52MS5HZXRJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISSgoNRXhwbGFpbkludGVudBIgLnF1b3JhdGUudjEuRXhwbGFpbkludGVudFJlcXVlc3QaFy5xdW9yYXRlLnYxLkV4cGxhbmF0aW9uEk4KDlN0cmVhbU91dGNvbWVzEiEucXVvcmF0ZS52MS5TdHJlYW1PdXRjb21lc1JlcXVlc3QaFy5xdW9yYXRlLnYxLk91dGNvbWVQYWdlMAESSgoMRmluZE91dGNvbWVzEh8ucXVvcmF0ZS52MS5GaW5kT3V0Y29tZXNSZXF1ZXN0GhkucXVvcmF0ZS52MS5Gb3VuZE91dGNvbWVzEkUKCUdldFN0YXR1cxIcLnF1b3JhdGUudjEuR2V0U3RhdHVzUmVxdWVzdBoaLnF1b3JhdGUudjEuRXhlY3V0b3JTdGF0dXMSQgoKU2V0U3RvcHBlZBIdLnF1b3JhdGUudjEuU2V0U3RvcHBlZFJlcXVlc3QaFS5xdW9yYXRlLnYxLlN0b3BTdGF0ZWIGcHJvdG8z", [file_quorate_v1_intent, file_quorate_v1_status]);
 
 /**
  * At most 1,024 calls and 256 KiB.
@@ -344,6 +344,25 @@ export type StreamOutcomesRequest = Message<"quorate.v1.StreamOutcomesRequest"> 
    * @generated from field: optional string cursor = 1;
    */
   cursor?: string;
+
+  /**
+   * Only outcomes with since_ms <= time_ms < until_ms. Those without a time match neither bound.
+   *
+   * @generated from field: optional uint64 since_ms = 2;
+   */
+  sinceMs?: bigint;
+
+  /**
+   * @generated from field: optional uint64 until_ms = 3;
+   */
+  untilMs?: bigint;
+
+  /**
+   * Only outcomes of the API token with this name.
+   *
+   * @generated from field: optional string token = 4;
+   */
+  token?: string;
 };
 
 /**
@@ -352,6 +371,25 @@ export type StreamOutcomesRequest = Message<"quorate.v1.StreamOutcomesRequest"> 
  */
 export const StreamOutcomesRequestSchema: GenMessage<StreamOutcomesRequest> = /*@__PURE__*/
   messageDesc(file_quorate_v1_executor, 10);
+
+/**
+ * @generated from message quorate.v1.FindOutcomesRequest
+ */
+export type FindOutcomesRequest = Message<"quorate.v1.FindOutcomesRequest"> & {
+  /**
+   * At most 1,000.
+   *
+   * @generated from field: repeated string intent_ids = 1;
+   */
+  intentIds: string[];
+};
+
+/**
+ * Describes the message quorate.v1.FindOutcomesRequest.
+ * Use `create(FindOutcomesRequestSchema)` to create a new message.
+ */
+export const FindOutcomesRequestSchema: GenMessage<FindOutcomesRequest> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_executor, 11);
 
 /**
  * @generated from message quorate.v1.GetStatusRequest
@@ -364,7 +402,7 @@ export type GetStatusRequest = Message<"quorate.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 11);
+  messageDesc(file_quorate_v1_executor, 12);
 
 /**
  * @generated from message quorate.v1.SetStoppedRequest
@@ -381,7 +419,7 @@ export type SetStoppedRequest = Message<"quorate.v1.SetStoppedRequest"> & {
  * Use `create(SetStoppedRequestSchema)` to create a new message.
  */
 export const SetStoppedRequestSchema: GenMessage<SetStoppedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 12);
+  messageDesc(file_quorate_v1_executor, 13);
 
 /**
  * @generated from service quorate.v1.Executor
@@ -447,6 +485,16 @@ export const Executor: GenService<{
     methodKind: "server_streaming";
     input: typeof StreamOutcomesRequestSchema;
     output: typeof OutcomePageSchema;
+  },
+  /**
+   * Scope: read. Looks ids up in this executor's store, and asks no peer.
+   *
+   * @generated from rpc quorate.v1.Executor.FindOutcomes
+   */
+  findOutcomes: {
+    methodKind: "unary";
+    input: typeof FindOutcomesRequestSchema;
+    output: typeof FoundOutcomesSchema;
   },
   /**
    * Scope: read.

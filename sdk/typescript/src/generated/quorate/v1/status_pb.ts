@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/status.proto.
  */
 export const file_quorate_v1_status: GenFile = /*@__PURE__*/
-  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSKfBgoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQaNAoSUmVmdXNhbENvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAFCEgoQX2Nsb2NrX29mZnNldF9tc0IXChVfbGVkZ2VyX3JvdW5kX3RyaXBfbXMiwgIKClBlZXJTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGaGVhbHRoGAMgASgJEhUKCHNsb3RfbGFnGAQgASgESACIAQESHAoPY2xvY2tfb2Zmc2V0X21zGAUgASgBSAGIAQESGgoNcm91bmRfdHJpcF9tcxgGIAEoAUgCiAEBEhYKDm1pc21hdGNoX2NvdW50GAcgASgEEiAKE2xhc3RfbWlzbWF0Y2hfZmllbGQYCCABKAlIA4gBARIcCg9oYW5kc2hha2VfZXJyb3IYCSABKAlIBIgBAUILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yIk4KDUxhdGVuY3lCdWNrZXQSGwoOdXBwZXJfYm91bmRfbXMYASABKAFIAIgBARINCgVjb3VudBgCIAEoBEIRCg9fdXBwZXJfYm91bmRfbXMitAIKC0V4cGxhbmF0aW9uEhEKCWludGVudF9pZBgBIAEoCRISCgppbnRlbnRfa2V5GAIgASgJEhAKCGV4ZWN1dG9yGAMgASgJEi4KCHJlcXVlc3RzGAQgAygLMhwucXVvcmF0ZS52MS5FeHBsYWluZWRSZXF1ZXN0EigKBXZvdGVzGAUgAygLMhkucXVvcmF0ZS52MS5FeHBsYWluZWRWb3RlEigKCm1pc21hdGNoZXMYBiADKAsyFC5xdW9yYXRlLnYxLk1pc21hdGNoEisKCHRpbWVsaW5lGAcgAygLMhkucXVvcmF0ZS52MS5UaW1lbGluZUV2ZW50Ei8KB291dGNvbWUYCCABKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWVIAIgBAUIKCghfb3V0Y29tZSJSChBFeHBsYWluZWRSZXF1ZXN0EhQKDHJlcXVlc3RfaGFzaBgBIAEoCRITCgtwaW5uZWRfc2xvdBgCIAEoBBITCgtkZWFkbGluZV9tcxgDIAEoBCJlCg1FeHBsYWluZWRWb3RlEg0KBXZvdGVyGAEgASgJEg0KBXJvdW5kGAIgASgNEhQKDHJlcXVlc3RfaGFzaBgDIAEoCRIOCgZkaWdlc3QYBCABKAkSEAoIZXhjbHVkZWQYBSADKAkiKwoITWlzbWF0Y2gSEAoIZXhlY3V0b3IYASABKAkSDQoFZmllbGQYAiABKAkiPwoNVGltZWxpbmVFdmVudBIPCgd0aW1lX3VzGAEgASgEEg0KBWV2ZW50GAIgASgJEg4KBmRldGFpbBgDIAEoCSLrAgoNU3RvcmVkT3V0Y29tZRISCgppbnRlbnRfa2V5GAEgASgJEg4KBnN0YXR1cxgCIAEoCRIWCglzaWduYXR1cmUYAyABKAlIAIgBARIRCgRzbG90GAQgASgESAGIAQESGAoLcGlubmVkX3Nsb3QYBSABKARIAogBARIOCgZ2b3RlcnMYBiADKAkSEwoGcmVhc29uGAcgASgJSAOIAQESEgoKaGFzX2ZhaWxlZBgIIAEoCBIcCg9leGVjdXRpb25fZXJyb3IYCSABKAlIBIgBARIZCgxmZWVfbGFtcG9ydHMYCiABKARIBYgBARIYCgtzb2xhbmFfc2xvdBgLIAEoBEgGiAEBQgwKCl9zaWduYXR1cmVCBwoFX3Nsb3RCDgoMX3Bpbm5lZF9zbG90QgkKB19yZWFzb25CEgoQX2V4ZWN1dGlvbl9lcnJvckIPCg1fZmVlX2xhbXBvcnRzQg4KDF9zb2xhbmFfc2xvdCJPCgtPdXRjb21lUGFnZRIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZRITCgtuZXh0X2N1cnNvchgCIAEoCSJGCglTdG9wU3RhdGUSEAoIZXhlY3V0b3IYASABKAkSEgoKaXNfc3RvcHBlZBgCIAEoCBITCgtxdW9ydW1fc2l6ZRgDIAEoDWIGcHJvdG8z");
+  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSKfBgoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQaNAoSUmVmdXNhbENvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAFCEgoQX2Nsb2NrX29mZnNldF9tc0IXChVfbGVkZ2VyX3JvdW5kX3RyaXBfbXMiwgIKClBlZXJTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGaGVhbHRoGAMgASgJEhUKCHNsb3RfbGFnGAQgASgESACIAQESHAoPY2xvY2tfb2Zmc2V0X21zGAUgASgBSAGIAQESGgoNcm91bmRfdHJpcF9tcxgGIAEoAUgCiAEBEhYKDm1pc21hdGNoX2NvdW50GAcgASgEEiAKE2xhc3RfbWlzbWF0Y2hfZmllbGQYCCABKAlIA4gBARIcCg9oYW5kc2hha2VfZXJyb3IYCSABKAlIBIgBAUILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yIk4KDUxhdGVuY3lCdWNrZXQSGwoOdXBwZXJfYm91bmRfbXMYASABKAFIAIgBARINCgVjb3VudBgCIAEoBEIRCg9fdXBwZXJfYm91bmRfbXMitAIKC0V4cGxhbmF0aW9uEhEKCWludGVudF9pZBgBIAEoCRISCgppbnRlbnRfa2V5GAIgASgJEhAKCGV4ZWN1dG9yGAMgASgJEi4KCHJlcXVlc3RzGAQgAygLMhwucXVvcmF0ZS52MS5FeHBsYWluZWRSZXF1ZXN0EigKBXZvdGVzGAUgAygLMhkucXVvcmF0ZS52MS5FeHBsYWluZWRWb3RlEigKCm1pc21hdGNoZXMYBiADKAsyFC5xdW9yYXRlLnYxLk1pc21hdGNoEisKCHRpbWVsaW5lGAcgAygLMhkucXVvcmF0ZS52MS5UaW1lbGluZUV2ZW50Ei8KB291dGNvbWUYCCABKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWVIAIgBAUIKCghfb3V0Y29tZSJSChBFeHBsYWluZWRSZXF1ZXN0EhQKDHJlcXVlc3RfaGFzaBgBIAEoCRITCgtwaW5uZWRfc2xvdBgCIAEoBBITCgtkZWFkbGluZV9tcxgDIAEoBCJlCg1FeHBsYWluZWRWb3RlEg0KBXZvdGVyGAEgASgJEg0KBXJvdW5kGAIgASgNEhQKDHJlcXVlc3RfaGFzaBgDIAEoCRIOCgZkaWdlc3QYBCABKAkSEAoIZXhjbHVkZWQYBSADKAkiKwoITWlzbWF0Y2gSEAoIZXhlY3V0b3IYASABKAkSDQoFZmllbGQYAiABKAkiPwoNVGltZWxpbmVFdmVudBIPCgd0aW1lX3VzGAEgASgEEg0KBWV2ZW50GAIgASgJEg4KBmRldGFpbBgDIAEoCSL3AwoNU3RvcmVkT3V0Y29tZRISCgppbnRlbnRfa2V5GAEgASgJEg4KBnN0YXR1cxgCIAEoCRIWCglzaWduYXR1cmUYAyABKAlIAIgBARIRCgRzbG90GAQgASgESAGIAQESGAoLcGlubmVkX3Nsb3QYBSABKARIAogBARIOCgZ2b3RlcnMYBiADKAkSEwoGcmVhc29uGAcgASgJSAOIAQESEgoKaGFzX2ZhaWxlZBgIIAEoCBIcCg9leGVjdXRpb25fZXJyb3IYCSABKAlIBIgBARIZCgxmZWVfbGFtcG9ydHMYCiABKARIBYgBARIYCgtzb2xhbmFfc2xvdBgLIAEoBEgGiAEBEhQKB3RpbWVfbXMYDCABKARIB4gBARISCgV0b2tlbhgNIAEoCUgIiAEBEhYKCWZlZV9wYXllchgOIAEoCUgJiAEBEhYKCWludGVudF9pZBgPIAEoCUgKiAEBQgwKCl9zaWduYXR1cmVCBwoFX3Nsb3RCDgoMX3Bpbm5lZF9zbG90QgkKB19yZWFzb25CEgoQX2V4ZWN1dGlvbl9lcnJvckIPCg1fZmVlX2xhbXBvcnRzQg4KDF9zb2xhbmFfc2xvdEIKCghfdGltZV9tc0IICgZfdG9rZW5CDAoKX2ZlZV9wYXllckIMCgpfaW50ZW50X2lkIncKC091dGNvbWVQYWdlEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEhMKC25leHRfY3Vyc29yGAIgASgJEhAKCHBvc2l0aW9uGAMgASgEEhQKDGVuZF9wb3NpdGlvbhgEIAEoBCI8Cg1Gb3VuZE91dGNvbWVzEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lIkYKCVN0b3BTdGF0ZRIQCghleGVjdXRvchgBIAEoCRISCgppc19zdG9wcGVkGAIgASgIEhMKC3F1b3J1bV9zaXplGAMgASgNYgZwcm90bzM");
 
 /**
  * @generated from message quorate.v1.ExecutorStatus
@@ -533,6 +533,34 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
    * @generated from field: optional uint64 solana_slot = 11;
    */
   solanaSlot?: bigint;
+
+  /**
+   * Unix time at which the outcome was recorded. Executors' values differ by the delay between them.
+   *
+   * @generated from field: optional uint64 time_ms = 12;
+   */
+  timeMs?: bigint;
+
+  /**
+   * The name of the request's API token.
+   *
+   * @generated from field: optional string token = 13;
+   */
+  token?: string;
+
+  /**
+   * Base58.
+   *
+   * @generated from field: optional string fee_payer = 14;
+   */
+  feePayer?: string;
+
+  /**
+   * Only in FoundOutcomes.
+   *
+   * @generated from field: optional string intent_id = 15;
+   */
+  intentId?: string;
 };
 
 /**
@@ -557,6 +585,19 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
    * @generated from field: string next_cursor = 2;
    */
   nextCursor: string;
+
+  /**
+   * How many outcomes precede next_cursor, and how many the executor has. An export is complete once `position`
+   * reaches the `end_position` of its first page. With a filter, a page before that may be empty.
+   *
+   * @generated from field: uint64 position = 3;
+   */
+  position: bigint;
+
+  /**
+   * @generated from field: uint64 end_position = 4;
+   */
+  endPosition: bigint;
 };
 
 /**
@@ -565,6 +606,25 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
  */
 export const OutcomePageSchema: GenMessage<OutcomePage> = /*@__PURE__*/
   messageDesc(file_quorate_v1_status, 9);
+
+/**
+ * @generated from message quorate.v1.FoundOutcomes
+ */
+export type FoundOutcomes = Message<"quorate.v1.FoundOutcomes"> & {
+  /**
+   * In the order of the request, without the ids of which this executor has no outcome.
+   *
+   * @generated from field: repeated quorate.v1.StoredOutcome outcomes = 1;
+   */
+  outcomes: StoredOutcome[];
+};
+
+/**
+ * Describes the message quorate.v1.FoundOutcomes.
+ * Use `create(FoundOutcomesSchema)` to create a new message.
+ */
+export const FoundOutcomesSchema: GenMessage<FoundOutcomes> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 10);
 
 /**
  * @generated from message quorate.v1.StopState
@@ -593,5 +653,5 @@ export type StopState = Message<"quorate.v1.StopState"> & {
  * Use `create(StopStateSchema)` to create a new message.
  */
 export const StopStateSchema: GenMessage<StopState> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 10);
+  messageDesc(file_quorate_v1_status, 11);
 

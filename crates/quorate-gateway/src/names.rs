@@ -1,0 +1,67 @@
+//! The names of the API tokens and the addresses of the fee payers that outcomes refer to by id.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_api::proto::StoredOutcome;
+use quorate_protocol::{FeePayerId, Outcome, TokenId};
+use quorate_transaction::Address;
+
+use crate::service::Service;
+
+const TOKEN_PREFIX: &str = "token ";
+const FEE_PAYER_PREFIX: &str = "fee_payer ";
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Every token and fee payer that this executor has had since its outcome store was created.
+#[derive(Default)]
+pub(crate) struct Names {
+    lines: BTreeSet<String>,
+    tokens: HashMap<TokenId, String>,
+    fee_payers: HashMap<FeePayerId, String>,
+}
+
+impl Names {
+    fn from_lines(lines: BTreeSet<String>) -> Self {
+        let list_values = |prefix: &'static str| lines.iter().filter_map(move |line| line.strip_prefix(prefix));
+        let tokens = list_values(TOKEN_PREFIX).map(|name| (TokenId::from_name(name), name.to_owned())).collect();
+        let parse_address = |text: &str| Some(FeePayerId::from_address(text.parse::<Address>().ok()?.as_array()));
+        let fee_payers = list_values(FEE_PAYER_PREFIX).filter_map(|text| Some((parse_address(text)?, text.to_owned())));
+        Self { tokens, fee_payers: fee_payers.collect(), lines }
+    }
+
+    /// An id without a name appears as `#` and eight hex digits.
+    pub fn describe_outcome(&self, outcome: &Outcome, executor_names: &[String]) -> StoredOutcome {
+        let format_name = |name: Option<&String>, id| name.cloned().unwrap_or_else(|| format!("#{id:08x}"));
+        StoredOutcome {
+            token: outcome.details.token.map(|id| format_name(self.tokens.get(&id), id.0)),
+            fee_payer: outcome.details.fee_payer.map(|id| format_name(self.fee_payers.get(&id), id.0)),
+            ..StoredOutcome::from_outcome(outcome, executor_names)
+        }
+    }
+}
+
+impl Service {
+    /// Blocking. Stores the names in force if any is new, and returns all.
+    pub fn update_names(&self) -> Arc<Names> {
+        let (builder, mut names) = (self.builder.load(), self.names.lock());
+        let tokens = self.tokens.list_names().into_iter().map(|name| format!("{TOKEN_PREFIX}{name}"));
+        let fee_payers = builder.get_fee_payer_addresses().iter().map(|address| format!("{FEE_PAYER_PREFIX}{address}"));
+        let lines: BTreeSet<_> = tokens.chain(fee_payers).collect();
+        if !lines.is_subset(&names.lines) {
+            let all_lines = &lines | &names.lines;
+            let result = self.engine.get_outcome_store().merge_names(all_lines.clone());
+            let result = result.inspect_err(|error| tracing::error!(%error, "cannot store the names of the tokens"));
+            *names = Arc::new(Names::from_lines(result.unwrap_or(all_lines)));
+        }
+        names.clone()
+    }
+
+    /// Stores the names also while nobody reads outcomes, so that they outlast a revocation.
+    pub async fn update_names_continuously(self: Arc<Self>) {
+        while self.run_blocking(|service| Ok(service.update_names())).await.is_ok() {
+            tokio::time::sleep(UPDATE_INTERVAL).await;
+        }
+    }
+}

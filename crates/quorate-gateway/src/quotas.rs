@@ -1,0 +1,92 @@
+//! Each token's share of the resources that its clients hold open.
+//!
+//! A token may hold no more of a resource than is still free. One token thus gets at most half of it, two tokens that
+//! grow together get a third each, and the rest stays available to the others.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use quorate_api::{ApiError, ErrorCode};
+
+/// A token gets this many of each resource whatever the others hold.
+const RESERVED_COUNT: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Resource {
+    Connection,
+    IntentStream,
+    /// A stream or a page of outcomes, which buffers several hundred KiB while its client does not read.
+    OutcomeReader,
+    /// Any other request, until its response is sent.
+    Request,
+}
+
+impl Resource {
+    fn get_capacity_and_name(self) -> (usize, &'static str) {
+        match self {
+            Self::Connection => (8_192, "connections"),
+            Self::IntentStream => (8_192, "intent streams"),
+            Self::OutcomeReader => (512, "outcome readers"),
+            Self::Request => (131_072, "open requests"),
+        }
+    }
+}
+
+/// How many of each [`Resource`] are held.
+#[derive(Default)]
+pub(crate) struct HeldCounts([AtomicUsize; 4]);
+
+/// One token's account.
+pub(crate) struct Quota {
+    own: HeldCounts,
+    total: Arc<HeldCounts>,
+}
+
+/// Releases its resource when it is dropped.
+pub(crate) struct Permit(Arc<Quota>, Resource);
+
+impl Quota {
+    pub fn new(total: Arc<HeldCounts>) -> Arc<Self> {
+        Arc::new(Self { own: HeldCounts::default(), total })
+    }
+
+    pub fn acquire_permit(self: &Arc<Self>, resource: Resource, token_name: &str) -> Result<Permit, ApiError> {
+        let [own_count, total_count] =
+            [&self.own, &self.total].map(|counts| counts.0[resource as usize].fetch_add(1, Relaxed));
+        let permit = Permit(self.clone(), resource);
+        let (capacity, name) = resource.get_capacity_and_name();
+        if own_count >= capacity.saturating_sub(total_count).max(RESERVED_COUNT) {
+            return Err(ErrorCode::RateLimited.with_message(format_args!(
+                "token {token_name:?} has {own_count} {name}, its share while all tokens have {total_count} of {capacity}"
+            )));
+        }
+        Ok(permit)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        for counts in [&self.0.own, &self.0.total] {
+            counts.0[self.1 as usize].fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_that_take_all_they_can_leave_some_to_the_next() {
+        let total = Arc::<HeldCounts>::default();
+        let take_all = || {
+            let quota = Quota::new(total.clone());
+            std::iter::from_fn(|| quota.acquire_permit(Resource::OutcomeReader, "a").ok()).collect::<Vec<_>>()
+        };
+        let permits: Vec<_> = std::iter::repeat_with(take_all).take(10).collect();
+        assert_eq!(permits.iter().map(Vec::len).collect::<Vec<_>>(), [256, 128, 64, 32, 16, 8, 4, 2, 2, 2]);
+        drop(permits);
+        assert_eq!(take_all().len(), 256);
+    }
+}
