@@ -17,6 +17,7 @@ mod checkpoint;
 mod client;
 mod control;
 mod driver;
+mod fair_share;
 mod input;
 mod replay;
 mod worker;

@@ -11,9 +11,10 @@ use futures::channel::oneshot;
 
 use self::deferred::DeferredInputs;
 use self::host::BufferedHost;
+use super::fair_share::compute_token_budget;
 use super::{ControlInput, Driver, Node, Reply, ShardInput, Ticket};
 use crate::wire::Message;
-use crate::{Event, LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot};
+use crate::{Event, LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot, TokenId};
 
 /// The most builds in one pass. A vote that completes a certificate waits for at most this many.
 const BUILD_BATCH_COUNT: usize = 4;
@@ -113,7 +114,9 @@ impl<D: Driver> ShardWorker<D> {
 
     fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
         let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
-        if is_deferred && self.deferred_inputs.is_full() {
+        let exceeds_share =
+            matches!(&input, ShardInput::ClientRequest { request, .. } if self.exceeds_share(request.token));
+        if exceeds_share || is_deferred && self.deferred_inputs.is_full() {
             return input.reject(&self.node.driver);
         }
         if let ShardInput::ClientRequest { waiter, .. } = &input {
@@ -167,6 +170,12 @@ impl<D: Driver> ShardWorker<D> {
         self.flush_effects();
         // A task ends early only with the whole executor.
         let _ = reply.send(result);
+    }
+
+    fn exceeds_share(&self, token: Option<TokenId>) -> bool {
+        let budget = self.node.get_max_unfinished_count_per_shard();
+        let total_count = self.shard.get_unfinished_count() as u64;
+        total_count > compute_token_budget(budget, self.shard.get_token_unfinished_count(token) as u64, total_count)
     }
 
     /// Returns whether peers' requests count as lost. Clients are rejected at half this number.
