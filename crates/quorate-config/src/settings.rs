@@ -91,7 +91,7 @@ pub enum Redundancy {
     /// doubles the bytes on a clean link; turn it on where bandwidth is free. See `journal/peer-transport.md`.
     Always,
     /// Halves the bytes on a lossy link. Off by default because the link's whole loss then reaches the protocol;
-    /// turn it on where loss comes from a bandwidth cap. See `journal/peer-transport.md`.
+    /// turn it on where bytes cost more than a rare miss. See `journal/peer-transport.md`.
     Never,
 }
 

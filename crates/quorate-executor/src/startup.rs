@@ -9,7 +9,6 @@ use quorate_ledger::LedgerConnection;
 use quorate_protocol::node::{Node, NodeSettings, NodeState};
 use quorate_scheduling::{Placement, start_threads};
 use quorate_transaction::{ActiveBuilder, StrategyRegistry};
-use quorate_transport::{PeerNetwork, StreamEndpoint};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tokio::sync::watch;
@@ -21,7 +20,7 @@ use crate::engine::ExecutorEngine;
 use crate::event_log::EventLog;
 use crate::failure::spawn_thread;
 use crate::ledger::LedgerState;
-use crate::network::{Network, Observers};
+use crate::network::{Network, Observers, open_transport};
 use crate::polling::PollPolicy;
 use crate::queues::Queues;
 use crate::shard_threads::start_shard_threads;
@@ -46,8 +45,7 @@ pub fn run_executor(
     let gateway_settings = GatewaySettings::from_executor_config(&config, layout.get_gateway_thread_count())?;
     let queues = Arc::new(Queues::new(shard_count)?);
     let (disk, replay) = Disk::open(&config, Arc::clone(&queues))?;
-    let transport = PeerNetwork::bind(&config)?;
-    let streams = StreamEndpoint::new(&config)?;
+    let (socket, links, streams) = open_transport(&config)?;
     let (lookup_sender, lookup_receiver) = crossbeam_channel::unbounded();
     let driver = ProcessDriver {
         ledger: LedgerState::new(ledger, disk.directory.clone(), config.settings.max_blockhash_age)?,
@@ -69,7 +67,7 @@ pub fn run_executor(
     let state_sender = watch::Sender::new(NodeState::default());
     let (status_sender, status_requests) = crossbeam_channel::unbounded();
     let observers = Observers { state_sender: state_sender.clone(), status_requests };
-    let network = Network::new(Arc::clone(&node), Arc::clone(&config), transport, replay, observers);
+    let network = Network::new(Arc::clone(&node), Arc::clone(&config), socket, links, replay, observers);
     spawn_thread("network", layout.get_network_placement(), move || {
         network.run(&tasks, PollPolicy::new(layout.has_own_cpus()))
     });

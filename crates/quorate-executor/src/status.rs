@@ -6,9 +6,9 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::{ExecutorStatus, PeerStatus};
 use quorate_protocol::node::NodeState;
 use quorate_protocol::{Coordinator, ExecutorIndex, Phase, Slot};
-use quorate_transport::PeerNetwork;
+use quorate_transport::PeerLinks;
 
-use crate::clock::measure_wall_offset_us;
+use crate::clock::{get_monotonic_us, measure_wall_offset_us};
 use crate::driver::ProcessNode;
 use crate::event_log::Counters;
 
@@ -17,7 +17,7 @@ pub struct StatusSources<'a> {
     pub node: &'a ProcessNode,
     pub config: &'a ExecutorConfig,
     pub coordinator: &'a Coordinator,
-    pub transport: &'a PeerNetwork,
+    pub links: &'a PeerLinks,
     pub state: NodeState,
     pub followed_slot: Slot,
     pub alarm_count: u64,
@@ -76,7 +76,7 @@ impl StatusSources<'_> {
                 .map(|round_trip_us| to_ms(round_trip_us as i64)),
             mismatch_count: counters.mismatch_counts[peer],
             last_mismatch_field: counters.last_mismatches[peer].map(|(_, field)| field.to_owned()),
-            handshake_error: self.transport.get_statistics(peer).rejection,
+            handshake_error: self.links.get_link(peer).get_statistics(get_monotonic_us()).rejection,
         }
     }
 }

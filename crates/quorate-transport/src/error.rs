@@ -4,8 +4,6 @@ use std::net::SocketAddr;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TransportError {
-    #[error(transparent)]
-    Config(#[from] quorate_config::ConfigError),
     #[error("cannot bind {key} = {address}: {error}")]
     Bind { key: &'static str, address: SocketAddr, error: std::io::Error },
     #[error("invalid [identity] files: {0}")]

@@ -1,18 +1,24 @@
 //! Authenticated datagrams and streams between executors.
 //!
-//! [`PeerNetwork`] carries live traffic as unreliable, unordered, deduplicated datagrams under Noise. It owns the
-//! socket and one [`PeerLink`] per peer, a state machine without I/O or clock. [`StreamEndpoint`] carries catch-up
-//! traffic over mutual TLS. `docs/transport.md` describes the formats and timers.
+//! [`PeerLinks`] carries the protocol's frames as unreliable, prioritized, congestion-controlled datagrams under Noise.
+//! It has no socket, clock or entropy of its own, so a simulator can run it; [`PeerSocket`] connects it to UDP.
+//! [`StreamEndpoint`] carries catch-up traffic over mutual TLS. `docs/transport.md` describes the behavior.
 
 mod error;
 mod link;
-mod network;
+mod links;
+mod settings;
+mod socket;
 mod statistics;
 mod stream;
+mod stream_pacer;
 pub mod wire;
 
 pub use error::TransportError;
 pub use link::{MAX_FRAGMENTED_PAYLOAD_BYTES, PeerLink, SegmentBatch};
-pub use network::PeerNetwork;
+pub use links::{Packet, PeerLinks};
+pub use settings::{LinkSettings, PeerSettings, Redundancy, StreamSettings};
+pub use socket::PeerSocket;
 pub use statistics::{LinkStatistics, PortStatistics};
 pub use stream::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
+pub use stream_pacer::{QueueDelays, StreamPacer};

@@ -8,41 +8,51 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_config::{CertificateHash, ExecutorConfig, Member, TlsIdentity};
 use quorate_protocol::ExecutorIndex;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection, Stream};
 
 use crate::error::TransportError;
+use crate::settings::{PeerSettings, StreamSettings};
+use crate::stream_pacer::{QueueDelays, StreamPacer};
+
+/// Bytes that wait in the kernel would leave at TCP's rate instead of the pacer's.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 /// This executor's TLS identity and its peers. Cheap to clone.
 #[derive(Clone)]
 pub struct StreamEndpoint {
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
-    members: Arc<[Member]>,
+    members: Arc<[PeerSettings]>,
+    server_name: &'static str,
+    queue_delays: QueueDelays,
     own_index: ExecutorIndex,
     listen_address: SocketAddr,
 }
 
 impl StreamEndpoint {
-    pub fn new(config: &ExecutorConfig) -> Result<Self, TransportError> {
-        let (identity, own_index) = (config.load_peer_identity()?, config.get_own_index());
-        let actual_hash = CertificateHash::from_certificate(&identity.certificate_chain[0]);
-        if actual_hash != config.executors[own_index].certificate_sha256 {
-            let message = format!("certificate_file does not match the certificate_sha256 of executor {}", config.name);
+    /// Each stream yields to the datagram link whose delay `queue_delays` has.
+    pub fn new(settings: StreamSettings, queue_delays: QueueDelays) -> Result<Self, TransportError> {
+        let own = &settings.executors[settings.own_index];
+        if hash_certificate(&settings.certificate_chain[0]) != own.certificate_sha256 {
+            let message = format!("certificate_file does not match the certificate_sha256 of executor {}", own.name);
             return Err(TransportError::Identity(message));
         }
         let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(config.load_ca_certificates()?);
-        let (client_config, server_config) = build_tls_configs(Arc::new(roots), identity)
-            .map_err(|error| TransportError::Identity(error.to_string()))?;
+        roots.add_parsable_certificates(settings.ca_certificates);
+        let (client_config, server_config) =
+            build_tls_configs(Arc::new(roots), settings.certificate_chain, settings.private_key)
+                .map_err(|error| TransportError::Identity(error.to_string()))?;
         Ok(Self {
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
-            members: config.executors.clone().into(),
-            own_index,
-            listen_address: config.listen.catch_up,
+            members: settings.executors.into(),
+            server_name: settings.server_name,
+            queue_delays,
+            own_index: settings.own_index,
+            listen_address: settings.listen_address,
         })
     }
 
@@ -61,7 +71,7 @@ impl StreamEndpoint {
     pub fn connect(&self, peer: ExecutorIndex, timeout: Duration) -> io::Result<PeerStream> {
         let address = self.members[peer].catch_up_address;
         let socket = TcpStream::connect_timeout(&address, timeout)?;
-        let server_name = TlsIdentity::PEER_SERVER_NAME.try_into().expect("the constant is a valid DNS name");
+        let server_name = self.server_name.try_into().map_err(io::Error::other)?;
         let connection = ClientConnection::new(self.client_config.clone(), server_name).map_err(io::Error::other)?;
         let stream = self.run_handshake(connection.into(), socket, timeout)?;
         if stream.peer != peer {
@@ -79,24 +89,39 @@ impl StreamEndpoint {
         timeout: Duration,
     ) -> io::Result<PeerStream> {
         socket.set_nodelay(true)?;
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         socket.set_write_timeout(Some(timeout))?;
         let mut limited_socket = DeadlineSocket { socket: &socket, deadline: Instant::now() + timeout };
         while connection.is_handshaking() || connection.wants_write() {
             connection.complete_io(&mut limited_socket)?;
         }
         socket.set_read_timeout(Some(timeout))?;
-        let hash = connection.peer_certificates().and_then(<[_]>::first).map(CertificateHash::from_certificate);
+        let hash = connection.peer_certificates().and_then(<[_]>::first).map(hash_certificate);
         let peer = self.members.iter().position(|member| Some(member.certificate_sha256) == hash);
         let peer = peer.filter(|&peer| peer != self.own_index).ok_or_else(|| {
             io::Error::new(io::ErrorKind::PermissionDenied, "the certificate matches no peer's certificate_sha256")
         })?;
-        Ok(PeerStream { connection, socket, peer })
+        let queue_delays = self.queue_delays.clone();
+        Ok(PeerStream {
+            connection,
+            socket,
+            peer,
+            pacer: StreamPacer::default(),
+            queue_delays,
+            opened_at: Instant::now(),
+        })
     }
+}
+
+fn hash_certificate(certificate: &CertificateDer) -> [u8; 32] {
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, certificate);
+    digest.as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
 fn build_tls_configs(
     roots: Arc<RootCertStore>,
-    TlsIdentity { certificate_chain, private_key }: TlsIdentity,
+    certificate_chain: Vec<CertificateDer<'static>>,
+    private_key: PrivateKeyDer<'static>,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let versions = [&rustls::version::TLS13];
@@ -185,6 +210,9 @@ pub struct PeerStream {
     connection: Connection,
     socket: TcpStream,
     peer: ExecutorIndex,
+    pacer: StreamPacer,
+    queue_delays: QueueDelays,
+    opened_at: Instant,
 }
 
 impl PeerStream {
@@ -216,6 +244,10 @@ impl Read for PeerStream {
 
 impl Write for PeerStream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(StreamPacer::MAX_WRITE_BYTES)];
+        let now_us = self.opened_at.elapsed().as_micros() as u64;
+        let send_us = self.pacer.schedule_write(now_us, bytes.len(), self.queue_delays.get_delay_us(self.peer));
+        std::thread::sleep(Duration::from_micros(send_us.saturating_sub(now_us)));
         match &mut self.connection {
             Connection::Client(connection) => Stream::new(connection, &mut self.socket).write(bytes),
             Connection::Server(connection) => Stream::new(connection, &mut self.socket).write(bytes),

@@ -1,37 +1,67 @@
 //! Mutual-TLS streams on real loopback sockets.
 
-mod common;
-
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use quorate_config::{ClusterDirectory, ExecutorConfig, Machine};
-use quorate_transport::{PeerStream, StreamEndpoint};
+use quorate_transport::{PeerSettings, PeerStream, StreamEndpoint, StreamSettings};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+
+const SERVER_NAME: &str = "peer.example";
 
 /// The client's and the server's result.
 type StreamPair = (io::Result<PeerStream>, io::Result<PeerStream>);
 
-/// Connects `client` to executor 0, whose port `server` serves.
-fn connect(client: &ExecutorConfig, server: &ExecutorConfig) -> StreamPair {
-    connect_endpoint(&StreamEndpoint::new(client).unwrap(), server)
+/// Returns the settings of three executors with one authority, on free loopback ports.
+fn create_settings() -> [StreamSettings; 3] {
+    let mut parameters = CertificateParams::default();
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+    let keys = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let certificates = keys.each_ref().map(|key| {
+        CertificateParams::new([SERVER_NAME.to_owned()]).unwrap().signed_by(key, &authority).unwrap().der().clone()
+    });
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let executors = [0, 1, 2].map(|index| PeerSettings {
+        name: format!("executor-{index}"),
+        peer_address: listeners[index].local_addr().unwrap(),
+        catch_up_address: listeners[index].local_addr().unwrap(),
+        certificate_sha256: aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &certificates[index])
+            .as_ref()
+            .try_into()
+            .unwrap(),
+    });
+    [0, 1, 2].map(|own_index| StreamSettings {
+        own_index,
+        executors: executors.to_vec(),
+        listen_address: executors[own_index].catch_up_address,
+        server_name: SERVER_NAME,
+        ca_certificates: vec![authority.der().clone()],
+        certificate_chain: vec![certificates[own_index].clone()],
+        private_key: keys[own_index].serialize_der().try_into().unwrap(),
+    })
 }
 
-fn connect_endpoint(client: &StreamEndpoint, server: &ExecutorConfig) -> StreamPair {
-    let listener = StreamEndpoint::new(server).unwrap().listen().unwrap();
+fn create_endpoint(settings: StreamSettings) -> StreamEndpoint {
+    StreamEndpoint::new(settings, Default::default()).unwrap()
+}
+
+/// Connects `client` to executor 0, whose port `server` serves.
+fn connect(client: StreamSettings, server: StreamSettings) -> StreamPair {
+    let listener = create_endpoint(server).listen().unwrap();
     thread::scope(|scope| {
         let acceptor = scope.spawn(|| listener.accept().unwrap().authenticate());
-        (client.connect(0, Duration::from_secs(20)), acceptor.join().unwrap())
+        (create_endpoint(client).connect(0, Duration::from_secs(20)), acceptor.join().unwrap())
     })
 }
 
 #[test]
 fn stream_identifies_both_peers_and_carries_data_both_ways() {
-    let (configs, _directory) = common::create_cluster();
-    let (client, server) = connect(&configs[3], &configs[0]);
+    let [server, _, client] = create_settings();
+    let (client, server) = connect(client, server);
     let (mut client, mut server) = (client.unwrap(), server.unwrap());
-    assert_eq!((client.get_peer(), server.get_peer()), (0, 3));
+    assert_eq!((client.get_peer(), server.get_peer()), (0, 2));
     let expected: Vec<u8> = (0..5_000_000u32).map(|index| (index % 251) as u8).collect();
     let mut actual = Vec::new();
     thread::scope(|scope| {
@@ -50,47 +80,41 @@ fn stream_identifies_both_peers_and_carries_data_both_ways() {
 
 #[test]
 fn truncation_is_an_error() {
-    let (configs, _directory) = common::create_cluster();
-    let (client, server) = connect(&configs[1], &configs[0]);
+    let [server, client, _] = create_settings();
+    let (client, server) = connect(client, server);
     drop(server);
     assert_eq!(client.unwrap().read(&mut [0]).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
 }
 
 #[test]
 fn an_executor_of_another_cluster_is_refused() {
-    let (configs, _directory) = common::create_cluster();
-    let (mut other_configs, _other_directory) = common::create_cluster();
-    other_configs[1].executors[0] = configs[0].executors[0].clone();
-    other_configs[1].identity.ca_file = configs[0].base_directory.join(&configs[0].identity.ca_file);
-    let message = connect(&other_configs[1], &configs[0]).1.err().unwrap().to_string();
-    assert!(message.contains("certificate"), "{message}");
+    let ([server, ..], [_, mut client, _]) = (create_settings(), create_settings());
+    (client.executors[0], client.ca_certificates) = (server.executors[0].clone(), server.ca_certificates.clone());
+    let message = connect(client, server).1.err().unwrap().to_string();
+    assert!(message.contains("invalid peer certificate"), "{message}");
 }
 
 #[test]
-fn a_replaced_machine_is_accepted_and_the_old_one_refused() {
-    let (configs, directory) = common::create_cluster();
-    let old_endpoint = StreamEndpoint::new(&configs[1]).unwrap();
-    let machine = Machine::from_address("127.0.0.2".parse().unwrap());
-    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
-    cluster.replace_machine(&configs[1].name, &machine).unwrap();
-    let configs = cluster.get_configs();
-    assert_eq!(connect(&configs[1], &configs[0]).1.unwrap().get_peer(), 1);
-    assert_eq!(connect_endpoint(&old_endpoint, &configs[0]).1.err().unwrap().kind(), io::ErrorKind::PermissionDenied);
+fn the_certificate_of_a_replaced_machine_is_refused() {
+    let [mut server, client, _] = create_settings();
+    server.executors[1].certificate_sha256 = [1; 32];
+    assert_eq!(connect(client, server).1.err().unwrap().kind(), io::ErrorKind::PermissionDenied);
 }
 
 #[test]
 fn another_executor_at_the_address_is_refused() {
-    let (mut configs, _directory) = common::create_cluster();
-    configs[2].listen.catch_up = configs[0].listen.catch_up;
-    let message = connect(&configs[1], &configs[2]).0.err().unwrap().to_string();
-    assert!(message.contains("reaches executor eu-central-1; expected us-east-1"), "{message}");
+    let [expected, client, mut server] = create_settings();
+    server.listen_address = expected.listen_address;
+    let message = connect(client, server).0.err().unwrap().to_string();
+    assert!(message.contains("reaches executor executor-2; expected executor-0"), "{message}");
 }
 
 #[test]
 fn a_slow_client_times_out() {
-    let (configs, _directory) = common::create_cluster();
-    let listener = StreamEndpoint::new(&configs[0]).unwrap().listen().unwrap();
-    let mut client = TcpStream::connect(configs[0].listen.catch_up).unwrap();
+    let [server, ..] = create_settings();
+    let address = server.listen_address;
+    let listener = create_endpoint(server).listen().unwrap();
+    let mut client = TcpStream::connect(address).unwrap();
     let writer = thread::spawn(move || {
         client.write_all(&[22, 3, 1, 16, 0]).unwrap();
         while client.write_all(&[0]).is_ok() {

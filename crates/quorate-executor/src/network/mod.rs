@@ -3,22 +3,24 @@
 mod flush_schedule;
 mod monitor;
 mod packets;
+mod settings;
 mod stable_period;
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::bail;
 use crossbeam_channel::{Receiver, Sender};
 use quorate_config::ExecutorConfig;
 use quorate_gateway::ExecutorStatus;
 use quorate_protocol::node::{Control, ControlInput, NodeState, Replay};
-use quorate_transport::PeerNetwork;
+use quorate_transport::{Packet, PeerLinks, PeerSocket};
 use tokio::sync::watch;
 
 use self::monitor::Monitor;
-use self::packets::{Packet, PacketChannel};
+use self::packets::PacketChannel;
+pub use self::settings::open_transport;
 use crate::clock::get_monotonic_us;
 use crate::driver::{ProcessDriver, ProcessNode};
 use crate::polling::PollPolicy;
@@ -52,11 +54,12 @@ impl Network {
     pub fn new(
         node: Arc<ProcessNode>,
         config: Arc<ExecutorConfig>,
-        transport: PeerNetwork,
+        socket: PeerSocket,
+        links: PeerLinks,
         replay: Replay,
         observers: Observers,
     ) -> Self {
-        let channel = PacketChannel::new(transport, node.get_cluster());
+        let channel = PacketChannel::new(socket, links, node.get_cluster());
         let control = Control::new(Arc::clone(&node), channel, replay, rand::random());
         let monitor = Monitor::new(Arc::clone(&node), Arc::clone(&config));
         Self { node, config, control, monitor, observers }
@@ -69,7 +72,7 @@ impl Network {
         let mut is_polling = false;
         loop {
             let timeout = if is_polling { Duration::ZERO } else { self.compute_timeout() };
-            queues.control.receive(&mut inputs, timeout, Some(self.control.channel.transport.as_fd()));
+            queues.control.receive(&mut inputs, timeout, Some(self.control.channel.socket.as_fd()));
             if self.control.has_stalled(get_monotonic_us()) {
                 self.control.channel.discard_waiting_packets();
             }
@@ -108,27 +111,26 @@ impl Network {
     }
 
     fn compute_timeout(&self) -> Duration {
-        let control_us = self.control.get_next_timeout_us().saturating_sub(get_monotonic_us());
-        let transport = &self.control.channel.transport;
-        transport.get_next_timeout().saturating_duration_since(Instant::now()).min(Duration::from_micros(control_us))
+        let timeout_us = self.control.get_next_timeout_us().min(self.control.channel.links.get_next_timeout_us());
+        Duration::from_micros(timeout_us.saturating_sub(get_monotonic_us()))
     }
 
     fn update_observers(&mut self, now_us: u64) {
         let (state, coordinator) = (self.control.get_state(), self.control.get_coordinator());
         self.observers.state_sender.send_if_modified(|published| std::mem::replace(published, state) != state);
-        let transport = &self.control.channel.transport;
+        let links = &self.control.channel.links;
         let peers = self.node.get_cluster().peers.iter();
         self.monitor.observe(
             coordinator,
             now_us,
-            peers.map(|peer| transport.get_statistics(peer).lost_datagram_count).sum(),
+            peers.map(|peer| links.get_link(peer).get_statistics(now_us).lost_datagram_count).sum(),
         );
         for reply in self.observers.status_requests.try_iter() {
             let sources = StatusSources {
                 node: &self.node,
                 config: &self.config,
                 coordinator,
-                transport,
+                links,
                 state,
                 followed_slot: self.control.get_followed_slot(),
                 alarm_count: self.monitor.get_alarm_count(),

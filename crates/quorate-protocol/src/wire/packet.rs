@@ -11,18 +11,28 @@
 use super::dictionary::{Address, Dictionary, EntryIndex, Replica, Replication};
 use super::request::{IndexedRequest, LAST_REQUEST_TAG, REQUEST_TAG, RequestContext, decode_request};
 use super::{DecodeError, Frame, HeaderCodec, Message, decode_frame, decode_value, encode_value, take_bytes};
-use crate::{ExecutorIndex, ExecutorSet, Incarnations};
+use crate::{Delivery, ExecutorIndex, ExecutorSet, Incarnations, Priority};
 
 const DEFINITIONS_TAG: u8 = 0x7d;
 const ACKNOWLEDGEMENT_TAG: u8 = 0x7e;
 const VOTE_TAG: u8 = 0x80;
 
+const PRIORITIES: [Priority; 3] = [Priority::Heartbeat, Priority::Live, Priority::Repair];
+
+/// A packet that is being filled.
+#[derive(Default)]
+struct OpenPacket {
+    bytes: Vec<u8>,
+    context: RequestContext,
+    /// The latest expiry of its frames.
+    expires_us: u64,
+}
+
 /// The state of the links to and from one peer.
 #[derive(Default)]
 struct Link {
-    /// The packet that is being filled.
-    packet: Vec<u8>,
-    context: RequestContext,
+    /// By priority.
+    packets: [OpenPacket; PRIORITIES.len()],
     replication: Replication,
     replica: Replica,
 }
@@ -30,7 +40,7 @@ struct Link {
 /// Packs one executor's outgoing frames into packets, and unpacks incoming packets.
 ///
 /// Packets may be lost, delayed, duplicated or reordered, and none depends on another that may still be in flight.
-/// Each finished packet is passed to a `send` argument with its receiver.
+/// A packet has frames of one priority. Each finished one is passed to a `send` argument with its receiver.
 pub struct PacketCodec {
     own_index: ExecutorIndex,
     max_packet_bytes: usize,
@@ -63,7 +73,8 @@ impl PacketCodec {
             self.dictionary = Dictionary::new(incarnations.0[self.own_index].nonce);
         }
         for (peer, link) in self.links.iter_mut().enumerate() {
-            assert!(link.packet.is_empty(), "incarnations changed while a packet was open: peer={peer}");
+            let is_open = link.packets.iter().any(|packet| !packet.bytes.is_empty());
+            assert!(!is_open, "incarnations changed while a packet was open: peer={peer}");
             if has_changed(self.own_index) || has_changed(peer) {
                 link.replication = Replication::default();
             }
@@ -71,13 +82,21 @@ impl PacketCodec {
         self.headers.set_incarnations(incarnations);
     }
 
-    pub fn push_frame(&mut self, receivers: ExecutorSet, frame: &Frame, mut send: impl FnMut(ExecutorIndex, &[u8])) {
+    pub fn push_frame(
+        &mut self,
+        receivers: ExecutorSet,
+        frame: &Frame,
+        delivery: Delivery,
+        mut send: impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
         if let Frame::Message(Message::Request { request, is_ingress }) = frame
             && let Some(request) = IndexedRequest::new(request, *is_ingress, &mut self.dictionary)
         {
             for receiver in receivers.iter() {
-                self.links[receiver].append_frame(&self.headers, receiver, self.max_packet_bytes, &mut send, |link| {
-                    request.encode(link.replication.acknowledged_index, &mut link.context, &mut link.packet);
+                let link = &mut self.links[receiver];
+                let base_index = link.replication.acknowledged_index;
+                link.append_frame(&self.headers, receiver, delivery, self.max_packet_bytes, &mut send, |packet| {
+                    request.encode(base_index, &mut packet.context, &mut packet.bytes);
                 });
             }
             return;
@@ -90,7 +109,7 @@ impl PacketCodec {
             _ => frame.encode(&mut self.frame_bytes),
         }
         for receiver in receivers.iter() {
-            self.append_frame_bytes(receiver, &mut send);
+            self.append_frame_bytes(receiver, delivery, &mut send);
         }
         if matches!(frame, Frame::Heartbeat(_)) {
             self.dictionary.refill_insertion_budget();
@@ -98,13 +117,22 @@ impl PacketCodec {
         }
     }
 
-    fn append_frame_bytes(&mut self, receiver: ExecutorIndex, send: &mut impl FnMut(ExecutorIndex, &[u8])) {
-        self.links[receiver].append_frame(&self.headers, receiver, self.max_packet_bytes, send, |link| {
-            link.packet.extend_from_slice(&self.frame_bytes);
+    fn append_frame_bytes(
+        &mut self,
+        receiver: ExecutorIndex,
+        delivery: Delivery,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        self.links[receiver].append_frame(&self.headers, receiver, delivery, self.max_packet_bytes, send, |packet| {
+            packet.bytes.extend_from_slice(&self.frame_bytes);
         });
     }
 
-    fn push_dictionary_frames(&mut self, receiver: ExecutorIndex, send: &mut impl FnMut(ExecutorIndex, &[u8])) {
+    fn push_dictionary_frames(
+        &mut self,
+        receiver: ExecutorIndex,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
         let link = &mut self.links[receiver];
         let is_current = self.headers.get_incarnations().is_current(receiver, link.replica.incarnation);
         let missing_index = if is_current { link.replica.get_missing_index() } else { 0 };
@@ -116,12 +144,16 @@ impl PacketCodec {
             encode_value(&(DEFINITIONS_TAG, window.start, indexes.start, count), &mut self.frame_bytes);
             indexes.for_each(|index| self.frame_bytes.extend_from_slice(self.dictionary.get_address(index)));
         }
-        self.append_frame_bytes(receiver, send);
+        self.append_frame_bytes(receiver, Delivery::HEARTBEAT, send);
     }
 
     /// Finishes the packets to `receivers`.
-    pub fn close_packets(&mut self, receivers: ExecutorSet, mut send: impl FnMut(ExecutorIndex, &[u8])) {
-        receivers.iter().for_each(|receiver| self.links[receiver].close_packet(receiver, &mut send));
+    pub fn close_packets(&mut self, receivers: ExecutorSet, mut send: impl FnMut(ExecutorIndex, &[u8], Delivery)) {
+        for receiver in receivers.iter() {
+            for priority in PRIORITIES {
+                self.links[receiver].packets[priority as usize].close(receiver, priority, &mut send);
+            }
+        }
     }
 
     /// Appends the frames of `packet` to `frames`, and returns the incarnations that `sender` knows.
@@ -194,28 +226,38 @@ impl Link {
         &mut self,
         headers: &HeaderCodec,
         receiver: ExecutorIndex,
+        delivery: Delivery,
         max_packet_bytes: usize,
-        send: &mut impl FnMut(ExecutorIndex, &[u8]),
-        encode: impl Fn(&mut Self),
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+        encode: impl Fn(&mut OpenPacket),
     ) {
-        let previous_length = self.packet.len();
+        let packet = &mut self.packets[delivery.priority as usize];
+        let previous_length = packet.bytes.len();
         if previous_length > 0 {
-            encode(self);
-            if self.packet.len() <= max_packet_bytes {
+            encode(packet);
+            if packet.bytes.len() <= max_packet_bytes {
+                packet.expires_us = packet.expires_us.max(delivery.expires_us);
                 return;
             }
-            self.packet.truncate(previous_length);
-            self.close_packet(receiver, send);
+            packet.bytes.truncate(previous_length);
+            packet.close(receiver, delivery.priority, send);
         }
-        headers.encode_header(receiver, &mut self.packet);
-        self.context = RequestContext::default();
-        encode(self);
+        headers.encode_header(receiver, &mut packet.bytes);
+        (packet.context, packet.expires_us) = (RequestContext::default(), delivery.expires_us);
+        encode(packet);
     }
+}
 
-    fn close_packet(&mut self, receiver: ExecutorIndex, send: &mut impl FnMut(ExecutorIndex, &[u8])) {
-        if !self.packet.is_empty() {
-            send(receiver, &self.packet);
-            self.packet.clear();
+impl OpenPacket {
+    fn close(
+        &mut self,
+        receiver: ExecutorIndex,
+        priority: Priority,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        if !self.bytes.is_empty() {
+            send(receiver, &self.bytes, Delivery { priority, expires_us: self.expires_us });
+            self.bytes.clear();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use quorate_protocol::wire::{Frame, Message, PacketCodec};
-use quorate_protocol::{ExecutorSet, Heartbeat, Incarnations, IntentKey, Request, RequestFlags};
+use quorate_protocol::{Delivery, ExecutorSet, Heartbeat, Incarnations, IntentKey, Request, RequestFlags};
 
 use crate::golden_vectors::{encode_frame, list_frames};
 use crate::strategies::create_config;
@@ -37,9 +37,10 @@ impl Pair {
     fn encode_frames(&mut self, source: usize, frames: &[Frame]) -> Vec<Vec<u8>> {
         let (mut packets, receivers) = (Vec::new(), ExecutorSet::from_index(1 - source));
         for frame in frames {
-            self.codecs[source].push_frame(receivers, frame, |_, packet| packets.push(packet.to_vec()));
+            self.codecs[source]
+                .push_frame(receivers, frame, Delivery::HEARTBEAT, |_, packet, _| packets.push(packet.to_vec()));
         }
-        self.codecs[source].close_packets(receivers, |_, packet| packets.push(packet.to_vec()));
+        self.codecs[source].close_packets(receivers, |_, packet, _| packets.push(packet.to_vec()));
         packets
     }
 

@@ -1,7 +1,10 @@
 //! The Noise KK handshake: one round trip between two executors that know each other's static key.
 
-use quorate_config::Keypair;
+use rand::RngCore;
 use snow::HandshakeState;
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
 
 use super::session::Session;
 use crate::wire::{Datagram, Descriptor, HandshakeId, WIRE_VERSION};
@@ -24,12 +27,14 @@ impl Initiation {
 }
 
 pub struct Handshaker {
-    pub own_key: Keypair,
+    pub secret_key: [u8; 32],
+    /// The source of ephemeral keys.
+    pub random: Box<dyn RngCore + Send>,
     pub descriptor: Descriptor,
 }
 
 impl Handshaker {
-    pub fn initiate(&self) -> Initiation {
+    pub fn initiate(&mut self) -> Initiation {
         let descriptor = self.descriptor.to_bytes();
         let mut state = self.build_state(&descriptor, true);
         let message = write_message(&mut state);
@@ -38,7 +43,7 @@ impl Handshaker {
     }
 
     /// Returns the session and the response datagram, or `None` if the initiation fails authentication.
-    pub fn respond(&self, initiation: &[u8; 48], remote_descriptor: &[u8]) -> Option<(Session, Vec<u8>)> {
+    pub fn respond(&mut self, initiation: &[u8; 48], remote_descriptor: &[u8]) -> Option<(Session, Vec<u8>)> {
         let mut state = self.build_state(remote_descriptor, false);
         state.read_message(initiation, &mut []).ok()?;
         let message = write_message(&mut state);
@@ -46,16 +51,46 @@ impl Handshaker {
         Some((derive_session(&mut state), response.to_bytes()))
     }
 
-    fn build_state(&self, initiator_descriptor: &[u8], is_initiator: bool) -> HandshakeState {
+    fn build_state(&mut self, initiator_descriptor: &[u8], is_initiator: bool) -> HandshakeState {
         let prologue = [b"quorate peer link".as_slice(), &[WIRE_VERSION], initiator_descriptor].concat();
+        let mut resolver = EphemeralKey([0; 32]);
+        self.random.fill_bytes(&mut resolver.0);
         let build = || {
-            let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?)
-                .local_private_key(self.own_key.expose_secret())?
-                .remote_public_key(&self.descriptor.receiver_key.0)?
+            let builder = snow::Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver))
+                .local_private_key(&self.secret_key)?
+                .remote_public_key(&self.descriptor.receiver_key)?
                 .prologue(&prologue)?;
             if is_initiator { builder.build_initiator() } else { builder.build_responder() }
         };
         build().expect("the Noise parameters are constant and the keys have 32 bytes")
+    }
+}
+
+/// Gives `snow` its default primitives, and the caller's random bytes for the one ephemeral key of a handshake.
+struct EphemeralKey([u8; 32]);
+
+impl Random for EphemeralKey {
+    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), snow::Error> {
+        output.copy_from_slice(&self.0);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for EphemeralKey {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(Self(self.0)))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
     }
 }
 
@@ -82,15 +117,15 @@ fn derive_session(state: &mut HandshakeState) -> Session {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::link::tests::common::create_cluster;
-    use crate::wire::{DataHeader, LossState, parse_datagram};
+    use crate::LinkSettings;
+    use crate::wire::{DataHeader, parse_datagram};
 
     #[test]
     fn snow_decrypts_a_sealed_datagram_as_a_noise_transport_message() {
-        let (configs, _directory) = create_cluster();
-        let [initiator, responder] = [0, 1].map(|side| Handshaker {
-            own_key: configs[side].load_peer_key().unwrap(),
-            descriptor: Descriptor::from_config(&configs[side], 1 - side),
+        let [mut initiator, mut responder] = [0, 1].map(|side| {
+            let settings = LinkSettings::with_insecure_keys(side, 3);
+            let random = Box::new(<rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(side as u64));
+            Handshaker { secret_key: settings.secret_key, random, descriptor: Descriptor::new(&settings, 1 - side) }
         });
         let mut initiation = initiator.initiate();
         let Some(Datagram::Initiation { message, descriptor }) = parse_datagram(&initiation.datagram) else { panic!() };
@@ -100,7 +135,7 @@ mod tests {
 
         let (mut datagram, mut plaintext) = (Vec::new(), [0; 4]);
         session.sent_count = 258;
-        session.seal((false, LossState::Clean), b"vote", 4, &mut datagram);
+        session.seal(0, b"vote", 4, &mut datagram);
         let (header, ciphertext) = datagram.split_at(DataHeader::BYTES);
         reference.read_message_with_additional_data(258, header, ciphertext, &mut plaintext).unwrap();
         assert_eq!(&plaintext, b"vote");

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::session::Session;
-use crate::wire::{DataHeader, FragmentHeader, Frame, LossState};
+use crate::wire::{DataHeader, FragmentHeader, Frame, Report};
 
 /// The bytes that encryption adds to a datagram's frames.
 const SEAL_BYTES: usize = DataHeader::BYTES + DataHeader::TAG_BYTES;
@@ -67,21 +67,18 @@ impl Outbox {
 
     pub fn push_payload(&mut self, payload: &[u8]) {
         if payload.len() <= self.get_max_payload_bytes() {
-            return self.push_frame(Frame { fragment: None, bytes: payload }, true);
+            return self.push_frame(Frame::Payload { bytes: payload }, true);
         }
         let fragments = payload.chunks(self.max_frames_bytes - Frame::FRAGMENT_HEADER_BYTES);
         let (payload_id, count) = (self.next_payload_id, fragments.len() as u8);
         self.next_payload_id = payload_id.wrapping_add(1);
         for (index, bytes) in (0..).zip(fragments) {
-            self.push_frame(Frame { fragment: Some(FragmentHeader { payload_id, index, count }), bytes }, false);
+            self.push_frame(Frame::Fragment { header: FragmentHeader { payload_id, index, count }, bytes }, false);
         }
     }
 
-    /// Queues a datagram without frames, unless another is queued.
-    pub fn push_keepalive(&mut self) {
-        if self.lengths.is_empty() {
-            self.lengths.push(0);
-        }
+    pub fn push_report(&mut self, report: Report) {
+        self.push_frame(Frame::Report(report), true);
     }
 
     fn push_frame(&mut self, frame: Frame, can_share_datagram: bool) {
@@ -100,12 +97,8 @@ impl Outbox {
         self.lengths.clear();
     }
 
-    /// Encrypts the queued datagrams and returns them in order.
-    pub fn seal_batches(
-        &mut self,
-        session: &mut Session,
-        flags: (bool, LossState),
-    ) -> impl Iterator<Item = SegmentBatch<'_>> + Clone {
+    /// Encrypts the queued datagrams, and returns their total length. [`Self::get_batches`] then has them.
+    pub fn seal_datagrams(&mut self, session: &mut Session, timestamp: u16) -> usize {
         self.sealed.clear();
         self.batches.clear();
         let (mut frames, mut lengths) = (&self.frames[..], &self.lengths[..]);
@@ -114,13 +107,24 @@ impl Outbox {
             let start = self.sealed.len();
             for (index, &length) in lengths[..segment_count].iter().enumerate() {
                 let padded_length = if index + 1 == segment_count { length } else { segment_length };
-                session.seal(flags, &frames[..length], padded_length, &mut self.sealed);
+                session.seal(timestamp, &frames[..length], padded_length, &mut self.sealed);
                 frames = &frames[length..];
             }
             self.batches.push((start..self.sealed.len(), segment_length + SEAL_BYTES));
             lengths = &lengths[segment_count..];
         }
         self.discard_queued();
+        self.sealed.len()
+    }
+
+    /// Turns the sealed datagrams into their second copies.
+    pub fn mark_as_copies(&mut self) {
+        for (range, segment_bytes) in &self.batches {
+            self.sealed[range.clone()].chunks_mut(*segment_bytes).for_each(DataHeader::mark_as_copy);
+        }
+    }
+
+    pub fn get_batches(&self) -> impl Iterator<Item = SegmentBatch<'_>> {
         (self.batches.iter()).map(|(range, segment_bytes)| SegmentBatch {
             bytes: &self.sealed[range.clone()],
             segment_bytes: *segment_bytes,

@@ -7,7 +7,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use super::reassembly::Reassembly;
 use super::window::ReceiveWindow;
-use crate::wire::{DataHeader, LossState};
+use crate::wire::DataHeader;
 
 pub struct Session {
     /// Selects the session among the few of one link. Two may share it; both are then tried.
@@ -15,6 +15,8 @@ pub struct Session {
     pub sent_count: u64,
     pub window: ReceiveWindow,
     pub reassembly: Reassembly,
+    /// The sequence and the `expired_count` of the newest report.
+    pub newest_report: Option<(u64, u16)>,
     send_key: LessSafeKey,
     receive_key: LessSafeKey,
 }
@@ -27,23 +29,18 @@ impl Session {
             sent_count: 0,
             window: ReceiveWindow::default(),
             reassembly: Reassembly::default(),
+            newest_report: None,
             send_key: expand_key(send_key),
             receive_key: expand_key(receive_key),
         }
     }
 
     /// Appends one datagram to `output`: `frames`, padded with zeros to `padded_length` and encrypted.
-    pub fn seal(
-        &mut self,
-        (is_duplicated, loss_state): (bool, LossState),
-        frames: &[u8],
-        padded_length: usize,
-        output: &mut Vec<u8>,
-    ) {
+    pub fn seal(&mut self, timestamp: u16, frames: &[u8], padded_length: usize, output: &mut Vec<u8>) {
         let sequence = self.sent_count;
         self.sent_count += 1;
         let truncated_sequence = (sequence % (1 << DataHeader::SEQUENCE_BITS)) as u32;
-        let header = DataHeader { is_duplicated, loss_state, session_tag: self.tag, truncated_sequence }.to_bytes();
+        let header = DataHeader { is_copy: false, session_tag: self.tag, truncated_sequence, timestamp }.to_bytes();
         output.extend_from_slice(&header);
         let start = output.len();
         output.extend_from_slice(frames);
@@ -56,7 +53,7 @@ impl Session {
     pub fn open(&self, header: DataHeader, sequence: u64, ciphertext: &[u8], plaintext: &mut Vec<u8>) -> bool {
         let (ciphertext, tag) = ciphertext.split_at(ciphertext.len() - DataHeader::TAG_BYTES);
         plaintext.resize(ciphertext.len(), 0);
-        let associated_data = Aad::from(header.to_bytes());
+        let associated_data = Aad::from(DataHeader { is_copy: false, ..header }.to_bytes());
         self.receive_key.open_separate_gather(to_nonce(sequence), associated_data, ciphertext, tag, plaintext).is_ok()
     }
 }

@@ -5,7 +5,6 @@
 //! when a partition heals.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use super::session::Session;
 use crate::wire::HandshakeId;
@@ -16,13 +15,13 @@ const MAX_UNCONFIRMED_COUNT: usize = 2;
 
 /// An initiation after this much silence is taken as a restart, and data follows the response without waiting for the
 /// confirmation. That saves the restarted peer one round trip.
-const RESTART_SILENCE: Duration = Duration::from_millis(50);
+const RESTART_SILENCE_US: u64 = 50_000;
 
 struct UnconfirmedSession {
     session: Session,
     handshake_id: HandshakeId,
     response: Vec<u8>,
-    initiated_at: Instant,
+    initiated_us: u64,
 }
 
 /// Both lists have the newest session first.
@@ -42,15 +41,15 @@ impl SessionTable {
         self.confirmed.truncate(MAX_CONFIRMED_COUNT);
     }
 
-    pub fn add_unconfirmed(&mut self, now: Instant, session: Session, handshake_id: HandshakeId, response: Vec<u8>) {
-        self.unconfirmed.push_front(UnconfirmedSession { session, handshake_id, response, initiated_at: now });
+    pub fn add_unconfirmed(&mut self, now_us: u64, session: Session, handshake_id: HandshakeId, response: Vec<u8>) {
+        self.unconfirmed.push_front(UnconfirmedSession { session, handshake_id, response, initiated_us: now_us });
         self.unconfirmed.truncate(MAX_UNCONFIRMED_COUNT);
     }
 
     /// Returns the response to an initiation that arrived before, and records that it arrived again.
-    pub fn repeat_response(&mut self, now: Instant, handshake_id: HandshakeId) -> Option<&[u8]> {
+    pub fn repeat_response(&mut self, now_us: u64, handshake_id: HandshakeId) -> Option<&[u8]> {
         let entry = self.unconfirmed.iter_mut().find(|entry| entry.handshake_id == handshake_id)?;
-        entry.initiated_at = now;
+        entry.initiated_us = now_us;
         Some(&entry.response)
     }
 
@@ -65,9 +64,10 @@ impl SessionTable {
         entry.map(|entry| self.add_confirmed(entry.session)).is_some()
     }
 
-    pub fn select_send_session(&mut self, now: Instant, last_received_at: Option<Instant>) -> Option<&mut Session> {
+    pub fn select_send_session(&mut self, now_us: u64, last_received_us: Option<u64>) -> Option<&mut Session> {
         let is_restart = |entry: &&mut UnconfirmedSession| {
-            last_received_at.is_none_or(|time| time < entry.initiated_at && now - time >= RESTART_SILENCE)
+            last_received_us
+                .is_none_or(|time_us| time_us < entry.initiated_us && now_us >= time_us + RESTART_SILENCE_US)
         };
         self.unconfirmed.front_mut().filter(is_restart).map(|entry| &mut entry.session).or(self.confirmed.front_mut())
     }

@@ -8,22 +8,21 @@ const WINDOW_LENGTH: u64 = 1 << 14;
 /// A longer gap is an outage or a full socket buffer. Duplicates would not help, so it does not count as loss.
 const MAX_RANDOM_GAP_LENGTH: u64 = 64;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Arrival {
-    Missing,
-    OneOfOne,
-    OneOfTwo,
-    TwoOfTwo,
-}
+/// The copies of a datagram that have arrived.
+type Arrival = u8;
+const MISSING: Arrival = 0;
+const ORIGINAL: Arrival = 1;
+const COPY: Arrival = 2;
 
-/// Loss on the wire, before redundancy. Both copies of a duplicated datagram count.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LossSample {
-    pub expected_count: u64,
+    pub sequence_count: u64,
+    /// Datagrams whose first copy was lost.
     pub lost_count: u64,
-    /// The part of `lost_count` in which both copies of a datagram were lost.
-    pub unrepaired_count: u64,
-    pub has_duplicates: bool,
+    /// Datagrams whose second copy arrived.
+    pub copy_count: u64,
+    /// Datagrams of which only the second copy arrived.
+    pub repaired_count: u64,
 }
 
 pub struct ReceiveWindow {
@@ -32,13 +31,12 @@ pub struct ReceiveWindow {
     end_sequence: u64,
     /// The sequences that the next sample covers.
     unsampled: std::ops::Range<u64>,
-    is_duplicated: bool,
 }
 
 impl Default for ReceiveWindow {
     fn default() -> Self {
-        let arrivals = vec![Arrival::Missing; WINDOW_LENGTH as usize].into();
-        Self { arrivals, end_sequence: 0, unsampled: 0..0, is_duplicated: false }
+        let arrivals = vec![MISSING; WINDOW_LENGTH as usize].into();
+        Self { arrivals, end_sequence: 0, unsampled: 0..0 }
     }
 }
 
@@ -51,30 +49,29 @@ impl ReceiveWindow {
     }
 
     pub fn is_new(&self, sequence: u64) -> bool {
-        sequence >= self.end_sequence
-            || self.is_in_window(sequence) && self.arrivals[to_index(sequence)] == Arrival::Missing
+        sequence >= self.end_sequence || self.is_in_window(sequence) && self.arrivals[to_index(sequence)] == MISSING
     }
 
-    /// Records the second copy of a sequence that is not new.
-    pub fn record_duplicate(&mut self, sequence: u64) {
-        if self.is_in_window(sequence) && self.arrivals[to_index(sequence)] == Arrival::OneOfTwo {
-            self.arrivals[to_index(sequence)] = Arrival::TwoOfTwo;
+    /// Records another copy of a sequence that is not new.
+    pub fn record_duplicate(&mut self, sequence: u64, is_copy: bool) {
+        if self.is_in_window(sequence) {
+            self.arrivals[to_index(sequence)] |= if is_copy { COPY } else { ORIGINAL };
         }
     }
 
     /// Records a new, authenticated sequence. Returns how many sequences it skipped, or `None` if it fills a gap.
-    pub fn record_arrival(&mut self, sequence: u64, is_duplicated: bool) -> Option<u64> {
+    pub fn record_arrival(&mut self, sequence: u64, is_copy: bool) -> Option<u64> {
         let gap_length = sequence.checked_sub(self.end_sequence);
         if let Some(gap_length) = gap_length {
             for skipped in sequence - gap_length.min(WINDOW_LENGTH)..sequence {
-                self.arrivals[to_index(skipped)] = Arrival::Missing;
+                self.arrivals[to_index(skipped)] = MISSING;
             }
             if gap_length > MAX_RANDOM_GAP_LENGTH || self.end_sequence == 0 {
                 self.unsampled = sequence..sequence;
             }
             self.end_sequence = sequence + 1;
         }
-        self.arrivals[to_index(sequence)] = if is_duplicated { Arrival::OneOfTwo } else { Arrival::OneOfOne };
+        self.arrivals[to_index(sequence)] = if is_copy { COPY } else { ORIGINAL };
         gap_length
     }
 
@@ -82,20 +79,10 @@ impl ReceiveWindow {
     pub fn collect_sample(&mut self, sample: &mut LossSample) {
         for sequence in self.unsampled.start.max(self.end_sequence.saturating_sub(WINDOW_LENGTH))..self.unsampled.end {
             let arrival = self.arrivals[to_index(sequence)];
-            if arrival != Arrival::Missing {
-                self.is_duplicated = arrival != Arrival::OneOfOne;
-            }
-            let expected_count = 1 + u64::from(self.is_duplicated);
-            sample.expected_count += expected_count;
-            sample.has_duplicates |= self.is_duplicated;
-            if self.is_duplicated && arrival == Arrival::Missing {
-                sample.unrepaired_count += expected_count;
-            }
-            sample.lost_count += match arrival {
-                Arrival::Missing => expected_count,
-                Arrival::OneOfTwo => 1,
-                Arrival::OneOfOne | Arrival::TwoOfTwo => 0,
-            };
+            sample.sequence_count += 1;
+            sample.lost_count += u64::from(arrival & ORIGINAL == 0);
+            sample.copy_count += u64::from(arrival & COPY != 0);
+            sample.repaired_count += u64::from(arrival == COPY);
         }
         self.unsampled = self.unsampled.end..self.end_sequence;
     }

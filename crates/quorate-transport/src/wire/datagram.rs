@@ -3,18 +3,18 @@
 //! ```text
 //! initiation: 0x01, version, Noise message 1 (48), descriptor
 //! response:   0x02, version, handshake id (8), Noise message 2 (48)
-//! data:       0b1000_0dss, session tag, low 24 bits of the sequence, encrypted frames, AES-GCM tag (16)
+//! data:       0b1000_000c, session tag, sequence (3), timestamp (2), encrypted frames, AES-GCM tag (16)
 //! ```
 //!
-//! `d` says that the datagram is sent twice, and `ss` is the sender's [`LossState`]. The handshake fixes the version of
-//! a session's data.
+//! `c` marks the second copy of a datagram. The copies are otherwise equal, so `c` is not authenticated; it feeds only
+//! the loss statistics. The handshake fixes the version of a session's data.
 
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 const INITIATION: u8 = 1;
 const RESPONSE: u8 = 2;
 const DATA: u8 = 0x80;
-const DUPLICATED_FLAG: u8 = 4;
+const COPY_FLAG: u8 = 1;
 
 /// An ephemeral public key and the tag of an empty payload.
 type NoiseMessage = [u8; 48];
@@ -22,34 +22,36 @@ type NoiseMessage = [u8; 48];
 /// The first bytes of the initiator's ephemeral key. A response that lacks them costs no cryptography.
 pub type HandshakeId = [u8; 8];
 
-/// What an executor observes of the datagrams that it receives from a peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum LossState {
-    #[default]
-    Clean = 0,
-    /// It asks the peer for duplicates.
-    Lossy = 1,
-    /// It asks the peer to stop duplicates, which may be the cause of the loss.
-    Congested = 2,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DataHeader {
-    pub is_duplicated: bool,
-    pub loss_state: LossState,
+    pub is_copy: bool,
     pub session_tag: u8,
+    /// The low [`Self::SEQUENCE_BITS`] of the sequence number.
     pub truncated_sequence: u32,
+    /// The send time, as [`Self::to_timestamp`] gives it.
+    pub timestamp: u16,
 }
 
 impl DataHeader {
-    pub const BYTES: usize = 5;
+    pub const BYTES: usize = 7;
     pub const TAG_BYTES: usize = 16;
     pub const SEQUENCE_BITS: u32 = 24;
+    /// A timestamp wraps around after 8.4 s.
+    pub const TIMESTAMP_UNIT_US: u64 = 128;
+
+    pub fn to_timestamp(time_us: u64) -> u16 {
+        (time_us / Self::TIMESTAMP_UNIT_US) as u16
+    }
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let [_, high, middle, low] = self.truncated_sequence.to_be_bytes();
-        let flags = DATA | (u8::from(self.is_duplicated) * DUPLICATED_FLAG) | self.loss_state as u8;
-        [flags, self.session_tag, high, middle, low]
+        let [time_high, time_low] = self.timestamp.to_be_bytes();
+        [DATA | (u8::from(self.is_copy) * COPY_FLAG), self.session_tag, high, middle, low, time_high, time_low]
+    }
+
+    /// Turns a sealed data datagram into its second copy.
+    pub fn mark_as_copy(datagram: &mut [u8]) {
+        datagram[0] |= COPY_FLAG;
     }
 }
 
@@ -94,12 +96,12 @@ pub fn parse_datagram(bytes: &[u8]) -> Option<Datagram<'_>> {
             let (handshake_id, message) = rest.split_first_chunk()?;
             Some(Datagram::Response { handshake_id, message: message.try_into().ok()? })
         }
-        [flags, session_tag, high, middle, low, ref ciphertext @ ..]
-            if flags & !7 == DATA && ciphertext.len() >= DataHeader::TAG_BYTES =>
+        [flags, session_tag, high, middle, low, time_high, time_low, ref ciphertext @ ..]
+            if flags & !COPY_FLAG == DATA && ciphertext.len() >= DataHeader::TAG_BYTES =>
         {
             let header = DataHeader {
-                is_duplicated: flags & DUPLICATED_FLAG != 0,
-                loss_state: *[LossState::Clean, LossState::Lossy, LossState::Congested].get(usize::from(flags & 3))?,
+                is_copy: flags & COPY_FLAG != 0,
+                timestamp: u16::from_be_bytes([time_high, time_low]),
                 session_tag,
                 truncated_sequence: u32::from_be_bytes([0, high, middle, low]),
             };

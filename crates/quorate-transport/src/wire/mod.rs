@@ -4,6 +4,6 @@ mod datagram;
 mod descriptor;
 mod frame;
 
-pub use datagram::{DataHeader, Datagram, HandshakeId, LossState, WIRE_VERSION, parse_datagram};
+pub use datagram::{DataHeader, Datagram, HandshakeId, WIRE_VERSION, parse_datagram};
 pub use descriptor::Descriptor;
-pub use frame::{FragmentHeader, Frame, parse_frames};
+pub use frame::{FragmentHeader, Frame, LossState, Report, parse_frames};

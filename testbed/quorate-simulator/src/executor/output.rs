@@ -44,12 +44,14 @@ impl Process {
 
     fn push_frame(&mut self, receiver: ExecutorIndex, frame: &Frame) {
         let receivers = ExecutorSet::from_index(receiver);
-        self.codec.push_frame(receivers, frame, |_, _| unreachable!("the simulator does not limit a packet's size"));
+        self.codec.push_frame(receivers, frame, quorate_protocol::Delivery::HEARTBEAT, |_, _, _| {
+            unreachable!("the simulator does not limit a packet's size")
+        });
     }
 
     /// Sends the open packet to `receiver`, if there is one.
     fn send_packet(&mut self, environment: &mut Environment, receiver: ExecutorIndex, hold_us: u64) {
-        self.codec.close_packets(ExecutorSet::from_index(receiver), |_, packet| {
+        self.codec.close_packets(ExecutorSet::from_index(receiver), |_, packet, _| {
             environment.send_packet(self.id.machine, receiver, packet.to_vec(), self.contact_times_us, hold_us);
         });
     }

@@ -3,17 +3,15 @@ use std::collections::HashSet;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::common::create_cluster;
-use super::simulation::Simulation;
+use super::simulation::{Simulation, create_settings};
 use crate::MAX_FRAGMENTED_PAYLOAD_BYTES;
 use crate::link::session::Session;
-use crate::wire::LossState;
 
 #[test]
 fn payloads_of_every_size_arrive_once_despite_reordering() {
-    let (mut configs, _directory) = create_cluster();
-    configs[0].settings.transport.mtu_bytes = 1280;
-    let mut simulation = Simulation::connect(&configs);
+    let mut settings = create_settings();
+    settings[0].max_datagram_bytes = 1280 - 28;
+    let mut simulation = Simulation::connect(&settings);
     simulation.paths[0].jitter_ms = 5;
     let mut random = ChaCha8Rng::seed_from_u64(2);
     let limit = simulation.links[0].get_max_payload_bytes();
@@ -22,10 +20,10 @@ fn payloads_of_every_size_arrive_once_despite_reordering() {
     let mut expected: Vec<Vec<u8>> =
         lengths.iter().map(|&length| (0..length).map(|_| random.random()).collect()).collect();
     for payloads in expected.chunks(10) {
-        payloads.iter().for_each(|payload| simulation.links[0].send(payload));
+        payloads.iter().for_each(|payload| simulation.send_payload(0, payload));
         simulation.run_idle(1);
     }
-    simulation.links[0].send(&[0; MAX_FRAGMENTED_PAYLOAD_BYTES + 1]);
+    simulation.send_payload(0, &[0; MAX_FRAGMENTED_PAYLOAD_BYTES + 1]);
     simulation.run_idle(100);
 
     let mut actual: Vec<_> = simulation.delivered[1].drain(..).map(|(_, payload)| payload).collect();
@@ -38,44 +36,48 @@ fn payloads_of_every_size_arrive_once_despite_reordering() {
 }
 
 #[test]
-fn a_datagram_adds_23_bytes_and_hides_its_payload() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::connect(&configs);
+fn a_datagram_adds_25_bytes_and_hides_its_payload() {
+    let settings = create_settings();
+    let mut simulation = Simulation::connect(&settings);
     let payload = b"a vote that only the peer may read";
-    simulation.links[0].send(payload);
-    simulation.run_idle(1);
+    // The first datagram has a report too.
+    for _ in 0..2 {
+        simulation.send_payload(0, payload);
+        simulation.run_idle(1);
+    }
     let datagram = simulation.paths[0].sent_datagrams.last().unwrap();
-    assert_eq!(datagram.len(), payload.len() + 23);
+    assert_eq!(datagram.len(), payload.len() + 25);
     assert!(!datagram.windows(8).any(|window| window == &payload[..8]));
 }
 
 #[test]
 fn datagrams_of_similar_length_share_one_batch() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::connect(&configs);
+    let settings = create_settings();
+    let mut simulation = Simulation::connect(&settings);
     for length in [1200, 1300, 1100, 1340, 800, 1300] {
-        simulation.links[0].send(&vec![1; length]);
+        simulation.send_payload(0, &vec![1; length]);
     }
-    let (now, mut batches) = (simulation.get_time(), Vec::new());
-    simulation.links[0].flush(now, |batch| batches.push((batch.segment_bytes, batch.bytes.len())));
-    assert_eq!(batches, [(1363, 4 * 1363 + 823), (1323, 1323)]);
+    let (now_us, mut batches) = (simulation.get_time_us(0), Vec::new());
+    simulation.links[0].flush(now_us, |batch| batches.push((batch.segment_bytes, batch.bytes.len())));
+    assert_eq!(batches, [(1365, 4 * 1365 + 825), (1325 + 12, 1325 + 12)], "the last datagram has a report too");
 }
 
 #[test]
 fn replayed_modified_and_random_datagrams_deliver_nothing() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::connect(&configs);
+    let settings = create_settings();
+    let mut simulation = Simulation::connect(&settings);
     simulation.run_load(100, 1);
     simulation.run_idle(50);
     let recorded = simulation.paths[0].sent_datagrams.clone();
     simulation.paths[0].loss_fraction = 1.0;
-    simulation.links[0].send(b"authentic");
+    simulation.send_payload(0, b"authentic");
     simulation.run_idle(1);
     simulation.paths[0].loss_fraction = 0.0;
     let unseen = simulation.paths[0].sent_datagrams.last().unwrap().clone();
     simulation.delivered[1].clear();
 
-    for bit_index in 0..8 * unseen.len() {
+    // Bit 0 marks a second copy.
+    for bit_index in 1..8 * unseen.len() {
         let mut modified = unseen.clone();
         modified[bit_index / 8] ^= 1 << (bit_index % 8);
         simulation.inject_datagram(1, &modified);
@@ -105,18 +107,18 @@ fn sealed_datagram_matches_the_golden_vector() {
     let mut session = Session::new(0xab, &[1; 32], &[2; 32]);
     session.sent_count = 0x0102_0304;
     let mut datagram = Vec::new();
-    session.seal((true, LossState::Lossy), b"\x40\x02hi", 6, &mut datagram);
-    assert_eq!(hex::encode(datagram), "85ab0203042fbe83fa4fdbe4197879a5e21b683390bd1477968e15");
+    session.seal(0x0506, b"\x40\x02hi", 6, &mut datagram);
+    assert_eq!(hex::encode(datagram), "80ab02030405062fbe83fa4fdbc2f334e939c9c656d15b524cb34f7d57");
 }
 
 #[test]
 fn the_advertised_payload_size_arrives_at_every_mtu() {
-    let (mut configs, _directory) = create_cluster();
+    let mut settings = create_settings();
     for mtu_bytes in [1280, 1400, 9000] {
-        configs[0].settings.transport.mtu_bytes = mtu_bytes;
-        let mut simulation = Simulation::connect(&configs);
+        settings[0].max_datagram_bytes = mtu_bytes - 28;
+        let mut simulation = Simulation::connect(&settings);
         let payload = vec![7; simulation.links[0].get_max_payload_bytes()];
-        simulation.links[0].send(&payload);
+        simulation.send_payload(0, &payload);
         simulation.run_idle(100);
         assert!(simulation.delivered[1].iter().any(|(_, delivered)| *delivered == payload), "mtu_bytes={mtu_bytes}");
     }

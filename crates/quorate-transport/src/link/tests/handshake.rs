@@ -1,19 +1,17 @@
-use quorate_config::{ExecutorConfig, FeePayerEntry, PublicKey};
-
-use super::common::create_cluster;
-use super::simulation::{DELAY_MS, Simulation};
+use super::simulation::{DELAY_MS, Simulation, create_settings};
+use crate::LinkSettings;
 use crate::link::REKEY_DATAGRAM_COUNT;
 use crate::wire::Datagram;
 
 #[test]
 fn traffic_resumes_one_round_trip_after_a_restart() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::connect(&configs);
+    let settings = create_settings();
+    let mut simulation = Simulation::connect(&settings);
     for downtime_ms in [60, 1000, 130, 60, 60, 300] {
         simulation.paths[0].loss_fraction = 1.0;
         simulation.run_load(downtime_ms, 1);
         simulation.paths[0].loss_fraction = 0.0;
-        simulation.restart(0, &configs[0]);
+        simulation.restart(0, &settings[0]);
         let restart_ms = simulation.now_ms;
         simulation.run_load(500, 1);
         let count_deliveries = |receiver, first_send_ms| {
@@ -29,9 +27,9 @@ fn traffic_resumes_one_round_trip_after_a_restart() {
 
 #[test]
 fn traffic_resumes_at_once_when_a_partition_heals() {
-    let (configs, _directory) = create_cluster();
+    let settings = create_settings();
     for loss_fractions in [[1.0, 1.0], [1.0, 0.0]] {
-        let mut simulation = Simulation::connect(&configs);
+        let mut simulation = Simulation::connect(&settings);
         [simulation.paths[0].loss_fraction, simulation.paths[1].loss_fraction] = loss_fractions;
         simulation.run_load(3020, 1);
         assert!(!simulation.get_statistics(1).is_connected);
@@ -46,11 +44,11 @@ fn traffic_resumes_at_once_when_a_partition_heals() {
 
 #[test]
 fn handshake_completes_at_50_percent_loss() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::connect(&configs);
+    let settings = create_settings();
+    let mut simulation = Simulation::connect(&settings);
     simulation.paths.iter_mut().for_each(|path| path.loss_fraction = 0.5);
     for side in [0, 1, 1, 0, 0, 1] {
-        simulation.restart(side, &configs[side]);
+        simulation.restart(side, &settings[side]);
         simulation.run_load(1500, 1);
         simulation.delivered = Default::default();
         simulation.run_load(100, 1);
@@ -60,8 +58,8 @@ fn handshake_completes_at_50_percent_loss() {
 
 #[test]
 fn rekeying_loses_nothing() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::connect(&configs);
+    let settings = create_settings();
+    let mut simulation = Simulation::connect(&settings);
     let session_count = simulation.get_statistics(0).session_count;
     simulation.links[0].sessions.get_sessions().for_each(|session| session.sent_count = REKEY_DATAGRAM_COUNT - 100);
     simulation.run_load(1000, 1);
@@ -71,42 +69,40 @@ fn rekeying_loses_nothing() {
     assert!(simulation.links[0].sessions.get_sessions().next().unwrap().sent_count < 1000);
 }
 
-fn set_fee_payers(config: &mut ExecutorConfig, schedule: &[(u8, Option<u64>)]) {
-    let create_entry = |&(key_byte, default_from_slot): &(u8, Option<u64>)| FeePayerEntry {
-        address: PublicKey([key_byte; 32]),
-        key_file: "unused".into(),
-        default_from_slot,
-    };
-    config.fee_payers = schedule.iter().map(create_entry).collect();
+fn set_fee_payers(settings: &mut LinkSettings, schedule: &[(&str, u64)]) {
+    settings.default_fee_payers = schedule.iter().map(|&(address, slot)| (address.to_owned(), slot)).collect();
 }
 
 #[test]
 fn both_sides_name_a_difference_and_exchange_nothing() {
-    let (configs, _directory) = create_cluster();
-    let (other_configs, _other_directory) = create_cluster();
-    let modify = |change: &dyn Fn(&mut ExecutorConfig)| {
-        let mut config = configs[1].clone();
-        change(&mut config);
-        config
+    let mut settings = create_settings();
+    for settings in &mut settings {
+        settings.required_values = vec![("settings.lifetime_slots".to_owned(), "8".to_owned())];
+        set_fee_payers(settings, &[("first", 0)]);
+    }
+    let modify = |change: &dyn Fn(&mut LinkSettings)| {
+        let mut modified = settings[1].clone();
+        change(&mut modified);
+        modified
     };
     let cases = [
-        (other_configs[1].clone(), "cluster_id differs"),
-        (modify(&|config| config.settings.lifetime_slots = 9), "settings.lifetime_slots differs"),
-        (modify(&|config| config.settings.max_blockhash_age = 149), "settings.max_blockhash_age differs"),
-        (modify(&|config| config.executors[0].peer_public_key = PublicKey([9; 32])), "peer_public_key differs"),
-        (modify(&|config| set_fee_payers(config, &[(1, Some(0))])), "default fee_payer"),
-        (configs[2].clone(), "index differs"),
+        (modify(&|settings| settings.cluster_id[0] = 1), "cluster_id differs"),
+        (modify(&|settings| settings.required_values[0].1 = "9".to_owned()), "settings.lifetime_slots differs"),
+        (modify(&|settings| settings.required_values.clear()), "number of required settings differs"),
+        (modify(&|settings| settings.public_keys[0] = [9; 32]), "peer_public_key differs"),
+        (modify(&|settings| set_fee_payers(settings, &[("second", 0)])), "default fee_payer"),
+        (settings[2].clone(), "index differs"),
     ];
-    for (config, expected) in cases {
-        let mut simulation = Simulation::connect(&configs);
-        simulation.restart(1, &config);
+    for (modified, expected) in cases {
+        let mut simulation = Simulation::connect(&settings);
+        simulation.restart(1, &modified);
         simulation.run_load(600, 1);
         for side in 0..2 {
             let rejection = simulation.get_statistics(side).rejection.unwrap_or_default();
             assert!(rejection.contains(expected), "side={side}, expected={expected}, rejection={rejection}");
             assert_eq!(simulation.delivered[side], []);
         }
-        simulation.restart(1, &configs[1]);
+        simulation.restart(1, &settings[1]);
         simulation.run_idle(300);
         assert_eq!(simulation.get_statistics(0).rejection, None);
     }
@@ -114,9 +110,9 @@ fn both_sides_name_a_difference_and_exchange_nothing() {
 
 #[test]
 fn a_peer_without_the_secret_key_gets_no_session() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::new([&configs[0], &configs[1]]);
-    simulation.links[1].handshaker.own_key = configs[2].load_peer_key().unwrap();
+    let settings = create_settings();
+    let mut simulation = Simulation::new(&settings);
+    simulation.links[1].handshaker.secret_key = settings[2].secret_key;
     simulation.run_load(500, 1);
     assert!(simulation.get_statistics(0).rejection.unwrap().contains("failed authentication"));
     assert_eq!(simulation.delivered, [[], []]);
@@ -124,21 +120,20 @@ fn a_peer_without_the_secret_key_gets_no_session() {
 
 #[test]
 fn fee_payers_may_differ_only_as_in_a_rolling_change() {
-    let (mut configs, _directory) = create_cluster();
-    let (old, new) = ((1, Some(0)), (2, Some(500)));
-    let cases: [(&[_], &[_], bool); 7] = [
-        (&[old], &[old, (2, None)], true),
+    let mut settings = create_settings();
+    let (old, new) = (("old", 0), ("new", 500));
+    let cases: [(&[_], &[_], bool); 6] = [
+        (&[old], &[old], true),
         (&[old], &[old, new], true),
         (&[old, new], &[new], true),
-        (&[old, new], &[(1, None), new], true),
         (&[old], &[new], false),
-        (&[old, new], &[old, (3, Some(500))], false),
-        (&[old, new], &[old, (2, Some(600))], false),
+        (&[old, new], &[old, ("other", 500)], false),
+        (&[old, new], &[old, ("new", 600)], false),
     ];
     for (first, second, expected) in cases {
-        set_fee_payers(&mut configs[0], first);
-        set_fee_payers(&mut configs[1], second);
-        let simulation = Simulation::connect(&configs);
+        set_fee_payers(&mut settings[0], first);
+        set_fee_payers(&mut settings[1], second);
+        let simulation = Simulation::connect(&settings);
         assert_eq!(
             [0, 1].map(|side| simulation.get_statistics(side).is_connected),
             [expected; 2],
@@ -149,8 +144,8 @@ fn fee_payers_may_differ_only_as_in_a_rolling_change() {
 
 #[test]
 fn a_forged_response_does_not_end_the_handshake() {
-    let (configs, _directory) = create_cluster();
-    let mut simulation = Simulation::new([&configs[0], &configs[1]]);
+    let settings = create_settings();
+    let mut simulation = Simulation::new(&settings);
     simulation.run_idle(1);
     let handshake_id = simulation.links[0].initiation.as_ref().unwrap().handshake_id;
     simulation.inject_datagram(0, &Datagram::Response { handshake_id: &handshake_id, message: &[9; 48] }.to_bytes());

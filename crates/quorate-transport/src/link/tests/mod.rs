@@ -1,6 +1,4 @@
-#[path = "../../../tests/common/mod.rs"]
-pub mod common;
+mod congestion;
 mod delivery;
 mod handshake;
-mod redundancy;
 mod simulation;

@@ -2,16 +2,17 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::time::{Duration, Instant};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use quorate_config::ExecutorConfig;
 use quorate_protocol::ExecutorIndex;
 
 use crate::error::TransportError;
-use crate::link::{PeerLink, SegmentBatch};
+use crate::link::SegmentBatch;
+use crate::links::PeerLinks;
+use crate::settings::PeerSettings;
 use crate::statistics::{LinkStatistics, PortStatistics};
+use crate::stream_pacer::QueueDelays;
 
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Receive offload (GRO) joins datagrams up to this length.
@@ -19,16 +20,12 @@ const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 const RECEIVE_BUFFER_COUNT: usize = 32;
 /// Bounds the time of one `receive` call, so that a flood cannot starve the caller's other work.
 const MAX_RECEIVE_SYSCALL_COUNT: usize = 4;
-/// A link with this many queued datagrams is flushed by `send`.
-const MAX_QUEUED_DATAGRAM_COUNT: usize = 40;
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const REPEATED_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const REPORT_INTERVAL_US: u64 = 1_000_000;
+const REPEATED_WARNING_INTERVAL_US: u64 = 10_000_000;
 
 struct Peer {
-    index: ExecutorIndex,
     name: String,
     address: SocketAddr,
-    link: PeerLink,
     reported: LinkStatistics,
     warned_invalid_count: u64,
 }
@@ -40,77 +37,64 @@ struct Port {
     last_send_error: Option<(SocketAddr, io::Error)>,
 }
 
-/// Unreliable, unordered, deduplicated, encrypted payloads to and from every peer. No call blocks.
-///
-/// One thread polls the file descriptor (level-triggered) until [`Self::get_next_timeout`], then calls
-/// [`Self::receive`], any number of [`Self::send`], and [`Self::flush`].
-pub struct PeerNetwork {
+/// Moves the datagrams of [`PeerLinks`] through one UDP socket, and logs the links' state. No call blocks, and the file
+/// descriptor can be polled.
+pub struct PeerSocket {
     port: Port,
+    /// By executor index.
     peers: Vec<Peer>,
+    queue_delays: QueueDelays,
     receive_buffers: Vec<u8>,
     warned_unknown_source_count: u64,
-    next_report_at: Instant,
-    next_warning_at: Instant,
+    next_report_us: u64,
+    next_warning_us: u64,
 }
 
-impl PeerNetwork {
-    /// Binds `listen.peer`. The first [`Self::flush`] starts the handshakes.
-    pub fn bind(config: &ExecutorConfig) -> Result<Self, TransportError> {
-        let (own_key, now, address) = (config.load_peer_key()?, Instant::now(), config.listen.peer);
+impl PeerSocket {
+    /// `executors` lists all executors by index.
+    pub fn bind(address: SocketAddr, executors: &[PeerSettings]) -> Result<Self, TransportError> {
         let port = Port::bind(address).map_err(|error| TransportError::Bind { key: "listen.peer", address, error })?;
-        let members = config.executors.iter().enumerate().filter(|(_, member)| member.name != config.name);
-        let peers = members.map(|(index, member)| Peer {
-            index,
-            name: member.name.clone(),
-            address: member.peer_address,
-            link: PeerLink::new(config, own_key.clone(), index, now),
+        let peers = executors.iter().map(|executor| Peer {
+            name: executor.name.clone(),
+            address: executor.peer_address,
             reported: LinkStatistics::default(),
             warned_invalid_count: 0,
         });
         Ok(Self {
             port,
             peers: peers.collect(),
+            queue_delays: QueueDelays::default(),
             receive_buffers: vec![0; RECEIVE_BUFFER_COUNT * RECEIVE_BUFFER_BYTES],
             warned_unknown_source_count: 0,
-            next_report_at: now,
-            next_warning_at: now,
+            next_report_us: 0,
+            next_warning_us: 0,
         })
     }
 
-    /// Returns the largest payload that fits in one datagram. A larger one, up to
-    /// [`MAX_FRAGMENTED_PAYLOAD_BYTES`](crate::MAX_FRAGMENTED_PAYLOAD_BYTES), is fragmented.
-    pub fn get_max_payload_bytes(&self) -> usize {
-        self.peers[0].link.get_max_payload_bytes()
+    /// Returns a handle through which other threads read the links' queue delays at the last flush.
+    pub fn get_queue_delays(&self) -> QueueDelays {
+        self.queue_delays.clone()
     }
 
-    /// Queues `payload` for the next flush; small payloads share a datagram. It is dropped if there is no session yet.
-    ///
-    /// # Panics
-    /// If `peer` is this executor or no executor.
-    pub fn send(&mut self, peer: ExecutorIndex, payload: &[u8]) {
-        let position = self.get_position(peer);
-        let Peer { link, address, .. } = &mut self.peers[position];
-        link.send(payload);
-        if link.get_queued_datagram_count() >= MAX_QUEUED_DATAGRAM_COUNT {
-            link.flush(Instant::now(), |batch| self.port.send_batch(*address, batch));
+    /// Flushes `links` into the socket.
+    pub fn flush_links(&mut self, now_us: u64, links: &mut PeerLinks) {
+        links.flush(now_us, |peer, batch| self.port.send_batch(self.peers[peer].address, batch));
+        for peer in links.get_peers().iter() {
+            self.queue_delays.set_delay_us(peer, links.get_link(peer).get_queue_delay_us(now_us));
+        }
+        if now_us >= self.next_report_us {
+            self.next_report_us = now_us + REPORT_INTERVAL_US;
+            self.report_changes(now_us, links);
         }
     }
 
-    /// Sends everything that is queued, and runs the timers.
-    pub fn flush(&mut self) {
-        let now = Instant::now();
-        for Peer { link, address, .. } in &mut self.peers {
-            link.flush(now, |batch| self.port.send_batch(*address, batch));
-        }
-        if now >= self.next_report_at {
-            self.next_report_at = now + REPORT_INTERVAL;
-            self.report_changes(now);
-        }
-    }
-
-    /// Passes the payloads of a bounded number of waiting datagrams to `deliver`. Returns the number of datagrams read;
-    /// more may be waiting unless it is zero.
-    pub fn receive(&mut self, mut deliver: impl FnMut(ExecutorIndex, &[u8])) -> usize {
+    /// Passes a bounded number of waiting datagrams to `deliver`, each with its time and its sender. Returns the number
+    /// of datagrams read; more may be waiting unless it is zero.
+    pub fn receive_datagrams(
+        &mut self,
+        get_time_us: impl Fn() -> u64,
+        mut deliver: impl FnMut(u64, ExecutorIndex, &[u8]),
+    ) -> usize {
         let mut chunks = self.receive_buffers.chunks_mut(RECEIVE_BUFFER_BYTES).map(IoSliceMut::new);
         let mut buffers: [_; RECEIVE_BUFFER_COUNT] = std::array::from_fn(|_| chunks.next().expect("sized in bind()"));
         let mut metadata = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
@@ -119,14 +103,14 @@ impl PeerNetwork {
             // Every error of an unconnected UDP socket is transient, `WouldBlock` included.
             let buffer_count =
                 self.port.state.recv((&self.port.socket).into(), &mut buffers, &mut metadata).unwrap_or(0);
-            let now = Instant::now();
+            // A time before the arrival would lower the baseline of the delay, and later datagrams would look queued.
+            let now_us = get_time_us();
             for (buffer, metadata) in buffers.iter().zip(&metadata[..buffer_count]) {
                 let datagrams = buffer[..metadata.len].chunks(metadata.stride.max(1));
                 let count = datagrams.len().max(1);
                 datagram_count += count;
-                if let Some(Peer { index, link, .. }) = self.peers.iter_mut().find(|peer| peer.address == metadata.addr)
-                {
-                    datagrams.for_each(|datagram| link.receive(now, datagram, |payload| deliver(*index, payload)));
+                if let Some(sender) = self.peers.iter().position(|peer| peer.address == metadata.addr) {
+                    datagrams.for_each(|datagram| deliver(now_us, sender, datagram));
                 } else {
                     self.port.statistics.unknown_source_count += count as u64;
                     self.port.statistics.last_unknown_source = Some(metadata.addr);
@@ -139,34 +123,26 @@ impl PeerNetwork {
         datagram_count
     }
 
-    /// Returns the time at which [`Self::flush`] must be called even if nothing is sent or received.
-    pub fn get_next_timeout(&self) -> Instant {
-        self.peers.iter().map(|peer| peer.link.get_next_timeout()).min().expect("a cluster has at least 3 executors")
-    }
-
-    /// # Panics
-    /// If `peer` is this executor or no executor.
-    pub fn get_statistics(&self, peer: ExecutorIndex) -> LinkStatistics {
-        self.peers[self.get_position(peer)].link.get_statistics(Instant::now())
-    }
-
     pub fn get_port_statistics(&self) -> PortStatistics {
         self.port.statistics.clone()
     }
 
-    fn get_position(&self, index: ExecutorIndex) -> usize {
-        let position = self.peers.iter().position(|peer| peer.index == index);
-        position.unwrap_or_else(|| panic!("executor index {index} is not a peer"))
-    }
-
     /// Logs from the counters on a timer, so that the log's volume is independent of the traffic.
-    fn report_changes(&mut self, now: Instant) {
-        let is_warning_due = now >= self.next_warning_at;
+    fn report_changes(&mut self, now_us: u64, links: &PeerLinks) {
+        let is_warning_due = now_us >= self.next_warning_us;
         let mut has_warned = false;
-        for Peer { name: peer, link, reported, warned_invalid_count, .. } in &mut self.peers {
-            let current = link.get_statistics(now);
-            if (current.is_connected, current.is_duplicating) != (reported.is_connected, reported.is_duplicating) {
-                tracing::info!(peer, current.is_connected, current.is_duplicating, "peer link changed state");
+        for index in links.get_peers().iter() {
+            let Peer { name: peer, reported, warned_invalid_count, .. } = &mut self.peers[index];
+            let current = links.get_link(index).get_statistics(now_us);
+            let get_state = |link: &LinkStatistics| (link.is_connected, link.is_duplicating, link.is_congested);
+            if get_state(&current) != get_state(reported) {
+                let (is_connected, is_duplicating, is_congested) = get_state(&current);
+                tracing::info!(peer, is_connected, is_duplicating, is_congested, "peer link changed state");
+            }
+            let expired_count = current.expired_payload_count - reported.expired_payload_count;
+            if expired_count > 0 {
+                let queue_delay_ms = current.queue_delay_us / 1000;
+                tracing::warn!(peer, expired_count, queue_delay_ms, "packets expired before the link had capacity");
             }
             if current.session_count != reported.session_count {
                 // After a restart, the peer's datagrams belong to the previous session until the handshake completes.
@@ -195,7 +171,7 @@ impl PeerNetwork {
             has_warned = true;
         }
         if has_warned {
-            self.next_warning_at = now + REPEATED_WARNING_INTERVAL;
+            self.next_warning_us = now_us + REPEATED_WARNING_INTERVAL_US;
         }
     }
 }
@@ -228,14 +204,8 @@ impl Port {
     }
 }
 
-impl AsFd for PeerNetwork {
+impl AsFd for PeerSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.port.socket.as_fd()
-    }
-}
-
-impl AsRawFd for PeerNetwork {
-    fn as_raw_fd(&self) -> RawFd {
-        self.port.socket.as_raw_fd()
     }
 }

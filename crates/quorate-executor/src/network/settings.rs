@@ -1,0 +1,57 @@
+//! Opens the transport that an executor's configuration describes.
+
+use quorate_config::{ExecutorConfig, Redundancy, TlsIdentity};
+use quorate_transport::{LinkSettings, PeerLinks, PeerSettings, PeerSocket, StreamEndpoint, StreamSettings};
+use rand::TryRngCore;
+
+use crate::clock::get_monotonic_us;
+
+pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, PeerLinks, StreamEndpoint)> {
+    let members = config.executors.iter().map(|member| PeerSettings {
+        name: member.name.clone(),
+        peer_address: member.peer_address,
+        catch_up_address: member.catch_up_address,
+        certificate_sha256: member.certificate_sha256.0,
+    });
+    let executors: Vec<_> = members.collect();
+    let links = PeerLinks::new(&create_link_settings(config)?, get_monotonic_us(), || rand::rngs::OsRng.unwrap_err());
+    let socket = PeerSocket::bind(config.listen.peer, &executors)?;
+    let TlsIdentity { certificate_chain, private_key } = config.load_peer_identity()?;
+    let stream_settings = StreamSettings {
+        own_index: config.get_own_index(),
+        executors,
+        listen_address: config.listen.catch_up,
+        server_name: TlsIdentity::PEER_SERVER_NAME,
+        ca_certificates: config.load_ca_certificates()?,
+        certificate_chain,
+        private_key,
+    };
+    let streams = StreamEndpoint::new(stream_settings, socket.get_queue_delays())?;
+    Ok((socket, links, streams))
+}
+
+fn create_link_settings(config: &ExecutorConfig) -> anyhow::Result<LinkSettings> {
+    let settings = &config.settings;
+    // Executors that differ in one of these build different bytes from every request.
+    let required_values = [
+        ("settings.lifetime_slots", settings.lifetime_slots.to_string()),
+        ("settings.max_blockhash_age", settings.max_blockhash_age.to_string()),
+    ];
+    let defaults =
+        config.fee_payers.iter().filter_map(|entry| Some((entry.address.to_string(), entry.default_from_slot?)));
+    let ip_and_udp_header_bytes = if config.listen.peer.is_ipv4() { 28 } else { 48 };
+    Ok(LinkSettings {
+        cluster_id: config.cluster_id.0,
+        own_index: config.get_own_index(),
+        secret_key: *config.load_peer_key()?.expose_secret(),
+        public_keys: config.executors.iter().map(|member| member.peer_public_key.0).collect(),
+        required_values: required_values.map(|(name, value)| (name.to_owned(), value)).into(),
+        default_fee_payers: defaults.collect(),
+        max_datagram_bytes: settings.transport.mtu_bytes - ip_and_udp_header_bytes,
+        redundancy: match settings.transport.redundancy {
+            Redundancy::Adaptive => quorate_transport::Redundancy::Adaptive,
+            Redundancy::Always => quorate_transport::Redundancy::Always,
+            Redundancy::Never => quorate_transport::Redundancy::Never,
+        },
+    })
+}

@@ -1,0 +1,114 @@
+//! One executor's links to all its peers, from frames to datagrams and back, without I/O or clock.
+
+use quorate_protocol::wire::{Frame, PacketCodec};
+use quorate_protocol::{Delivery, ExecutorIndex, ExecutorSet, Heartbeat, Incarnations};
+use rand::RngCore;
+
+use crate::link::{PeerLink, SegmentBatch};
+use crate::settings::LinkSettings;
+
+/// One received packet. Its frames are the next `frame_count` of the batch.
+pub struct Packet {
+    pub sender: ExecutorIndex,
+    pub incarnations: Incarnations,
+    pub frame_count: usize,
+}
+
+/// A driver calls [`Self::receive_datagram`] and [`Self::send_frame`] as work arrives, then [`Self::close_packets`] and
+/// [`Self::flush`]. It also flushes at [`Self::get_next_timeout_us`]. All times are on one monotonic clock.
+pub struct PeerLinks {
+    codec: PacketCodec,
+    /// By executor index; `None` for this executor.
+    links: Vec<Option<PeerLink>>,
+    peers: ExecutorSet,
+}
+
+impl PeerLinks {
+    /// `create_random` returns the source of one link's ephemeral keys. Outside a simulation it must be unpredictable.
+    pub fn new<R: RngCore + Send + 'static>(
+        settings: &LinkSettings,
+        now_us: u64,
+        mut create_random: impl FnMut() -> R,
+    ) -> Self {
+        let indexes = 0..settings.public_keys.len();
+        let peers: ExecutorSet = indexes.clone().filter(|&index| index != settings.own_index).collect();
+        let create_link =
+            |peer| peers.contains(peer).then(|| PeerLink::new(settings, peer, now_us, Box::new(create_random())));
+        let links: Vec<_> = indexes.map(create_link).collect();
+        let max_packet_bytes = links.iter().flatten().map(PeerLink::get_max_payload_bytes).min().unwrap_or(0);
+        Self { codec: PacketCodec::new(settings.own_index, links.len(), max_packet_bytes), links, peers }
+    }
+
+    pub fn get_peers(&self) -> ExecutorSet {
+        self.peers
+    }
+
+    /// # Panics
+    /// If `peer` is this executor or no executor.
+    pub fn get_link(&self, peer: ExecutorIndex) -> &PeerLink {
+        self.links[peer].as_ref().expect("an executor has no link to itself")
+    }
+
+    /// Closes the open packets, and puts `incarnations` on every later frame.
+    pub fn set_incarnations(&mut self, now_us: u64, incarnations: &Incarnations) {
+        self.close_packets(now_us, self.peers);
+        self.codec.set_incarnations(incarnations);
+    }
+
+    /// Adds `frame` to each receiver's open packet of its priority, unless it has expired.
+    pub fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery) {
+        if let Frame::Heartbeat(heartbeat) = frame {
+            // A heartbeat passes the send queue, so its round trip would hide how long votes wait there.
+            for receiver in receivers.iter() {
+                let backlog_us = heartbeat.backlog_us + self.get_link(receiver).get_send_queue_delay_us(now_us);
+                let frame = Frame::Heartbeat(Heartbeat { backlog_us, ..*heartbeat });
+                let sink = create_packet_sink(&mut self.links, now_us);
+                self.codec.push_frame(ExecutorSet::from_index(receiver), &frame, delivery, sink);
+            }
+        } else if now_us <= delivery.expires_us {
+            self.codec.push_frame(receivers, frame, delivery, create_packet_sink(&mut self.links, now_us));
+        }
+    }
+
+    /// Queues the open packets to `receivers` for the next flush.
+    pub fn close_packets(&mut self, now_us: u64, receivers: ExecutorSet) {
+        self.codec.close_packets(receivers, create_packet_sink(&mut self.links, now_us));
+    }
+
+    /// Runs the timers, and passes every datagram that is due to `transmit` with its receiver.
+    pub fn flush(&mut self, now_us: u64, mut transmit: impl FnMut(ExecutorIndex, SegmentBatch)) {
+        for (peer, link) in self.links.iter_mut().enumerate() {
+            link.iter_mut().for_each(|link| link.flush(now_us, |batch| transmit(peer, batch)));
+        }
+    }
+
+    pub fn get_next_timeout_us(&self) -> u64 {
+        self.links.iter().flatten().map(PeerLink::get_next_timeout_us).min().unwrap_or(u64::MAX)
+    }
+
+    /// Appends the packets of a datagram from `sender` to `packets`, and their frames to `frames`.
+    pub fn receive_datagram(
+        &mut self,
+        now_us: u64,
+        sender: ExecutorIndex,
+        datagram: &[u8],
+        packets: &mut Vec<Packet>,
+        frames: &mut Vec<Frame>,
+    ) {
+        let Some(link) = &mut self.links[sender] else { return };
+        link.receive(now_us, datagram, |payload| {
+            let first_index = frames.len();
+            match self.codec.decode_packet(sender, payload, frames) {
+                Ok(Some(incarnations)) => {
+                    packets.push(Packet { sender, incarnations, frame_count: frames.len() - first_index });
+                }
+                Ok(None) => {}
+                Err(error) => tracing::warn!(sender, "dropped a peer's packet: {error}"),
+            }
+        });
+    }
+}
+
+fn create_packet_sink(links: &mut [Option<PeerLink>], now_us: u64) -> impl FnMut(ExecutorIndex, &[u8], Delivery) {
+    move |receiver, packet, delivery| links[receiver].iter_mut().for_each(|link| link.send(now_us, packet, delivery))
+}

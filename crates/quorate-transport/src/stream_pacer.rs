@@ -1,0 +1,69 @@
+//! Keeps a catch-up stream within the capacity that live traffic leaves.
+//!
+//! TCP fills a bottleneck's queue until it drops packets, and votes would wait in that queue. The datagram link to the
+//! same peer measures the queue, so a stream yields as soon as one forms.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use quorate_protocol::{ExecutorIndex, MAX_EXECUTOR_COUNT};
+
+/// Below the delay at which a link limits its own repair traffic, so that catch-up yields first.
+const MAX_QUEUE_DELAY_US: u64 = 5_000;
+const INITIAL_BYTES_PER_S: f64 = 4e6;
+const MIN_BYTES_PER_S: f64 = 64e3;
+/// The rate grows by the factor e in this time, until the first queue and after it.
+const INITIAL_GROWTH_TIME_US: f64 = 750_000.0;
+const GROWTH_TIME_US: f64 = 2_000_000.0;
+/// It shrinks by that factor in this time while a queue lasts.
+const DECAY_TIME_US: f64 = 200_000.0;
+/// The stream may catch up with its schedule by this much after a late wake-up.
+const MAX_BURST_US: u64 = 2_000;
+
+/// The queue delay of each peer's link, shared between threads.
+#[derive(Clone, Default)]
+pub struct QueueDelays(Arc<[AtomicU64; MAX_EXECUTOR_COUNT]>);
+
+impl QueueDelays {
+    pub fn get_delay_us(&self, peer: ExecutorIndex) -> u64 {
+        self.0[peer].load(Ordering::Relaxed)
+    }
+
+    pub fn set_delay_us(&self, peer: ExecutorIndex, delay_us: u64) {
+        self.0[peer].store(delay_us, Ordering::Relaxed);
+    }
+}
+
+/// The send schedule of one stream, without I/O or clock.
+pub struct StreamPacer {
+    bytes_per_s: f64,
+    growth_time_us: f64,
+    next_send_us: u64,
+}
+
+impl Default for StreamPacer {
+    fn default() -> Self {
+        Self { bytes_per_s: INITIAL_BYTES_PER_S, growth_time_us: INITIAL_GROWTH_TIME_US, next_send_us: 0 }
+    }
+}
+
+impl StreamPacer {
+    /// A write has at most this many bytes.
+    pub const MAX_WRITE_BYTES: usize = 16 << 10;
+
+    /// Schedules a write of `byte_count` bytes, and returns its time. `queue_delay_us` is that of the peer's link.
+    pub fn schedule_write(&mut self, now_us: u64, byte_count: usize, queue_delay_us: u64) -> u64 {
+        let duration_us = byte_count as f64 * 1e6 / self.bytes_per_s;
+        let earliest_us = now_us.saturating_sub(MAX_BURST_US);
+        if queue_delay_us > MAX_QUEUE_DELAY_US {
+            self.bytes_per_s = (self.bytes_per_s / (1.0 + duration_us / DECAY_TIME_US)).max(MIN_BYTES_PER_S);
+            self.growth_time_us = GROWTH_TIME_US;
+        } else if self.next_send_us >= earliest_us {
+            // A rate that the stream does not use is not raised.
+            self.bytes_per_s *= 1.0 + duration_us / self.growth_time_us;
+        }
+        let send_us = self.next_send_us.max(earliest_us);
+        self.next_send_us = send_us + duration_us as u64;
+        send_us
+    }
+}

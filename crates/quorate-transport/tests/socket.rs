@@ -1,0 +1,145 @@
+//! `PeerLinks` and `PeerSocket` on real loopback sockets.
+
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::wire::{Frame, Message};
+use quorate_protocol::{Delivery, ExecutorSet, IntentKey};
+use quorate_transport::{LinkSettings, LinkStatistics, PeerLinks, PeerSettings, PeerSocket};
+use rand::TryRngCore;
+
+const EXECUTOR_COUNT: usize = 5;
+
+struct Endpoint {
+    socket: PeerSocket,
+    links: PeerLinks,
+    /// Each frame with its sender.
+    received: Vec<(usize, Frame)>,
+    start: Instant,
+}
+
+impl Endpoint {
+    fn bind(index: usize, port: u16, executors: &[PeerSettings]) -> Self {
+        let settings = LinkSettings::with_insecure_keys(index, EXECUTOR_COUNT);
+        Self {
+            socket: PeerSocket::bind(([127, 0, 0, 1], port).into(), executors).unwrap(),
+            links: PeerLinks::new(&settings, 0, || rand::rngs::OsRng.unwrap_err()),
+            received: Vec::new(),
+            start: Instant::now(),
+        }
+    }
+
+    fn get_time_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    fn get_statistics(&self, peer: usize) -> LinkStatistics {
+        self.links.get_link(peer).get_statistics(self.get_time_us())
+    }
+
+    fn run_pass(&mut self) {
+        self.socket.receive_datagrams(
+            || self.start.elapsed().as_micros() as u64,
+            |now_us, sender, datagram| {
+                let mut frames = Vec::new();
+                self.links.receive_datagram(now_us, sender, datagram, &mut Vec::new(), &mut frames);
+                self.received.extend(frames.into_iter().map(|frame| (sender, frame)));
+            },
+        );
+        let now_us = self.get_time_us();
+        self.links.close_packets(now_us, self.links.get_peers());
+        self.socket.flush_links(now_us, &mut self.links);
+    }
+}
+
+fn create_executors() -> Vec<PeerSettings> {
+    let sockets = [(); EXECUTOR_COUNT].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let addresses = sockets.iter().map(|socket| socket.local_addr().unwrap());
+    let create_executor = |address: std::net::SocketAddr| PeerSettings {
+        name: address.to_string(),
+        peer_address: address,
+        catch_up_address: address,
+        certificate_sha256: [0; 32],
+    };
+    addresses.map(create_executor).collect()
+}
+
+fn bind_endpoint(index: usize, executors: &[PeerSettings]) -> Endpoint {
+    Endpoint::bind(index, executors[index].peer_address.port(), executors)
+}
+
+fn run_until(endpoints: &mut [Endpoint], is_done: impl Fn(&[Endpoint]) -> bool) {
+    let start = Instant::now();
+    while !is_done(endpoints) {
+        assert!(start.elapsed() < Duration::from_secs(20), "timed out");
+        endpoints.iter_mut().for_each(Endpoint::run_pass);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn create_frame(sender: usize, query_id: u32) -> Frame {
+    Frame::Message(Message::NoRecord { key: IntentKey([sender as u8; 16]), query_id })
+}
+
+#[test]
+fn five_executors_exchange_frames_by_priority_and_omit_expired_ones() {
+    const FRAME_COUNT: u32 = 600;
+    let executors = create_executors();
+    let mut endpoints: Vec<_> = (0..EXECUTOR_COUNT).map(|index| bind_endpoint(index, &executors)).collect();
+    let is_connected =
+        |endpoint: &Endpoint| endpoint.links.get_peers().iter().all(|peer| endpoint.get_statistics(peer).is_connected);
+    run_until(&mut endpoints, |endpoints| endpoints.iter().all(is_connected));
+    for (sender, endpoint) in endpoints.iter_mut().enumerate() {
+        let (now_us, peers): (_, ExecutorSet) = (endpoint.get_time_us(), endpoint.links.get_peers());
+        let expired = Delivery { expires_us: now_us - 1, ..Delivery::LIVE };
+        for query_id in 0..FRAME_COUNT {
+            let delivery = [Delivery::REPAIR, Delivery::LIVE, expired][query_id as usize % 3];
+            endpoint.links.send_frame(now_us, peers, &create_frame(sender, query_id), delivery);
+        }
+        endpoint.links.close_packets(now_us, peers);
+        endpoint.socket.flush_links(now_us, &mut endpoint.links);
+    }
+    run_until(&mut endpoints, |endpoints| endpoints.iter().all(|endpoint| endpoint.received.len() >= 4 * 400));
+    for endpoint in &endpoints {
+        for peer in endpoint.links.get_peers().iter() {
+            let query_ids = (1..FRAME_COUNT).step_by(3).chain((0..FRAME_COUNT).step_by(3));
+            let actual = endpoint.received.iter().filter(|entry| entry.0 == peer).map(|entry| entry.1.clone());
+            assert!(actual.eq(query_ids.map(|query_id| create_frame(peer, query_id))), "peer={peer}");
+        }
+        assert_eq!(endpoint.socket.get_port_statistics(), Default::default());
+    }
+}
+
+#[test]
+fn a_peer_with_the_right_key_is_refused_at_another_address() {
+    let executors = create_executors();
+    let mut endpoints = [bind_endpoint(0, &executors), Endpoint::bind(1, 0, &executors)];
+    run_until(&mut endpoints, |endpoints| endpoints[0].socket.get_port_statistics().unknown_source_count >= 3);
+    assert_eq!((endpoints[0].get_statistics(1).session_count, endpoints[1].get_statistics(0).session_count), (0, 0));
+}
+
+#[test]
+fn garbage_is_counted_by_source() {
+    let executors = create_executors();
+    let mut endpoints = [bind_endpoint(0, &executors)];
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let broken_peer = UdpSocket::bind(executors[1].peer_address).unwrap();
+    for length in [1, 100, 60_000] {
+        stranger.send_to(&vec![0x80; length], executors[0].peer_address).unwrap();
+        broken_peer.send_to(&vec![0x80; length], executors[0].peer_address).unwrap();
+    }
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[0].get_statistics(1).invalid_datagram_count == 3
+            && endpoints[0].socket.get_port_statistics().unknown_source_count >= 3
+    });
+    assert_eq!(endpoints[0].received, []);
+    assert_eq!(endpoints[0].socket.get_port_statistics().last_unknown_source, stranger.local_addr().ok());
+}
+
+#[test]
+fn a_second_process_cannot_bind_the_peer_port() {
+    let executors = create_executors();
+    let _first = bind_endpoint(0, &executors);
+    let message = PeerSocket::bind(executors[0].peer_address, &executors).err().unwrap().to_string();
+    assert!(message.contains(&format!("listen.peer = {}", executors[0].peer_address)), "{message}");
+}
