@@ -18,6 +18,7 @@ mod network;
 mod polling;
 mod queues;
 mod shard_threads;
+mod spending;
 mod startup;
 mod status;
 mod tasks;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::GatewaySettings;
 use quorate_ledger::LedgerConnection;
 use quorate_protocol::node::{Node, NodeSettings, NodeState};
 use quorate_scheduling::{Placement, start_threads};
-use quorate_transaction::{ActiveBuilder, StrategyRegistry};
+use quorate_transaction::{ActiveBuilder, StrategyRegistry, check_batch_signer};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tokio::sync::watch;
@@ -24,6 +25,7 @@ use crate::network::{Network, Observers, open_transport};
 use crate::polling::PollPolicy;
 use crate::queues::Queues;
 use crate::shard_threads::start_shard_threads;
+use crate::spending::{SpendingFile, save_spending_continuously};
 use crate::tasks::Tasks;
 
 /// After a termination signal the executor takes no request, and keeps voting for this long so that its clients get
@@ -39,12 +41,20 @@ pub fn run_executor(
 ) -> anyhow::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let config = Arc::new(config);
-    let builder = Arc::new(ActiveBuilder::new(config.create_transaction_builder(strategies)?));
+    let builder = ActiveBuilder::new(config.create_transaction_builder(strategies)?);
     let layout = CpuLayout::new(config.settings.shard_count);
     let shard_count = layout.shard_count;
     let gateway_settings = GatewaySettings::from_executor_config(&config, layout.get_gateway_thread_count())?;
     let queues = Arc::new(Queues::new(shard_count)?);
     let (disk, replay) = Disk::open(&config, Arc::clone(&queues))?;
+    let spending_file = SpendingFile(disk.directory.clone());
+    let builder = Arc::new(builder.with_spending_store(spending_file).context("cannot read the spending counters")?);
+    let saved_builder = Arc::clone(&builder);
+    spawn_thread("spending", Placement::Any, move || save_spending_continuously(&saved_builder));
+    match check_batch_signer() {
+        Ok(()) => tracing::info!("signing batches with crypto_mb"),
+        Err(cause) => tracing::info!(cause, "signing with aws-lc-rs only"),
+    }
     let (socket, links, streams) = open_transport(&config)?;
     let (lookup_sender, lookup_receiver) = crossbeam_channel::unbounded();
     let driver = ProcessDriver {

@@ -48,7 +48,7 @@ impl Admission<'_> {
         if !(1..=MAX_WINDOW_MS).contains(&intent.window_ms) {
             return Err(ApiError::from_field("window_ms", intent.window_ms, format_args!("1 to {MAX_WINDOW_MS}")));
         }
-        let body = self.builder.validate(&intent.action, &intent.options)?;
+        let body = self.builder.validate_request(&intent.action, &intent.options, &intent.intent_id, token)?;
         let bound_slot = self.admit_intent_id(&intent.intent_id)?;
         let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms);
         self.check_trigger_time(triggered_at_ms)?;
@@ -63,6 +63,7 @@ impl Admission<'_> {
         } else {
             IntentKey::from_intent_id(&intent.intent_id)
         };
+        let body = if intent.is_dry_run { self.builder.adapt_dry_run_body(body, &intent.intent_id, key) } else { body };
         Ok(Request {
             key,
             pinned_slot,

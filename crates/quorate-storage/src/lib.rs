@@ -7,6 +7,7 @@ mod directory;
 mod error;
 mod file;
 mod log;
+mod spending;
 mod store;
 
 pub use directory::{DataDirectory, DirectoryState};

@@ -1,4 +1,4 @@
-//! Times the libraries that this crate chose between: three signers, and `solana_message` against its own compiler.
+//! Times the libraries that this crate chose between: four signers, and `solana_message` against its own compiler.
 //!
 //! `cargo run --release -p quorate-transaction --example library_benchmark`
 
@@ -9,7 +9,7 @@ use ed25519_dalek::Signer;
 use quorate_transaction::builtin::EXCHANGE_PROGRAM;
 use quorate_transaction::{
     AccountMeta, Action, FeePayer, Hash, Instruction, Limits, MessageBuilder, SlotState, Snapshot, StrategyRegistry,
-    TransactionOptions,
+    TransactionOptions, check_batch_signer, sign_messages,
 };
 use quorate_types::{IntentKey, Request, RequestFlags};
 
@@ -42,6 +42,14 @@ fn compare_signers() {
         ("sign, aws-lc-rs", &|_| _ = black_box(aws_lc.sign_message(black_box(&message)))),
         ("sign, graviola", &|_| _ = black_box(graviola.sign(black_box(&message)))),
         ("sign, ed25519-dalek", &|_| _ = black_box(dalek.sign(black_box(&message)))),
+    ]);
+    println!("crypto_mb: {:?}", check_batch_signer());
+    let jobs = [(&aws_lc, &message[..]); 8];
+    compare_candidates(&[
+        ("batch of 3, aws-lc-rs", &|_| _ = black_box(sign_messages(&jobs[..3]))),
+        ("batch of 4", &|_| _ = black_box(sign_messages(&jobs[..4]))),
+        ("batch of 6", &|_| _ = black_box(sign_messages(&jobs[..6]))),
+        ("batch of 8", &|_| _ = black_box(sign_messages(&jobs))),
     ]);
 }
 

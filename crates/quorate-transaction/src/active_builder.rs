@@ -1,6 +1,8 @@
 //! The builder in force, and the state that outlives its replacement.
 
+use std::io;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -8,8 +10,10 @@ use quorate_types::{BuildError, BuiltTransaction, IntentKey, RefusalReason, Requ
 use smallvec::SmallVec;
 
 use crate::build_failure::BuildFailure;
+use crate::limits::SpendingMeter;
 use crate::recent_map::RecentMap;
-use crate::{SlotWindow, TransactionBuilder};
+use crate::transaction_builder::PreparedTransaction;
+use crate::{SlotWindow, SpendingStore, TransactionBuilder};
 
 /// The number of requests that one batch builds most cheaply.
 pub const MAX_BATCH_SIZE: usize = 8;
@@ -22,11 +26,26 @@ pub type Batch<T> = SmallVec<[T; MAX_BATCH_SIZE]>;
 pub struct ActiveBuilder {
     builder: ArcSwap<TransactionBuilder>,
     refusal_details: Mutex<RecentMap<(RefusalReason, String)>>,
+    meter: SpendingMeter,
 }
 
 impl ActiveBuilder {
     pub fn new(builder: TransactionBuilder) -> Self {
-        Self { builder: ArcSwap::from_pointee(builder), refusal_details: Mutex::default() }
+        Self {
+            builder: ArcSwap::from_pointee(builder),
+            refusal_details: Mutex::default(),
+            meter: SpendingMeter::default(),
+        }
+    }
+
+    /// Continues the counters of the caps per period from `store`. Call [`Self::save_spending`] regularly.
+    pub fn with_spending_store(self, store: impl SpendingStore) -> io::Result<Self> {
+        Ok(Self { meter: SpendingMeter::open(Box::new(store))?, ..self })
+    }
+
+    /// Writes the counters if they have changed. It blocks on the disk.
+    pub fn save_spending(&self) -> io::Result<()> {
+        self.meter.save_counters()
     }
 
     pub fn load(&self) -> Arc<TransactionBuilder> {
@@ -45,12 +64,26 @@ impl ActiveBuilder {
         window: &SlotWindow,
     ) -> Batch<Result<BuiltTransaction, BuildError>> {
         let builder = self.builder.load();
-        requests
-            .iter()
-            .map(|request| {
-                builder.build_with_detail(request, window).map_err(|failure| self.record_failure(request.key, failure))
-            })
-            .collect()
+        let prepare_request = |request: &&Request| {
+            let prepared = self.prepare_transaction(&builder, request, window);
+            prepared.map_err(|failure| self.record_failure(request.key, failure))
+        };
+        builder.sign_batch(requests.iter().map(prepare_request).collect())
+    }
+
+    fn prepare_transaction(
+        &self,
+        builder: &TransactionBuilder,
+        request: &Request,
+        window: &SlotWindow,
+    ) -> Result<PreparedTransaction, BuildFailure> {
+        let prepared = builder.prepare_transaction(request, window)?;
+        let caps = &builder.get_message_builder().get_policy(request.token).period_caps;
+        if !caps.is_empty() {
+            let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            self.meter.charge_request(request, prepared.unsigned.spending, caps, now_s)?;
+        }
+        Ok(prepared)
     }
 
     /// Returns the values behind `reason`, if this executor's own build of a recent intent ended in it.

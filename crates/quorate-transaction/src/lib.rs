@@ -1,11 +1,11 @@
 //! Turns a request and the ledger state of its pinned slot into signed transaction bytes.
 //!
 //! ```text
-//! Action --encode_body--> Request::body --Strategy::build_plan--> Plan --Limits--> message --FeePayer--> transaction
+//! Action --encode_body--> Request::body --Strategy::build_plan--> Plan --Limits--> message --signing--> transaction
 //!                                              ^ SlotState of the pinned slot
 //! ```
 //!
-//! Every step is a pure function. `docs/transactions.md` specifies the bytes and `docs/strategies.md` the extension
+//! Every step but the caps per period is a pure function. `docs/transactions.md` specifies the bytes and `docs/strategies.md` the extension
 //! point.
 
 mod active_builder;
@@ -13,11 +13,11 @@ mod body;
 mod build_failure;
 pub mod builtin;
 mod error;
-mod fee_payer;
 mod limits;
 mod message;
 pub mod programs;
 mod recent_map;
+mod signing;
 mod state;
 mod strategy;
 mod transaction_builder;
@@ -26,8 +26,7 @@ mod wire;
 pub use active_builder::{ActiveBuilder, Batch, MAX_BATCH_SIZE};
 pub use body::{decode_body, encode_body};
 pub use error::{ErrorClass, SettingsError, ValidationError};
-pub use fee_payer::{FeePayer, measure_sign_us};
-pub use limits::Limits;
+pub use limits::{DataPrefix, InstructionPrefixes, Limits, SpendingStore, TokenLimits};
 pub use message::{
     ComputeBudget, MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES,
     MessageBuilder, MessageVersion, ParseError, ParsedInstruction, ParsedLookup, ParsedTransaction,
@@ -35,6 +34,7 @@ pub use message::{
 };
 pub use quorate_types::RefusalReason;
 pub use quorate_types::{Action, DEFAULT_STRATEGY_VERSION, TargetWeight, TransactionOptions};
+pub use signing::{FeePayer, SignerSecret, SigningKey, check_batch_signer, sign_messages};
 pub use solana_address::Address;
 pub use solana_hash::Hash;
 pub use solana_instruction::{AccountMeta, Instruction};

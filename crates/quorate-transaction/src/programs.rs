@@ -7,6 +7,8 @@ pub const SYSTEM_PROGRAM: Address = Address::from_str_const("1111111111111111111
 pub const COMPUTE_BUDGET_PROGRAM: Address = Address::from_str_const("ComputeBudget111111111111111111111111111111");
 pub const MEMO_PROGRAM: Address = Address::from_str_const("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
 pub const TOKEN_PROGRAM: Address = Address::from_str_const("TokenkegQfeZyiNwAJbNbGKPFXCWuBvf9Ss623VQ5DA");
+pub const TOKEN_2022_PROGRAM: Address = Address::from_str_const("TokenzQdBNbLqP5VEhdkAS6EPFLC1PHnBqCXEpPxuEb");
+pub const ASSOCIATED_TOKEN_PROGRAM: Address = Address::from_str_const("ATokenGPvbdGVxr1b2hvZbsiqW5xWH25efTNsLJA8knL");
 pub const LOOKUP_TABLE_PROGRAM: Address = Address::from_str_const("AddressLookupTab1e1111111111111111111111111");
 /// The account through which a program reads the other instructions of its transaction.
 pub const INSTRUCTIONS_SYSVAR: Address = Address::from_str_const("Sysvar1nstructions1111111111111111111111111");
@@ -35,9 +37,4 @@ pub fn build_transfer_instruction(sender: Address, recipient: Address, lamports:
         accounts: vec![AccountMeta::new(sender, true), AccountMeta::new(recipient, false)],
         data: [&TRANSFER_TAG[..], &lamports.to_le_bytes()].concat(),
     }
-}
-
-/// Returns the amount if `data` is exactly a System Program transfer.
-pub(crate) fn parse_transfer_lamports(data: &[u8]) -> Option<u64> {
-    data.strip_prefix(&TRANSFER_TAG)?.try_into().ok().map(u64::from_le_bytes)
 }

@@ -43,17 +43,19 @@ define_refusal_reasons! {
     PositionHealthy = 11, "position_healthy", "The position is healthy at the pinned slot.";
     AccountNotFound = 12, "account_not_found", "An account that the action reads does not exist at the pinned slot.";
     TransactionTooLarge = 13, "transaction_too_large", "The transaction exceeds 1,232 bytes.";
-    ProgramNotAllowed = 14, "program_not_allowed", "The transaction calls a program that the limits do not allow.";
+    ProgramNotAllowed = 14, "program_not_allowed", "The transaction calls a program or an instruction that the limits do not allow.";
     FeeLimitExceeded = 15, "fee_limit_exceeded", "The transaction's fee exceeds the limit.";
     UnknownStrategy = 16, "unknown_strategy", "No quorum has the requested strategy version.";
     InvalidAction = 17, "invalid_action", "The action or its options are malformed.";
     InvalidAccount = 18, "invalid_account", "An account that the action reads has the wrong owner, layout or value.";
-    TransferLimitExceeded = 19, "transfer_limit_exceeded", "The transaction's System Program transfers exceed the limit.";
-    UnknownSigner = 20, "unknown_signer", "The transaction needs a signature of a key other than a configured fee payer.";
+    TransferLimitExceeded = 19, "transfer_limit_exceeded", "The transaction's transfers of lamports exceed the limit.";
+    UnknownSigner = 20, "unknown_signer", "The transaction needs a signature of a key other than its fee payer, a configured authority or its temporary signer.";
     ReservedMemo = 21, "reserved_memo", "Only in outcomes of release 0.1.0: a memo contained text in the form of an intent key.";
     PortfolioBalanced = 22, "portfolio_balanced", "The portfolio already has its target weights at the pinned slot.";
     StrategyDeclined = 23, "strategy_declined", "A custom strategy found nothing to do at the pinned slot.";
     StrategyPanicked = 30, "strategy_panicked", "A custom strategy panicked on the request.";
+    PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap on the fees or transfers of the current period.";
+    SignerNotAllowed = 32, "signer_not_allowed", "The transaction needs a signature of an authority that the limits do not allow.";
 }
 
 impl RefusalReason {

@@ -32,6 +32,7 @@ impl ValidationError {
         let class = match reason {
             RefusalReason::TransactionTooLarge => ErrorClass::TooLarge,
             RefusalReason::ProgramNotAllowed
+            | RefusalReason::SignerNotAllowed
             | RefusalReason::FeeLimitExceeded
             | RefusalReason::TransferLimitExceeded => ErrorClass::Forbidden,
             _ => ErrorClass::Invalid,

@@ -8,8 +8,8 @@ use std::time::Instant;
 use quorate_protocol::{IntentKey, Request, RequestFlags, Signature};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_lookup_table_address, get_testbed_limits};
 use quorate_transaction::{
-    Action, FeePayer, SlotWindow, StrategyRegistry, TransactionBuilder, TransactionOptions, measure_sign_us,
-    parse_transaction,
+    Action, ActiveBuilder, FeePayer, MAX_BATCH_SIZE, SlotWindow, StrategyRegistry, TransactionBuilder,
+    TransactionOptions, check_batch_signer, parse_transaction,
 };
 
 #[global_allocator]
@@ -42,17 +42,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let updates: Vec<_> = (SLOT - 99..=SLOT).map(|slot| market.get_update(slot)).collect();
     let update_us = measure_us(&updates, |update| window.apply_update(update).expect("slots are consecutive"));
     println!(
-        "apply_update: {update_us} us for {} accounts; sign_us: {:.1}",
+        "apply_update: {update_us} us for {} accounts; crypto_mb: {:?}",
         updates[0].accounts.len(),
-        measure_sign_us()
+        check_batch_signer()
     );
 
     let builder =
         TransactionBuilder::new(vec![FeePayer::generate()], 8, 150, get_testbed_limits(), StrategyRegistry::new())?;
+    let active_builder = ActiveBuilder::new(builder.clone());
     let (state, options) = (window.get_newest_state(), TransactionOptions::default());
     let indexes: Vec<usize> = (0..BATCH_COUNT * BATCH_SIZE).map(|index| index * 7_919 % ACCOUNT_COUNT).collect();
     println!(
-        "| action | body bytes | transaction bytes | generate | validate | build without signing | build | parse |"
+        "| action | body bytes | transaction bytes | generate | validate | build without signing | build | build of a batch of 8 | parse |"
     );
     let cases = ActionKind::ALL.map(|kind| (kind, false)).into_iter().chain([(ActionKind::Instructions, true)]);
     for (kind, has_lookup_table) in cases {
@@ -74,6 +75,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let build_transaction = |request: &Request| builder.build(request, &window).expect("generated actions build");
         let actions: Vec<_> = indexes.iter().map(generate_action).collect();
         let requests: Vec<_> = actions.iter().enumerate().map(create_request).collect();
+        let references: Vec<_> = requests.iter().collect();
+        let batches: Vec<_> = references.chunks(MAX_BATCH_SIZE).collect();
         let timings_us = [
             measure_us(&indexes, generate_action),
             measure_us(&actions, |action| builder.validate(action, &options)),
@@ -81,6 +84,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 builder.build_message(request, state).map(|unsigned| unsigned.attach_signature(Signature([0; 64])))
             }),
             measure_us(&requests, build_transaction),
+            measure_us(&batches, |batch| active_builder.build_batch(batch, &window)),
         ];
         let transactions: Vec<_> = requests[..10 * BATCH_SIZE].iter().map(build_transaction).collect();
         let parse_us =

@@ -89,6 +89,16 @@ fn lists_that_depend_on_their_indexes_fail_when_shifted() {
 }
 
 #[test]
+fn temporary_signer_and_authority_wrap_and_unwrap_sol() {
+    let (mut runtime, transaction, vector) = load_vector("wrapped_sol");
+    let signers = transaction.message.static_account_keys()[..3].to_vec();
+    assert_eq!(vector["fee_lamports"], runtime.send_transaction(transaction).unwrap().fee);
+    let mut balances = [1, 2].map(|index| runtime.get_balance(&signers[index]).unwrap_or(0));
+    balances.sort_unstable();
+    assert_eq!(balances, [0, 5_000_000]);
+}
+
+#[test]
 fn second_copy_is_already_processed_and_has_no_effect() {
     let (mut runtime, transaction, _) = load_vector("transfers");
     runtime.send_transaction(transaction.clone()).unwrap();

@@ -1,7 +1,7 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, FeePayerId, Fingerprint, RefusalReason, Request, Slot};
+use quorate_types::{BuildError, Fingerprint, RefusalReason, Request, Slot, TokenId};
 use smallvec::SmallVec;
 use solana_address::Address;
 use xxhash_rust::xxh3::xxh3_64;
@@ -9,35 +9,39 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::compiler::MessageCompiler;
 use super::compute_budget::cover_frame_cost;
 use super::intent_address::reject_intent_addresses;
+use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
 use crate::build_failure::BuildFailure;
 use crate::builtin::instructions;
-use crate::programs::COMPUTE_BUDGET_PROGRAM;
+use crate::limits::{Policy, PolicyTable, Spending};
 use crate::strategy::call_strategy;
 use crate::{
     Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, SettingsError,
     SlotState, Strategy, StrategyRegistry, TransactionOptions, ValidationError, encode_body,
 };
 
+/// Tells whether an address is the temporary signer of the intent. It is asked only about an unknown signer.
+pub(crate) type TemporarySignerCheck<'a> = &'a dyn Fn(&Address) -> bool;
+
 #[derive(Clone, Debug)]
 pub struct MessageBuilder {
-    fee_payers: Vec<Address>,
-    /// The first pinned slot and the index of each default fee payer, sorted by slot; never empty.
-    default_schedule: Vec<(Slot, usize)>,
+    signers: Signers,
     lifetime_slots: Slot,
     max_blockhash_age: Slot,
-    limits: Limits,
+    policies: PolicyTable,
     registry: StrategyRegistry,
 }
 
-/// The choices that a request body makes without ledger state.
+/// The choices that a request makes without ledger state.
 struct ResolvedBody<'a> {
     strategy: &'a dyn Strategy,
-    /// `None` stands for the default of the pinned slot.
-    fee_payer_index: Option<usize>,
+    options: TransactionOptions,
+    fee_payer: Address,
     /// The limit to write if the executor adds the compute budget.
     compute_unit_limit: u32,
+    policy: &'a Policy,
+    is_temporary_signer: TemporarySignerCheck<'a>,
 }
 
 impl MessageBuilder {
@@ -49,12 +53,7 @@ impl MessageBuilder {
         limits: Limits,
         registry: StrategyRegistry,
     ) -> Result<Self, SettingsError> {
-        if fee_payers.is_empty() {
-            return Err(SettingsError("fee_payers is empty".into()));
-        }
-        if fee_payers.contains(&COMPUTE_BUDGET_PROGRAM) {
-            return Err(SettingsError(format!("fee_payers contains {COMPUTE_BUDGET_PROGRAM}, which is a program")));
-        }
+        let signers = Signers::new(fee_payers)?;
         if max_blockhash_age > BLOCKHASH_HISTORY_SLOTS as Slot {
             let message = format!("max_blockhash_age is {max_blockhash_age}; the maximum is {BLOCKHASH_HISTORY_SLOTS}");
             return Err(SettingsError(message));
@@ -64,68 +63,76 @@ impl MessageBuilder {
                 format!("lifetime_slots is {lifetime_slots}; expected 1 to max_blockhash_age={max_blockhash_age}");
             return Err(SettingsError(message));
         }
-        Ok(Self { fee_payers, default_schedule: vec![(0, 0)], lifetime_slots, max_blockhash_age, limits, registry })
+        Ok(Self { signers, lifetime_slots, max_blockhash_age, policies: PolicyTable::new(limits)?, registry })
     }
 
     /// Makes each entry's address the default fee payer from its pinned slot on. The earliest entry also covers the
     /// slots before it. All executors thereby change the default at the same request, whenever they restart.
-    pub fn with_default_schedule(mut self, mut schedule: Vec<(Slot, Address)>) -> Result<Self, SettingsError> {
-        let create_error = |cause: String| SettingsError(format!("the schedule of default fee payers {cause}"));
-        schedule.sort_unstable();
-        if schedule.is_empty() {
-            return Err(create_error("is empty".into()));
-        }
-        if let Some(pair) = schedule.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            return Err(create_error(format!("has slot {} twice", pair[0].0)));
-        }
-        let resolve_entry = |(slot, address): &(Slot, Address)| match self.find_fee_payer_index(address) {
-            Some(index) => Ok((*slot, index)),
-            None => Err(create_error(format!("names {address}, which is not in fee_payers"))),
-        };
-        self.default_schedule = schedule.iter().map(resolve_entry).collect::<Result<_, _>>()?;
+    pub fn with_default_schedule(mut self, schedule: Vec<(Slot, Address)>) -> Result<Self, SettingsError> {
+        self.signers.set_default_schedule(schedule)?;
+        Ok(self)
+    }
+
+    /// Lets `authorities` sign beside the fee payer.
+    pub fn with_authorities(mut self, authorities: Vec<Address>) -> Result<Self, SettingsError> {
+        self.signers.set_authorities(authorities)?;
         Ok(self)
     }
 
     pub fn get_fee_payer_addresses(&self) -> &[Address] {
-        &self.fee_payers
+        &self.signers.fee_payers
     }
 
-    /// Applies every check that needs no ledger state, and returns the request body.
+    pub(crate) fn get_policy(&self, token: Option<TokenId>) -> &Policy {
+        self.policies.get_policy(token)
+    }
+
+    /// Applies every check that needs no ledger state, token or temporary signer, and returns the request body.
     pub fn validate(&self, action: &Action, options: &TransactionOptions) -> Result<Bytes, ValidationError> {
+        self.validate_request(action, options, None, &|_| false)
+    }
+
+    pub(crate) fn validate_request(
+        &self,
+        action: &Action,
+        options: &TransactionOptions,
+        token: Option<TokenId>,
+        is_temporary_signer: TemporarySignerCheck<'_>,
+    ) -> Result<Bytes, ValidationError> {
         let body = encode_body(action, options)?;
-        let ResolvedBody { fee_payer_index, compute_unit_limit, .. } = self.resolve_body(&BodyView::parse(&body)?)?;
-        let Action::Instructions { instructions, lookup_tables } = action else {
-            let compute_unit_price = options.compute_unit_price.unwrap_or(0);
-            let budget = ComputeBudget { compute_unit_limit, compute_unit_price, precompile_signature_count: 0 };
-            self.limits.check_transaction(&[], &budget)?;
-            return Ok(body);
-        };
         // The pinned slot may be unknown yet. The values that depend on it have a fixed size.
-        let fee_payer = &self.fee_payers[fee_payer_index.unwrap_or_else(|| self.get_default_index(Slot::MAX))];
-        let (compiler, budget) = prepare_message(fee_payer, instructions, options, compute_unit_limit, || 0)?;
-        compiler.check_minimum_size(!lookup_tables.is_empty())?;
-        self.limits.check_transaction(instructions, &budget)?;
+        let resolved = self.resolve_body(&BodyView::parse(&body)?, Slot::MAX, token, is_temporary_signer)?;
+        if let Action::Instructions { instructions, lookup_tables } = action {
+            let (compiler, budget) = self.prepare_message(&resolved, instructions, || 0)?;
+            compiler.check_minimum_size(!lookup_tables.is_empty())?;
+            self.check_limits(&resolved, instructions, &budget, compiler.count_signers())?;
+        } else {
+            let (compute_unit_limit, compute_unit_price) =
+                (resolved.compute_unit_limit, options.compute_unit_price.unwrap_or(0));
+            let budget = ComputeBudget { compute_unit_limit, compute_unit_price, precompile_signature_count: 0 };
+            self.check_limits(&resolved, &[], &budget, 1)?;
+        }
         Ok(body)
     }
 
     /// Builds the message of `request` and checks the limits. Fails with `SlotUnavailable` unless `state` is that of
     /// the pinned slot.
     pub fn build_message(&self, request: &Request, state: &SlotState) -> Result<UnsignedTransaction, BuildError> {
-        self.build_from_state(request, state).map_err(|failure| failure.error)
+        self.build_from_state(request, state, &|_| false).map_err(|failure| failure.error)
     }
 
     pub(crate) fn build_from_state(
         &self,
         request: &Request,
         state: &SlotState,
+        is_temporary_signer: TemporarySignerCheck<'_>,
     ) -> Result<UnsignedTransaction, BuildFailure> {
         if state.get_slot() != request.pinned_slot {
             return Err(BuildError::SlotUnavailable.into());
         }
         let body = BodyView::parse(&request.body)?;
-        let ResolvedBody { strategy, fee_payer_index, compute_unit_limit } = self.resolve_body(&body)?;
-        let fee_payer_index = fee_payer_index.unwrap_or_else(|| self.get_default_index(request.pinned_slot));
-        let fee_payer = self.fee_payers[fee_payer_index];
+        let resolved = self.resolve_body(&body, request.pinned_slot, request.token, is_temporary_signer)?;
+        let ResolvedBody { strategy, fee_payer, .. } = resolved;
 
         // The ledger's own age rule rejects this blockhash after `expiry_slot`.
         let expiry_slot = request.pinned_slot.saturating_add(self.lifetime_slots);
@@ -138,11 +145,8 @@ impl MessageBuilder {
         let pinned = PinnedState::new(state, fee_payer);
         let explain_refusal = |reason| pinned.explain_refusal(strategy, reason);
         let plan = call_strategy(strategy, || strategy.build_plan(body.input, &pinned))?.map_err(explain_refusal)?;
-        let (compiler, budget) =
-            prepare_message(&fee_payer, &plan.instructions, &body.options, compute_unit_limit, || {
-                pinned.read_fee_estimate()
-            })?;
-        self.limits.check_transaction(&plan.instructions, &budget)?;
+        let (compiler, budget) = self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
+        let spending = self.check_limits(&resolved, &plan.instructions, &budget, compiler.count_signers())?;
         let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
         let tables: SmallVec<[_; 2]> = tables.collect::<Result<_, _>>().map_err(explain_refusal)?;
         let compiled = compiler.compile(blockhash, request.key, &tables)?;
@@ -159,38 +163,24 @@ impl MessageBuilder {
             0,
         ];
         let fingerprint = Fingerprint(field_hashes.map(|hash| hash as u16));
-        Ok(UnsignedTransaction {
-            bytes: compiled.bytes,
-            fingerprint,
-            fee_payer: FeePayerId::from_address(fee_payer.as_array()),
-            fee_lamports: budget.compute_fee_lamports(1),
-            fee_payer_index,
-            expiry_slot,
-        })
+        Ok(UnsignedTransaction { bytes: compiled.bytes, fingerprint, spending, expiry_slot })
     }
 
-    fn find_fee_payer_index(&self, address: &Address) -> Option<usize> {
-        self.fee_payers.iter().position(|fee_payer| fee_payer == address)
-    }
-
-    fn get_default_index(&self, pinned_slot: Slot) -> usize {
-        let started_count = self.default_schedule.partition_point(|(first_slot, _)| *first_slot <= pinned_slot);
-        self.default_schedule[started_count.saturating_sub(1)].1
-    }
-
-    fn resolve_body(&self, body: &BodyView<'_>) -> Result<ResolvedBody<'_>, ValidationError> {
+    fn resolve_body<'a>(
+        &'a self,
+        body: &BodyView<'_>,
+        pinned_slot: Slot,
+        token: Option<TokenId>,
+        is_temporary_signer: TemporarySignerCheck<'a>,
+    ) -> Result<ResolvedBody<'a>, ValidationError> {
         let strategy = self.registry.find_strategy(body.strategy_name, body.strategy_version)?;
         reject_intent_addresses(body.input.addresses)?;
         call_strategy(strategy, || strategy.validate_input(body.input))?
             .map_err(ValidationError::from_invalid_action)?;
-        let fee_payer_index = match &body.options.fee_payer {
-            Some(address) => Some(self.find_fee_payer_index(address).ok_or_else(|| {
-                let message = format!("fee_payer is {address}; the configured fee payers are {:?}", self.fee_payers);
-                ValidationError::new(RefusalReason::UnknownSigner, message)
-            })?),
-            // The compiler rejects a signer that is not configured, and names its position.
+        let named_fee_payer = match body.options.fee_payer {
+            Some(address) => self.signers.check_fee_payer(&address).map(|()| Some(address))?,
             None if body.strategy_name == instructions::NAME => {
-                instructions::iter_signers(body.input).find_map(|signer| self.find_fee_payer_index(signer))
+                instructions::iter_signers(body.input).find(|signer| self.signers.fee_payers.contains(signer)).copied()
             }
             None => None,
         };
@@ -202,34 +192,72 @@ impl MessageBuilder {
             let message = format!("compute_unit_limit is {compute_unit_limit}; expected 1 to {MAX_COMPUTE_UNIT_LIMIT}");
             return Err(ValidationError::from_invalid_action(message));
         }
-        Ok(ResolvedBody { strategy, fee_payer_index, compute_unit_limit: cover_frame_cost(compute_unit_limit) })
+        Ok(ResolvedBody {
+            strategy,
+            options: body.options,
+            fee_payer: named_fee_payer.unwrap_or_else(|| self.signers.get_default_fee_payer(pinned_slot)),
+            compute_unit_limit: cover_frame_cost(compute_unit_limit),
+            policy: self.get_policy(token),
+            is_temporary_signer,
+        })
+    }
+
+    /// Collects the keys of `instructions`, checks their signers, adds the compute budget where no program can observe
+    /// it, and returns the budget that the ledger will apply.
+    fn prepare_message<'a>(
+        &self,
+        resolved: &'a ResolvedBody<'_>,
+        instructions: &'a [Instruction],
+        read_fee_estimate: impl FnOnce() -> u64,
+    ) -> Result<(MessageCompiler<'a>, ComputeBudget), ValidationError> {
+        let mut compiler = MessageCompiler::new(&resolved.fee_payer, instructions)?;
+        for signer in compiler.iter_other_signers() {
+            if self.signers.authorities.contains(signer) {
+                resolved.policy.check_authority(signer)?;
+            } else if !(resolved.is_temporary_signer)(signer) {
+                return Err(create_signer_error(instructions, signer, &resolved.fee_payer));
+            }
+        }
+        let entries = instructions.iter().map(|entry| (&entry.program_id, entry.accounts.len(), &entry.data[..]));
+        let (mut budget, options) = (ComputeBudget::from_instructions(entries)?, &resolved.options);
+        if let Some(address) = compiler.find_fixing_address() {
+            let limit = options.compute_unit_limit.map(|limit| ("compute_unit_limit", limit.into()));
+            if let Some((name, value)) = limit.or(options.compute_unit_price.map(|price| ("compute_unit_price", price)))
+            {
+                return Err(ValidationError::from_invalid_action(format!(
+                    "{name} is {value}, but the instructions use {address}, so they go out unchanged; \
+                     set the value with a compute-budget instruction in the list instead"
+                )));
+            }
+        } else {
+            budget.compute_unit_limit = resolved.compute_unit_limit;
+            budget.compute_unit_price = options.compute_unit_price.unwrap_or_else(read_fee_estimate);
+            compiler.add_compute_budget(budget)?;
+        }
+        Ok((compiler, budget))
+    }
+
+    fn check_limits(
+        &self,
+        resolved: &ResolvedBody<'_>,
+        instructions: &[Instruction],
+        budget: &ComputeBudget,
+        signer_count: usize,
+    ) -> Result<Spending, ValidationError> {
+        resolved.policy.check_transaction(instructions, budget, signer_count, &|key| self.signers.is_own_key(key))
     }
 }
 
-/// Collects the keys of `instructions`, adds the compute budget where no program can observe it, and returns the
-/// budget that the ledger will apply.
-fn prepare_message<'a>(
-    fee_payer: &'a Address,
-    instructions: &'a [Instruction],
-    options: &TransactionOptions,
-    compute_unit_limit: u32,
-    read_fee_estimate: impl FnOnce() -> u64,
-) -> Result<(MessageCompiler<'a>, ComputeBudget), ValidationError> {
-    let mut compiler = MessageCompiler::new(fee_payer, instructions)?;
-    let entries = instructions.iter().map(|entry| (&entry.program_id, entry.accounts.len(), &entry.data[..]));
-    let mut budget = ComputeBudget::from_instructions(entries)?;
-    if let Some(address) = compiler.find_fixing_address() {
-        let limit = options.compute_unit_limit.map(|limit| ("compute_unit_limit", limit.into()));
-        if let Some((name, value)) = limit.or(options.compute_unit_price.map(|price| ("compute_unit_price", price))) {
-            return Err(ValidationError::from_invalid_action(format!(
-                "{name} is {value}, but the instructions use {address}, so they go out unchanged; \
-                 set the value with a compute-budget instruction in the list instead"
-            )));
-        }
-    } else {
-        budget.compute_unit_limit = compute_unit_limit;
-        budget.compute_unit_price = options.compute_unit_price.unwrap_or_else(read_fee_estimate);
-        compiler.add_compute_budget(budget)?;
-    }
-    Ok((compiler, budget))
+#[cold]
+fn create_signer_error(instructions: &[Instruction], signer: &Address, fee_payer: &Address) -> ValidationError {
+    let find_field = |(index, instruction): (usize, &Instruction)| {
+        let account_index = instruction.accounts.iter().position(|meta| meta.is_signer && meta.pubkey == *signer)?;
+        Some(format!("instructions[{index}].accounts[{account_index}]"))
+    };
+    let field = instructions.iter().enumerate().find_map(find_field).unwrap_or_default();
+    let message = format!(
+        "{field} needs a signature of {signer}; the signers are the fee payer {fee_payer}, the configured \
+         authorities and the intent's temporary signer"
+    );
+    ValidationError::new(RefusalReason::UnknownSigner, message)
 }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use quorate_types::{IntentKey, RefusalReason};
+use quorate_types::IntentKey;
 use smallvec::SmallVec;
 use solana_address::Address;
 use solana_hash::Hash;
@@ -15,7 +15,7 @@ use solana_instruction::Instruction;
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG};
 use super::intent_address::reject_intent_addresses;
 use super::{
-    ComputeBudget, KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, MESSAGE_OFFSET,
+    ComputeBudget, KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, SIGNATURE_BYTES,
     VERSION_0_PREFIX, encode_intent_address,
 };
 use crate::ValidationError;
@@ -26,7 +26,7 @@ use crate::wire::{write_prefixed_bytes, write_varint};
 const BUDGET_INSTRUCTION_COUNT: usize = 2;
 const FEE_PAYER_INDEX: u8 = 0;
 
-/// A transaction with a zero signature, and the positions of the parts that a fingerprint covers.
+/// A transaction with zero signatures, and the positions of the parts that a fingerprint covers.
 pub(super) struct CompiledTransaction {
     pub bytes: Vec<u8>,
     pub account_keys: Range<usize>,
@@ -39,8 +39,9 @@ type KeyIndexes = SmallVec<[u8; MAX_ACCOUNT_COUNT]>;
 pub(super) struct MessageCompiler<'a> {
     instructions: &'a [Instruction],
     keys: KeySet<'a>,
+    signer_mask: u64,
     writable_mask: u64,
-    /// The signer and the invoked programs, which cannot come from a lookup table.
+    /// The signers and the invoked programs, which cannot come from a lookup table.
     static_mask: u64,
     /// The key index of each instruction's program and accounts, in order.
     references: SmallVec<[u8; 256]>,
@@ -56,14 +57,14 @@ struct TableLookup {
 }
 
 impl<'a> MessageCompiler<'a> {
-    /// Collects the keys. Fails if there are too many keys or instructions, or a signer other than the fee payer.
+    /// Collects the keys. Fails if there are too many keys or instructions.
     pub fn new(fee_payer: &'a Address, instructions: &'a [Instruction]) -> Result<Self, ValidationError> {
         if instructions.is_empty() {
             return Err(ValidationError::from_invalid_action("instructions is empty"));
         }
         ValidationError::check_size("the length of instructions", instructions.len(), MAX_INSTRUCTION_COUNT)?;
         let (mut keys, mut references) = (KeySet::new(), SmallVec::new());
-        let (mut writable_mask, mut static_mask) = (1 << FEE_PAYER_INDEX, 1 << FEE_PAYER_INDEX);
+        let [mut signer_mask, mut writable_mask, mut static_mask] = [1 << FEE_PAYER_INDEX; 3];
         keys.insert(fee_payer)?;
         for (instruction_index, instruction) in instructions.iter().enumerate() {
             let program_index = keys.insert(&instruction.program_id)?;
@@ -73,22 +74,30 @@ impl<'a> MessageCompiler<'a> {
             }
             static_mask |= 1 << program_index;
             references.push(program_index);
-            for (account_index, account) in instruction.accounts.iter().enumerate() {
+            for account in &instruction.accounts {
                 let key_index = keys.insert(&account.pubkey)?;
-                if account.is_signer && key_index != FEE_PAYER_INDEX {
-                    let message = format!(
-                        "instructions[{instruction_index}].accounts[{account_index}] needs a signature of {}; \
-                         the only signer is the fee payer {fee_payer}",
-                        account.pubkey
-                    );
-                    return Err(ValidationError::new(RefusalReason::UnknownSigner, message));
-                }
+                signer_mask |= u64::from(account.is_signer) << key_index;
                 writable_mask |= u64::from(account.is_writable) << key_index;
                 references.push(key_index);
             }
         }
         reject_intent_addresses(keys.get_keys().iter().copied())?;
-        Ok(Self { instructions, keys, writable_mask, static_mask, references, added_budget: None })
+        static_mask |= signer_mask;
+        Ok(Self { instructions, keys, signer_mask, writable_mask, static_mask, references, added_budget: None })
+    }
+
+    /// Returns the signers besides the fee payer.
+    pub fn iter_other_signers(&self) -> impl Iterator<Item = &'a Address> {
+        let mut mask = self.signer_mask & !(1 << FEE_PAYER_INDEX);
+        std::iter::from_fn(move || {
+            let key = self.keys.get_keys().get(mask.trailing_zeros() as usize)?;
+            mask &= mask - 1;
+            Some(*key)
+        })
+    }
+
+    pub fn count_signers(&self) -> usize {
+        self.signer_mask.count_ones() as usize
     }
 
     /// Returns the address because of which the list must go out unchanged: it sets its own compute budget, or a
@@ -151,18 +160,21 @@ impl<'a> MessageCompiler<'a> {
         });
 
         let mut bytes = Vec::with_capacity(MAX_TRANSACTION_BYTES);
-        bytes.push(1);
-        bytes.resize(MESSAGE_OFFSET, 0);
+        let signer_count = self.count_signers();
+        let message_offset = 1 + signer_count * SIGNATURE_BYTES;
+        bytes.push(signer_count as u8);
+        bytes.resize(message_offset, 0);
         if !tables.is_empty() {
             bytes.push(VERSION_0_PREFIX);
         }
-        let readonly_count = static_keys.iter().filter(|index| !self.is_writable(**index)).count();
-        bytes.extend([1, 0, readonly_count as u8 + 1, static_count]);
+        let count_readonly = |keys: &[u8]| keys.iter().filter(|index| !self.is_writable(**index)).count() as u8;
+        let (signers, other_keys) = static_keys.split_at(signer_count);
+        bytes.extend([signer_count as u8, count_readonly(signers), count_readonly(other_keys) + 1, static_count]);
         for key_index in &static_keys {
             bytes.extend_from_slice(keys[usize::from(*key_index)].as_array());
         }
         bytes.extend_from_slice(encode_intent_address(intent_key).as_array());
-        let account_keys = MESSAGE_OFFSET..bytes.len();
+        let account_keys = message_offset..bytes.len();
         bytes.extend_from_slice(blockhash.as_ref());
 
         let instructions_offset = bytes.len();
@@ -187,16 +199,17 @@ impl<'a> MessageCompiler<'a> {
         self.writable_mask >> key_index & 1 == 1
     }
 
-    /// Returns the key indexes in message order: the fee payer, the writable keys, the read-only keys, each class
-    /// sorted by raw bytes.
+    /// Returns the key indexes in message order: the fee payer, then the signers and then the other keys, each with
+    /// the writable ones first. Each of these four classes is sorted by raw bytes.
     fn sort_keys(&self) -> KeyIndexes {
         let keys = self.keys.get_keys();
-        // One integer per key holds its class (1 bit), its first 55 bits and its index (8 bits).
+        // One integer per key holds its class (2 bits), its first 54 bits and its index (8 bits).
         let mut ranks = [0u64; MAX_ACCOUNT_COUNT];
         let ranks = &mut ranks[..keys.len()];
         for (index, (rank, key)) in ranks.iter_mut().zip(keys).enumerate().skip(1) {
             let prefix = u64::from_be_bytes(key.as_array().as_chunks().0[0]);
-            *rank = u64::from(!self.is_writable(index as u8)) << 63 | prefix >> 9 << 8 | index as u64;
+            let class = (!self.signer_mask >> index & 1) << 1 | !self.writable_mask >> index & 1;
+            *rank = class << 62 | prefix >> 10 << 8 | index as u64;
         }
         ranks[1..].sort_unstable();
         for tied_ranks in ranks[1..].chunk_by_mut(|left, right| left >> 8 == right >> 8) {

@@ -6,6 +6,7 @@ pub(crate) mod compute_budget;
 mod intent_address;
 mod key_set;
 mod parser;
+mod signers;
 mod unsigned_transaction;
 
 pub use builder::MessageBuilder;
@@ -23,5 +24,4 @@ pub const MAX_INSTRUCTION_COUNT: usize = 64;
 
 /// The first byte of a version 0 message. The first byte of a legacy message is below it.
 const VERSION_0_PREFIX: u8 = 0x80;
-/// The signature count and one signature precede the message.
-const MESSAGE_OFFSET: usize = 65;
+const SIGNATURE_BYTES: usize = 64;

@@ -1,36 +1,50 @@
-//! A built message that awaits its signature.
+//! A built message that awaits its signatures.
 
 use quorate_types::{BuiltTransaction, Digest, FeePayerId, Fingerprint, Signature, Slot};
+use solana_address::Address;
 
-use super::MESSAGE_OFFSET;
+use super::{SIGNATURE_BYTES, VERSION_0_PREFIX};
+use crate::limits::Spending;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnsignedTransaction {
-    /// The transaction with a zero signature.
+    /// The transaction with zero signatures. Its first byte counts them.
     pub(super) bytes: Vec<u8>,
     pub(super) fingerprint: Fingerprint,
-    pub(super) fee_payer: FeePayerId,
-    pub(super) fee_lamports: u64,
-    /// The signer's index among the configured fee payers.
-    pub fee_payer_index: usize,
+    pub(crate) spending: Spending,
     /// The last slot in which the ledger accepts the transaction.
     pub expiry_slot: Slot,
 }
 
 impl UnsignedTransaction {
-    /// Returns the bytes that the fee payer signs.
+    /// Returns the bytes that each signer signs.
     pub fn get_message(&self) -> &[u8] {
-        &self.bytes[MESSAGE_OFFSET..]
+        &self.bytes[1 + usize::from(self.bytes[0]) * SIGNATURE_BYTES..]
     }
 
-    /// Completes the transaction without verifying `signature`. A checker passes the signature that landed, and
-    /// compares digests.
+    /// Returns the fee payer and then the other signers, in the order of their signatures.
+    pub fn get_signers(&self) -> &[Address] {
+        let message = self.get_message();
+        let keys = &message[usize::from(message[0] == VERSION_0_PREFIX) + 4..];
+        bytemuck::cast_slice(&keys[..usize::from(self.bytes[0]) * size_of::<Address>()])
+    }
+
+    /// Completes a transaction that only the fee payer signs, without verifying `signature`. A checker passes the
+    /// signature that landed, and compares digests.
     pub fn attach_signature(self, signature: Signature) -> BuiltTransaction {
-        let Self { mut bytes, mut fingerprint, expiry_slot, fee_payer, fee_lamports, .. } = self;
-        bytes[1..MESSAGE_OFFSET].copy_from_slice(&signature.0);
+        self.attach_signatures(&[signature])
+    }
+
+    pub(crate) fn attach_signatures(self, signatures: &[Signature]) -> BuiltTransaction {
+        assert_eq!(signatures.len(), self.get_signers().len(), "expected one signature per signer");
+        let fee_payer = FeePayerId::from_address(self.get_signers()[0].as_array());
+        let Self { mut bytes, mut fingerprint, expiry_slot, spending: Spending { fee_lamports, .. } } = self;
         let [.., signature_field] = &mut fingerprint.0;
-        *signature_field = u16::from_le_bytes([signature.0[0], signature.0[1]]);
-        let digest = Digest::from_transaction(&bytes);
+        for (field, signature) in bytes[1..].as_chunks_mut().0.iter_mut().zip(signatures) {
+            *field = signature.0;
+            *signature_field ^= u16::from_le_bytes([signature.0[0], signature.0[1]]);
+        }
+        let (digest, signature) = (Digest::from_transaction(&bytes), signatures[0]);
         BuiltTransaction { bytes: bytes.into(), signature, digest, expiry_slot, fingerprint, fee_payer, fee_lamports }
     }
 }

@@ -37,13 +37,13 @@ fn compile_with_solana(instructions: &[Instruction], tables: &[AddressLookupTabl
     message.serialize()
 }
 
-/// Generates the keys that the executor adds to every message.
+/// Generates the keys that the executor adds or signs with.
 fn generate_frame_account() -> impl Strategy<Value = AccountMeta> + Clone {
-    let fee_payer = get_fee_payer_address(0);
-    (prop::sample::select(vec![fee_payer, COMPUTE_BUDGET_PROGRAM]), any::<[bool; 2]>()).prop_map(
-        move |(pubkey, [is_signer, is_writable])| AccountMeta {
+    let keys = (0..4).map(get_authority_address).chain([get_fee_payer_address(0), COMPUTE_BUDGET_PROGRAM]);
+    (prop::sample::select(keys.collect::<Vec<_>>()), any::<[bool; 2]>()).prop_map(
+        |(pubkey, [is_signer, is_writable])| AccountMeta {
             pubkey,
-            is_signer: is_signer && pubkey == fee_payer,
+            is_signer: is_signer && pubkey != COMPUTE_BUDGET_PROGRAM,
             is_writable,
         },
     )
@@ -60,7 +60,7 @@ proptest! {
     #[test]
     fn message_equals_solana_message(
         mut instructions in generate_instructions(),
-        frame_accounts in vec(generate_frame_account(), 0..3),
+        frame_accounts in vec(generate_frame_account(), 0..6),
         table_entries in vec(generate_table(), 0..4),
     ) {
         instructions[0].accounts.extend(frame_accounts);
@@ -78,7 +78,8 @@ proptest! {
         let actual = builder.build_message(&create_request(&action, &options), create_window(&accounts).get_newest_state());
         let validation = builder.validate(&action, &options);
 
-        if 65 + expected.len() <= MAX_TRANSACTION_BYTES {
+        let signer_count = usize::from(expected[usize::from(!tables.is_empty())]);
+        if 1 + 64 * signer_count + expected.len() <= MAX_TRANSACTION_BYTES {
             prop_assert_eq!(actual?.get_message().to_vec(), expected);
             prop_assert!(validation.is_ok());
         } else {

@@ -20,7 +20,7 @@ fn signature_matches_the_first_test_vector_of_rfc_8032() {
 #[test]
 fn debug_output_holds_no_key_material() {
     let fee_payer = FeePayer::from_seed([231; 32]);
-    assert_eq!(format!("{fee_payer:?}"), format!("FeePayer {{ address: {}, .. }}", fee_payer.get_address()));
+    assert_eq!(format!("{fee_payer:?}"), format!("SigningKey {{ address: {}, .. }}", fee_payer.get_address()));
 }
 
 /// Returns the fee payer of `action` at `SLOT` when the default changes from the first to the second at `change_slot`.

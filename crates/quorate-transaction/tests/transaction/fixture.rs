@@ -6,17 +6,20 @@ use proptest::test_runner::{Config, RngSeed};
 use quorate_transaction::builtin::{
     ASSET_REGISTRY, Asset, AssetRegistry, Balance, Balances, OraclePrice, Portfolio, Position,
 };
-use quorate_transaction::programs::{LOOKUP_TABLE_PROGRAM, build_transfer_instruction};
-use quorate_transaction::{
-    Account, AccountMeta, Action, Address, FeePayer, Hash, Instruction, Limits, RefusalReason, SlotWindow, Snapshot,
-    StrategyRegistry, TargetWeight, TransactionBuilder, TransactionOptions, encode_body, encode_lookup_table,
-    parse_transaction,
+use quorate_transaction::programs::{
+    ASSOCIATED_TOKEN_PROGRAM, LOOKUP_TABLE_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM, build_transfer_instruction,
 };
-use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request, RequestFlags, Slot};
+use quorate_transaction::{
+    Account, AccountMeta, Action, Address, ErrorClass, FeePayer, Hash, Instruction, Limits, RefusalReason,
+    SignerSecret, SigningKey, SlotWindow, Snapshot, StrategyRegistry, TargetWeight, TransactionBuilder,
+    TransactionOptions, encode_body, encode_lookup_table, parse_transaction,
+};
+use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request, RequestFlags, Slot, TokenId};
 
 pub const SLOT: Slot = 1_000;
 pub const FEE_ESTIMATE: u64 = 1_234;
 pub const INTENT_ID: &str = "liquidate/alice/7";
+pub const SIGNER_SECRET: [u8; 32] = [0x5e; 32];
 pub const POSITION: Address = Address::new_from_array([0xb0; 32]);
 pub const PORTFOLIO: Address = Address::new_from_array([0xb1; 32]);
 pub const OWNER: Address = Address::new_from_array([0xb2; 32]);
@@ -103,8 +106,42 @@ pub fn get_fee_payer_address(index: usize) -> Address {
     get_fee_payers()[index].get_address()
 }
 
+pub fn get_authorities() -> Vec<SigningKey> {
+    (3..7).map(|byte| SigningKey::from_seed([byte; 32])).collect()
+}
+
+pub fn get_authority_address(index: usize) -> Address {
+    get_authorities()[index].get_address()
+}
+
+pub fn get_temporary_signer() -> Address {
+    SignerSecret::from_bytes(&SIGNER_SECRET).derive_key(IntentKey::from_intent_id(INTENT_ID)).get_address()
+}
+
+/// Returns the default limits with the token programs allowed.
+pub fn create_token_limits() -> Limits {
+    let mut limits = Limits::default();
+    limits.allowed_programs.extend([TOKEN_PROGRAM, TOKEN_2022_PROGRAM, ASSOCIATED_TOKEN_PROGRAM]);
+    limits
+}
+
 pub fn create_builder(limits: Limits) -> TransactionBuilder {
-    TransactionBuilder::new(get_fee_payers(), 8, 150, limits, StrategyRegistry::new()).unwrap()
+    let builder = TransactionBuilder::new(get_fee_payers(), 8, 150, limits, StrategyRegistry::new()).unwrap();
+    builder
+        .with_authorities(get_authorities())
+        .unwrap()
+        .with_signer_secret(Some(SignerSecret::from_bytes(&SIGNER_SECRET)))
+}
+
+/// Returns the limit that `action` violates with the token `token_name`, which the ingress and a build must agree on.
+pub fn find_token_violation(builder: &TransactionBuilder, action: &Action, token_name: &str) -> Option<RefusalReason> {
+    let (options, token) = (TransactionOptions::default(), TokenId::from_name(token_name));
+    let error = builder.validate_request(action, &options, INTENT_ID, token).err();
+    assert!(error.as_ref().is_none_or(|error| error.class == ErrorClass::Forbidden), "error={error:?}");
+    let (reason, request) =
+        (error.map(|error| error.reason), Request { token: Some(token), ..create_request(action, &options) });
+    assert_eq!(builder.build(&request, &create_window(&[])).err(), reason.map(BuildError::Refused));
+    reason
 }
 
 pub fn create_request(action: &Action, options: &TransactionOptions) -> Request {

@@ -6,9 +6,10 @@ use std::{env, fs};
 
 use quorate_transaction::builtin::LENDING_PROGRAM;
 use quorate_transaction::programs::{
-    COMPUTE_BUDGET_PROGRAM, INSTRUCTIONS_SYSVAR, MEMO_PROGRAM, SIGNATURE_PROGRAMS, build_transfer_instruction,
+    COMPUTE_BUDGET_PROGRAM, INSTRUCTIONS_SYSVAR, MEMO_PROGRAM, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM, TOKEN_PROGRAM,
+    build_transfer_instruction,
 };
-use quorate_transaction::{AccountMeta, Action, Instruction, Limits, TransactionOptions, parse_transaction};
+use quorate_transaction::{AccountMeta, Action, Address, Instruction, TransactionOptions, parse_transaction};
 use serde_json::{Map, Value, json};
 
 use crate::fixture::*;
@@ -29,7 +30,30 @@ fn create_inspecting_call(index: u8, instruction_count: u8) -> Instruction {
     Instruction { accounts, ..create_instruction(LENDING_PROGRAM, &[index, instruction_count]) }
 }
 
-pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 12] {
+/// Wraps SOL in the temporary signer's account for an authority, which then closes it to itself.
+fn create_wrapping() -> Action {
+    let (account, authority) = (get_temporary_signer(), get_authority_address(0));
+    let native_mint = Address::from_str_const("So11111111111111111111111111111111111111112");
+    let creation_data =
+        [&[0; 4], [5 * MILLION, 165].map(u64::to_le_bytes).as_flattened(), TOKEN_PROGRAM.as_ref()].concat();
+    let (payer, created) = (AccountMeta::new(get_fee_payer_address(0), true), AccountMeta::new(account, true));
+    let calls = [
+        (SYSTEM_PROGRAM, vec![payer, created.clone()], creation_data),
+        (
+            TOKEN_PROGRAM,
+            vec![created.clone(), AccountMeta::new_readonly(native_mint, false)],
+            [&[18], authority.as_ref()].concat(),
+        ),
+        (
+            TOKEN_PROGRAM,
+            vec![created, AccountMeta::new(authority, false), AccountMeta::new_readonly(authority, true)],
+            vec![9],
+        ),
+    ];
+    wrap_instructions(calls.map(|(program_id, accounts, data)| Instruction { program_id, accounts, data }).to_vec())
+}
+
+pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 13] {
     let (defaults, second_payer) = (TransactionOptions::default(), get_fee_payer_address(1));
     let options = TransactionOptions {
         compute_unit_limit: Some(50_000),
@@ -41,6 +65,7 @@ pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 12
     let with_limit = |limit| TransactionOptions { compute_unit_limit: Some(limit), ..defaults };
     let priced_list = vec![create_signature_check(), price, transfer(), create_instruction(MEMO_PROGRAM, b"order 17")];
     [
+        ("wrapped_sol", create_wrapping(), defaults),
         ("inspected_list", wrap_instructions((0..4).map(|index| create_inspecting_call(index, 4)).collect()), defaults),
         ("precompile", wrap_instructions(vec![create_signature_check(), transfer()]), defaults),
         ("own_price", wrap_instructions(priced_list), defaults),
@@ -58,7 +83,7 @@ pub fn list_golden_requests() -> [(&'static str, Action, TransactionOptions); 12
 
 #[test]
 fn bodies_and_transactions_match_golden_vectors() {
-    let (builder, window) = (create_builder(Limits::default()), create_window(&[]));
+    let (builder, window) = (create_builder(create_token_limits()), create_window(&[]));
     let mut vectors = Map::new();
     for (name, action, options) in list_golden_requests() {
         let request = create_request(&action, &options);

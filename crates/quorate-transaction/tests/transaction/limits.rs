@@ -2,9 +2,7 @@
 
 use quorate_transaction::RefusalReason::{FeeLimitExceeded, ProgramNotAllowed, TransferLimitExceeded};
 use quorate_transaction::builtin::LENDING_PROGRAM;
-use quorate_transaction::programs::{
-    COMPUTE_BUDGET_PROGRAM, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM, build_transfer_instruction,
-};
+use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, SIGNATURE_PROGRAMS, build_transfer_instruction};
 use quorate_transaction::{Action, Address, ErrorClass, Limits, RefusalReason, TransactionOptions};
 use quorate_types::BuildError;
 
@@ -79,16 +77,6 @@ fn transfer_limit_applies_to_the_sum() {
 }
 
 #[test]
-fn system_instructions_other_than_transfer_are_forbidden() {
-    for (tag, length) in (0..14u32).flat_map(|tag| [4, 12, 13, 52].map(|length| (tag, length))) {
-        let mut data = tag.to_le_bytes().to_vec();
-        data.resize(length, 0);
-        let expected = ((tag, length) != (2, 12)).then_some(ProgramNotAllowed);
-        assert_eq!(find_violation(&create_call(SYSTEM_PROGRAM, &data), 0), expected, "tag={tag}, length={length}");
-    }
-}
-
-#[test]
 fn allowed_programs_apply_to_bots_and_strategies() {
     assert_eq!(find_violation(&create_call(OWNER, &[]), 0), Some(ProgramNotAllowed));
     let builder = create_builder(Limits { allowed_programs: vec![LENDING_PROGRAM], ..Limits::default() });
@@ -98,11 +86,32 @@ fn allowed_programs_apply_to_bots_and_strategies() {
 
 #[test]
 fn limits_round_trip_through_toml_and_errors_name_the_input() {
-    assert_eq!(toml::from_str::<Limits>(&toml::to_string(&Limits::default()).unwrap()).unwrap(), Limits::default());
-    for (text, expected) in
-        [("max_fee = 1", "unknown field `max_fee`"), ("allowed_programs = ['0x']", "\"0x\" is not a base58")]
-    {
+    let text = "period_s = 60\nmax_fee_lamports_per_period = 9\n[token.a]\nallowed_authorities = []\n\
+                [token.a.allowed_instructions]\n11111111111111111111111111111111 = ['02000000']";
+    for limits in [Limits::default(), toml::from_str(text).unwrap()] {
+        assert_eq!(toml::from_str::<Limits>(&toml::to_string(&limits).unwrap()).unwrap(), limits);
+    }
+    for (text, expected) in [
+        ("max_fee = 1", "unknown field `max_fee`"),
+        ("allowed_programs = ['0x']", "\"0x\" is not a base58"),
+        ("token.a.period_s = 1", "unknown field `period_s`"),
+        ("allowed_instructions.0x = []", "\"0x\" is not a base58"),
+        ("allowed_instructions.11111111111111111111111111111111 = ['2']", "\"2\" is not the start"),
+    ] {
         let message = toml::from_str::<Limits>(text).unwrap_err().to_string();
         assert!(message.contains(expected), "message={message}");
     }
+}
+
+#[test]
+fn limits_of_a_token_replace_those_of_the_cluster() {
+    let text = format!(
+        "max_transfer_lamports = 4999999\n[token.wide]\nmax_transfer_lamports = 5000000\n\
+         [token.cheap]\nmax_transfer_lamports = 5000000\nmax_fee_lamports = 4999\n\
+         [token.narrow]\nallowed_programs = ['{LENDING_PROGRAM}']"
+    );
+    let (builder, action) =
+        (create_builder(toml::from_str(&text).unwrap()), create_transfers(get_fee_payer_address(0), &[]));
+    let actual = ["wide", "cheap", "narrow", "other"].map(|name| find_token_violation(&builder, &action, name));
+    assert_eq!(actual, [None, Some(FeeLimitExceeded), Some(ProgramNotAllowed), Some(TransferLimitExceeded)]);
 }

@@ -2,6 +2,7 @@
 
 mod body;
 mod compiler;
+mod control;
 mod determinism;
 mod fee_payer;
 mod fixture;
@@ -13,4 +14,6 @@ mod parser;
 mod pinning;
 mod rebalance;
 mod refusals;
+mod signing;
+mod spending;
 mod validation;

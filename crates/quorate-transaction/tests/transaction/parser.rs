@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_transaction::{Limits, MAX_ACCOUNT_COUNT, MessageVersion, ParseError, parse_transaction};
+use quorate_transaction::{MAX_ACCOUNT_COUNT, MessageVersion, ParseError, parse_transaction};
 use solana_message::VersionedMessage;
 use solana_transaction::versioned::VersionedTransaction;
 
@@ -23,7 +23,7 @@ fn parse_with_solana(bytes: &[u8]) -> Option<VersionedTransaction> {
 }
 
 fn generate_mutated_transaction() -> impl Strategy<Value = Vec<u8>> {
-    let (builder, window) = (create_builder(Limits::default()), create_window(&[]));
+    let (builder, window) = (create_builder(create_token_limits()), create_window(&[]));
     let transactions = list_golden_requests()
         .map(|(_, action, options)| builder.build(&create_request(&action, &options), &window).unwrap().bytes.to_vec());
     prop_oneof![19 => prop::sample::select(transactions.to_vec()).prop_flat_map(generate_mutation), 1 => vec(any::<u8>(), 0..300)]

@@ -33,7 +33,7 @@ fn invalid_actions_are_rejected() {
     let cases = [
         (wrap_instructions(vec![]), Invalid, "instructions is empty"),
         (create_transfers(OWNER, &[]), Invalid, "instructions[0].accounts[0] needs a signature of"),
-        (wrap_instructions(two_signers.to_vec()), Invalid, "the only signer is the fee payer"),
+        (wrap_instructions(two_signers.to_vec()), Invalid, "the signers are the fee payer"),
         (Action::Liquidation { version: 2, position: POSITION }, Invalid, "\"liquidation\" version 2 is unknown"),
         (create_custom("absent", 0), Invalid, "\"absent\" version 3 is unknown"),
         (create_custom("rebalance", 0), Invalid, "action.strategy is \"rebalance\""),

@@ -5,6 +5,7 @@ mod monitor;
 mod pinning;
 mod report;
 mod run_directory;
+mod sign_time;
 mod timeline;
 
 pub use report::BenchReport;
@@ -112,7 +113,7 @@ impl Session<'_> {
 pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<BenchReport> {
     let is_cancelled = register_cancellation()?;
     let directory = RunDirectory::create(&options.work_dir, options.keep)?;
-    let (history_path, sign_us) = (directory.get_path().join("load.history"), quorate_transaction::measure_sign_us());
+    let (history_path, sign_us) = (directory.get_path().join("load.history"), sign_time::measure_sign_us());
     let machine_cpus = CpuList::from_thread()?;
     let cluster_options = create_cluster_options(workload, options, directory.get_path(), &machine_cpus)?;
     let (cpu_plan, dropped_submissions_path) =

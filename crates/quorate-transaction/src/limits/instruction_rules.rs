@@ -1,0 +1,157 @@
+//! What the instructions of the System, Token and Token-2022 programs do to the control of accounts and to lamports.
+//!
+//! The rules list what is known to keep control. Any other instruction counts as a handover, so a later addition to
+//! one of these programs is forbidden until an operator names it.
+
+use solana_address::Address;
+use solana_instruction::Instruction;
+
+use crate::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
+use crate::wire::Reader;
+
+const TOKEN_PROGRAMS: [Address; 2] = [TOKEN_PROGRAM, TOKEN_2022_PROGRAM];
+/// The rent-exempt balance of a token account without extensions.
+const TOKEN_ACCOUNT_LAMPORTS: u64 = 2_039_280;
+
+mod system_tag {
+    pub const CREATE_ACCOUNT: u32 = 0;
+    pub const TRANSFER: u32 = 2;
+    pub const CREATE_ACCOUNT_WITH_SEED: u32 = 3;
+    pub const WITHDRAW_NONCE_ACCOUNT: u32 = 5;
+    pub const TRANSFER_WITH_SEED: u32 = 11;
+    pub const CREATE_ACCOUNT_ALLOW_PREFUND: u32 = 13;
+}
+
+mod token_tag {
+    pub const INITIALIZE_ACCOUNT: u8 = 1;
+    pub const CLOSE_ACCOUNT: u8 = 9;
+    pub const INITIALIZE_ACCOUNT_2: u8 = 16;
+    pub const INITIALIZE_ACCOUNT_3: u8 = 18;
+    /// Transfer, Revoke, MintTo, Burn, FreezeAccount, ThawAccount, TransferChecked, MintToChecked, BurnChecked,
+    /// SyncNative, GetAccountDataSize, InitializeImmutableOwner, AmountToUiAmount and UiAmountToAmount.
+    pub const KEEPING_CONTROL: [u8; 14] = [3, 5, 7, 8, 10, 11, 12, 14, 15, 17, 21, 22, 23, 24];
+    /// The transfer fee extension of Token-2022, and its instruction.
+    pub const TRANSFER_CHECKED_WITH_FEE: [u8; 2] = [26, 1];
+}
+
+/// A System instruction that moves lamports.
+struct LamportMove {
+    tag: u32,
+    lamports: u64,
+    /// The program that owns the new account, if the instruction creates one.
+    new_owner: Option<Address>,
+}
+
+/// Like the System program, it ignores bytes after the last field.
+fn parse_lamport_move(data: &[u8]) -> Option<LamportMove> {
+    use system_tag::*;
+    let mut reader = Reader(data);
+    let tag = u32::from_le_bytes(*reader.read_array()?);
+    if tag == CREATE_ACCOUNT_WITH_SEED {
+        let (_base, seed_length) = (reader.read_address()?, reader.read_u64()?);
+        reader.read_bytes(seed_length.try_into().ok()?)?;
+    }
+    let lamports = reader.read_u64()?;
+    let new_owner = match tag {
+        TRANSFER | TRANSFER_WITH_SEED | WITHDRAW_NONCE_ACCOUNT => None,
+        CREATE_ACCOUNT | CREATE_ACCOUNT_WITH_SEED | CREATE_ACCOUNT_ALLOW_PREFUND => {
+            let (_space, owner) = (reader.read_u64()?, reader.read_address()?);
+            Some(owner)
+        }
+        _ => return None,
+    };
+    Some(LamportMove { tag, lamports, new_owner })
+}
+
+fn get_account(instruction: &Instruction, index: usize) -> Option<Address> {
+    instruction.accounts.get(index).map(|account| account.pubkey)
+}
+
+/// Returns the lamports that `instruction` counts as a transfer.
+pub(super) fn count_lamports(instruction: &Instruction, is_own_key: &dyn Fn(&Address) -> bool) -> u64 {
+    if instruction.program_id == SYSTEM_PROGRAM {
+        parse_lamport_move(&instruction.data).map_or(0, |lamport_move| lamport_move.lamports)
+    } else if instruction.program_id == ASSOCIATED_TOKEN_PROGRAM {
+        // The wallet of a new token account can close it and keep the rent.
+        if get_account(instruction, 2).is_some_and(|wallet| is_own_key(&wallet)) { 0 } else { TOKEN_ACCOUNT_LAMPORTS }
+    } else {
+        0
+    }
+}
+
+/// Returns how `instruction` can give the control of an account to a key or program other than the cluster's own.
+pub(super) fn find_handover(
+    instruction: &Instruction,
+    later_instructions: &[Instruction],
+    allowed_programs: &[Address],
+    is_own_key: &dyn Fn(&Address) -> bool,
+) -> Option<String> {
+    if instruction.program_id == SYSTEM_PROGRAM {
+        find_system_handover(instruction, later_instructions, allowed_programs, is_own_key)
+    } else if TOKEN_PROGRAMS.contains(&instruction.program_id) {
+        find_token_handover(instruction, is_own_key)
+    } else {
+        None
+    }
+}
+
+fn find_system_handover(
+    instruction: &Instruction,
+    later_instructions: &[Instruction],
+    allowed_programs: &[Address],
+    is_own_key: &dyn Fn(&Address) -> bool,
+) -> Option<String> {
+    use system_tag::*;
+    let (owner, account) = match (parse_lamport_move(&instruction.data), get_account(instruction, 1)) {
+        (Some(LamportMove { tag: TRANSFER | TRANSFER_WITH_SEED, .. }), _) => return None,
+        (
+            Some(LamportMove { tag: CREATE_ACCOUNT | CREATE_ACCOUNT_WITH_SEED, new_owner: Some(owner), .. }),
+            Some(account),
+        ) => (owner, account),
+        _ => return Some(describe_instruction(&instruction.data, 4)),
+    };
+    // An authority without lamports is an account that does not exist yet, and it signs whatever names it.
+    if is_own_key(&account) {
+        return Some(format!("it assigns the configured key {account} to the program {owner}"));
+    }
+    if !allowed_programs.contains(&owner) {
+        return Some(format!("it creates {account} for the program {owner}, which is not in allowed_programs"));
+    }
+    // Anybody can initialize a token account. The check of that instruction covers the authority that it sets.
+    let is_initialization = |later: &Instruction| {
+        later.program_id == owner && get_account(later, 0) == Some(account) && find_initial_authority(later).is_some()
+    };
+    if TOKEN_PROGRAMS.contains(&owner) && !later_instructions.iter().any(is_initialization) {
+        return Some(format!("it creates the token account {account}, which no later instruction initializes"));
+    }
+    None
+}
+
+fn find_token_handover(instruction: &Instruction, is_own_key: &dyn Fn(&Address) -> bool) -> Option<String> {
+    use token_tag::*;
+    let check_key = |role: &str, key: Address| {
+        (!is_own_key(&key)).then(|| format!("{role} is {key}, which is no configured fee payer or authority"))
+    };
+    match (&instruction.data[..], find_initial_authority(instruction), get_account(instruction, 1)) {
+        (_, Some(authority), _) => check_key("the new account's authority", authority),
+        ([CLOSE_ACCOUNT, ..], _, Some(recipient)) => check_key("the recipient of the closed account", recipient),
+        ([tag, ..], ..) if KEEPING_CONTROL.contains(tag) => None,
+        (data, ..) if data.starts_with(&TRANSFER_CHECKED_WITH_FEE) => None,
+        (data, ..) => Some(describe_instruction(data, 1)),
+    }
+}
+
+/// Returns the authority, if `instruction` initializes a token account.
+fn find_initial_authority(instruction: &Instruction) -> Option<Address> {
+    use token_tag::*;
+    match &instruction.data[..] {
+        [INITIALIZE_ACCOUNT, ..] => get_account(instruction, 2),
+        [INITIALIZE_ACCOUNT_2 | INITIALIZE_ACCOUNT_3, arguments @ ..] => Reader(arguments).read_address(),
+        _ => None,
+    }
+}
+
+fn describe_instruction(data: &[u8], tag_length: usize) -> String {
+    let tag = hex::encode(&data[..data.len().min(tag_length)]);
+    format!("its instruction {tag:?} is malformed or can hand over the control of an account")
+}

@@ -1,0 +1,163 @@
+//! Instructions that hand over the control of an account are forbidden, and the lamports of new accounts count.
+
+use quorate_transaction::RefusalReason::{ProgramNotAllowed, TransferLimitExceeded};
+use quorate_transaction::builtin::LENDING_PROGRAM;
+use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
+use quorate_transaction::{AccountMeta, Address, DataPrefix, Instruction, Limits, RefusalReason, TokenLimits};
+
+use crate::fixture::*;
+
+const ACCOUNT: Address = Address::new_from_array([0xc1; 32]);
+const MINT: Address = Address::new_from_array([0xc2; 32]);
+const STRANGER: Address = Address::new_from_array([0xc3; 32]);
+const MAX_LAMPORTS: u64 = 3 * MILLION;
+
+fn create_call(program: Address, accounts: &[Address], data: &[&[u8]]) -> Instruction {
+    let accounts = accounts.iter().map(|address| AccountMeta::new(*address, false)).collect();
+    Instruction { accounts, ..create_instruction(program, &data.concat()) }
+}
+
+fn create_account(account: Address, lamports: u64, owner: Address) -> Instruction {
+    let data: [&[u8]; 4] = [&[0; 4], &lamports.to_le_bytes(), &165u64.to_le_bytes(), owner.as_ref()];
+    create_call(SYSTEM_PROGRAM, &[get_fee_payer_address(0), account], &data)
+}
+
+fn create_account_with_seed(lamports: u64, owner: Address) -> Instruction {
+    let (base, numbers) = (get_fee_payer_address(0), [lamports, 165].map(u64::to_le_bytes));
+    let data: [&[u8]; 6] =
+        [&[3, 0, 0, 0], base.as_ref(), &4u64.to_le_bytes(), b"wsol", numbers.as_flattened(), owner.as_ref()];
+    create_call(SYSTEM_PROGRAM, &[base, ACCOUNT], &data)
+}
+
+/// Returns the three instructions that initialize `account`.
+fn list_initializations(program: Address, account: Address, authority: Address) -> [Instruction; 3] {
+    [
+        create_call(program, &[account, MINT, authority], &[&[1]]),
+        create_call(program, &[account, MINT], &[&[16], authority.as_ref()]),
+        create_call(program, &[account, MINT], &[&[18], authority.as_ref(), b"trailing bytes"]),
+    ]
+}
+
+fn find_violation_with(limits: Limits, instructions: &[Instruction]) -> Option<RefusalReason> {
+    let builder = create_builder(Limits { max_transfer_lamports: MAX_LAMPORTS, ..limits });
+    find_token_violation(&builder, &wrap_instructions(instructions.to_vec()), "bot")
+}
+
+fn find_violation(instructions: &[Instruction]) -> Option<RefusalReason> {
+    find_violation_with(create_token_limits(), instructions)
+}
+
+#[test]
+fn only_token_instructions_that_keep_control_are_allowed() {
+    let allowed_tags = [3, 5, 7, 8, 10, 11, 12, 14, 15, 17, 21, 22, 23, 24];
+    for (program, tag) in
+        [TOKEN_PROGRAM, TOKEN_2022_PROGRAM].into_iter().flat_map(|id| (0..=255).map(move |tag| (id, tag)))
+    {
+        let call = create_call(program, &[ACCOUNT, STRANGER, STRANGER], &[&[tag], STRANGER.as_ref()]);
+        assert_eq!(find_violation(&[call]), (!allowed_tags.contains(&tag)).then_some(ProgramNotAllowed), "tag={tag}");
+    }
+    assert_eq!(find_violation(&[create_call(TOKEN_2022_PROGRAM, &[], &[&[26, 1]])]), None);
+    assert_eq!(find_violation(&[create_call(TOKEN_PROGRAM, &[], &[])]), Some(ProgramNotAllowed));
+}
+
+#[test]
+fn only_system_transfers_are_allowed_without_a_new_account() {
+    for (tag, length) in (0..16u32).flat_map(|tag| [4, 11, 12, 13, 100].map(|length| (tag, length))) {
+        let mut data = tag.to_le_bytes().to_vec();
+        data.resize(length, 0);
+        let expected = (![2, 11].contains(&tag) || length < 12).then_some(ProgramNotAllowed);
+        let call = create_call(SYSTEM_PROGRAM, &[ACCOUNT, get_authority_address(0)], &[&data]);
+        assert_eq!(find_violation(&[call]), expected, "tag={tag}, length={length}");
+    }
+}
+
+#[test]
+fn account_closes_only_to_a_configured_key() {
+    for (recipient, expected) in [
+        (get_fee_payer_address(1), None),
+        (get_authority_address(0), None),
+        (get_temporary_signer(), Some(ProgramNotAllowed)),
+        (STRANGER, Some(ProgramNotAllowed)),
+    ] {
+        let close = create_call(TOKEN_PROGRAM, &[ACCOUNT, recipient, get_authority_address(0)], &[&[9]]);
+        assert_eq!(find_violation(&[close]), expected, "recipient={recipient}");
+    }
+}
+
+#[test]
+fn new_token_account_needs_an_own_authority_and_its_lamports_count() {
+    let (authority, program) = (get_authority_address(0), TOKEN_PROGRAM);
+    for create in [create_account_with_seed, |lamports, owner| create_account(ACCOUNT, lamports, owner)] {
+        for index in 0..3 {
+            let initialize =
+                |program, account, authority| list_initializations(program, account, authority)[index].clone();
+            let (creation, own) = (create(MAX_LAMPORTS, program), initialize(program, ACCOUNT, authority));
+            let cases = [
+                (vec![creation.clone(), own.clone()], None),
+                (vec![create(MAX_LAMPORTS + 1, program), own.clone()], Some(TransferLimitExceeded)),
+                (vec![creation.clone()], Some(ProgramNotAllowed)),
+                (vec![own.clone(), creation.clone()], Some(ProgramNotAllowed)),
+                (vec![creation.clone(), initialize(program, ACCOUNT, STRANGER), own], Some(ProgramNotAllowed)),
+                (vec![creation.clone(), initialize(program, MINT, authority)], Some(ProgramNotAllowed)),
+                (vec![creation, initialize(TOKEN_2022_PROGRAM, ACCOUNT, authority)], Some(ProgramNotAllowed)),
+            ];
+            for (case_index, (instructions, expected)) in cases.iter().enumerate() {
+                assert_eq!(find_violation(instructions), *expected, "index={index}, case_index={case_index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn new_account_belongs_to_an_allowed_program_and_is_no_configured_key() {
+    assert_eq!(find_violation(&[create_account(ACCOUNT, 1, LENDING_PROGRAM)]), None);
+    assert_eq!(find_violation(&[create_account(ACCOUNT, 1, STRANGER)]), Some(ProgramNotAllowed));
+    assert_eq!(
+        find_violation(&[create_account(get_authority_address(0), 1, LENDING_PROGRAM)]),
+        Some(ProgramNotAllowed)
+    );
+}
+
+#[test]
+fn every_move_of_lamports_counts_even_if_an_operator_names_it() {
+    let prefixes = [5, 13].map(|tag| DataPrefix(vec![tag, 0, 0, 0])).to_vec();
+    let limits = Limits { allowed_control_instructions: [(SYSTEM_PROGRAM, prefixes)].into(), ..create_token_limits() };
+    for tag in [2, 5, 11, 13] {
+        for (lamports, expected) in [(MAX_LAMPORTS, None), (MAX_LAMPORTS + 1, Some(TransferLimitExceeded))] {
+            let call = create_call(SYSTEM_PROGRAM, &[], &[&[tag, 0, 0, 0], &lamports.to_le_bytes(), &[0; 40]]);
+            assert_eq!(find_violation_with(limits.clone(), &[call]), expected, "tag={tag}, lamports={lamports}");
+        }
+    }
+    for (wallet, expected) in [(get_authority_address(0), None), (STRANGER, Some(TransferLimitExceeded))] {
+        let creation = create_call(ASSOCIATED_TOKEN_PROGRAM, &[get_fee_payer_address(0), ACCOUNT, wallet], &[&[1]]);
+        assert_eq!(find_violation(&[creation.clone(), creation]), expected, "wallet={wallet}");
+    }
+}
+
+#[test]
+fn named_instructions_restrict_a_program_and_only_the_control_list_permits_a_handover() {
+    let name_tags = |program, tags: &[u8]| [(program, tags.iter().map(|tag| DataPrefix(vec![*tag])).collect())].into();
+    let restricted = Limits { allowed_instructions: name_tags(TOKEN_PROGRAM, &[4, 12]), ..create_token_limits() };
+    let with_token = |name: &str| {
+        let own_limits = TokenLimits {
+            allowed_instructions: name_tags(LENDING_PROGRAM, &[1]),
+            allowed_control_instructions: name_tags(TOKEN_PROGRAM, &[4, 6]),
+            ..Default::default()
+        };
+        Limits { tokens: [(name.into(), own_limits)].into(), ..restricted.clone() }
+    };
+    let cases = [
+        (with_token("other"), TOKEN_PROGRAM, 12, true),
+        (with_token("other"), TOKEN_PROGRAM, 3, false),
+        (with_token("other"), TOKEN_PROGRAM, 4, false),
+        (with_token("other"), LENDING_PROGRAM, 2, true),
+        (with_token("bot"), TOKEN_PROGRAM, 4, true),
+        (with_token("bot"), TOKEN_PROGRAM, 6, false),
+        (with_token("bot"), TOKEN_2022_PROGRAM, 4, false),
+        (with_token("bot"), LENDING_PROGRAM, 2, false),
+    ];
+    for (index, (limits, program, tag, is_allowed)) in cases.into_iter().enumerate() {
+        let actual = find_violation_with(limits, &[create_call(program, &[], &[&[tag, 7]])]);
+        assert_eq!(actual, (!is_allowed).then_some(ProgramNotAllowed), "index={index}");
+    }
+}

@@ -1,0 +1,127 @@
+//! The caps per period withhold a signature, and their counters outlive a reload and a restart.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use quorate_transaction::programs::build_transfer_instruction;
+use quorate_transaction::{ActiveBuilder, Limits, RefusalReason, SpendingStore, TokenLimits, TransactionOptions};
+use quorate_types::{BuildError, IntentKey, Request, TokenId};
+
+use crate::fixture::*;
+
+#[derive(Clone, Default)]
+struct MemoryStore(Arc<Mutex<Option<Vec<u8>>>>);
+
+impl SpendingStore for MemoryStore {
+    fn read_counters(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().unwrap().clone())
+    }
+
+    fn write_counters(&self, bytes: &[u8]) -> io::Result<()> {
+        *self.0.lock().unwrap() = Some(bytes.to_vec());
+        Ok(())
+    }
+}
+
+/// Caps all transfers at 1,600 lamports and those of the token `small` at 100, in a period that never ends.
+fn create_limits() -> Limits {
+    let own_limits = TokenLimits { max_transfer_lamports_per_period: Some(100), ..Default::default() };
+    let tokens = [("small".into(), own_limits)].into();
+    Limits { period_s: u64::MAX, max_transfer_lamports_per_period: Some(1_600), tokens, ..Limits::default() }
+}
+
+fn start_builder(store: &MemoryStore) -> ActiveBuilder {
+    ActiveBuilder::new(create_builder(create_limits())).with_spending_store(store.clone()).unwrap()
+}
+
+fn create_transfer_request(intent_id: &str, token_name: &str, lamports: u64) -> Request {
+    let action = wrap_instructions(vec![build_transfer_instruction(get_fee_payer_address(0), OWNER, lamports)]);
+    let request = create_request(&action, &TransactionOptions { compute_unit_price: Some(0), ..Default::default() });
+    Request { key: IntentKey::from_intent_id(intent_id), token: Some(TokenId::from_name(token_name)), ..request }
+}
+
+/// Returns whether `request` is signed, and checks that a cap has no effect on its bytes.
+fn is_signed(builder: &ActiveBuilder, request: &Request) -> bool {
+    let (uncapped_builder, window) = (create_builder(Limits::default()), create_window(&[]));
+    let result = builder.build_batch(&[request], &window).remove(0);
+    let refusal = Err(BuildError::Refused(RefusalReason::PeriodLimitExceeded));
+    assert!(result == refusal || result == uncapped_builder.build(request, &window), "result={result:?}");
+    result.is_ok()
+}
+
+fn check_transfers(builder: &ActiveBuilder, cases: &[(&str, &str, u64, bool)]) {
+    for &(intent_id, token_name, lamports, expected) in cases {
+        let request = create_transfer_request(intent_id, token_name, lamports);
+        assert_eq!(is_signed(builder, &request), expected, "intent_id={intent_id}, lamports={lamports}");
+    }
+}
+
+#[test]
+fn transfer_counts_against_the_caps_of_its_token_and_of_the_cluster() {
+    let builder = start_builder(&MemoryStore::default());
+    let cases = [
+        ("a", "small", 60, true),
+        ("b", "small", 41, false),
+        ("c", "large", 1_510, true),
+        ("d", "small", 31, false),
+        ("e", "small", 30, true),
+        ("f", "large", 1, false),
+        ("g", "large", 0, true),
+    ];
+    check_transfers(&builder, &cases);
+    let detail =
+        builder.find_refusal_detail(IntentKey::from_intent_id("b"), RefusalReason::PeriodLimitExceeded).unwrap();
+    assert!(detail.contains("41 lamports and the 60 signed before exceed limits.token.small.max_transfer"), "{detail}");
+}
+
+#[test]
+fn intent_counts_with_its_largest_version_and_a_dry_run_not_at_all() {
+    let builder = start_builder(&MemoryStore::default());
+    for (lamports, expected) in [(100, true), (101, false)] {
+        let mut request = create_transfer_request("dry", "small", lamports);
+        request.flags.is_dry_run = true;
+        assert_eq!(is_signed(&builder, &request), expected);
+    }
+    let versions = [50, 50, 10, 90, 101].map(|lamports| ("a", "small", lamports, lamports <= 100));
+    check_transfers(&builder, &versions);
+    check_transfers(&builder, &[("b", "large", 500, true), ("b", "small", 11, false), ("c", "small", 10, true)]);
+}
+
+#[test]
+fn fee_cap_counts_the_whole_fee() {
+    let limits = Limits { period_s: u64::MAX, max_fee_lamports_per_period: Some(14_999), ..Limits::default() };
+    let cases = [("a", "bot", 1, true), ("b", "bot", 1, true), ("c", "bot", 1, false)];
+    check_transfers(&ActiveBuilder::new(create_builder(limits)), &cases);
+}
+
+#[test]
+fn counters_survive_a_reload_and_a_restart() {
+    let store = MemoryStore::default();
+    let builder = start_builder(&store);
+    check_transfers(&builder, &[("a", "small", 96, true), ("b", "small", 3, true)]);
+    builder.replace(create_builder(create_limits()));
+    check_transfers(&builder, &[("c", "small", 2, false)]);
+    builder.save_spending().unwrap();
+    check_transfers(&start_builder(&store), &[("d", "small", 2, false), ("e", "small", 1, true)]);
+}
+
+#[test]
+fn crash_forgets_at_most_a_sixteenth_of_a_cap() {
+    let store = MemoryStore::default();
+    let count_transfers = |run_name: &str| {
+        let builder = start_builder(&store);
+        (0..)
+            .take_while(|index| {
+                is_signed(&builder, &create_transfer_request(&format!("{run_name}/{index}"), "large", 25))
+            })
+            .count()
+    };
+    assert_eq!([count_transfers("first"), count_transfers("second")], [64, 4]);
+}
+
+#[test]
+fn counters_of_another_version_are_rejected() {
+    let store = MemoryStore(Arc::new(Mutex::new(Some(vec![2, 0]))));
+    let error = ActiveBuilder::new(create_builder(create_limits())).with_spending_store(store).unwrap_err();
+    assert!(error.to_string().contains("version Some(2); expected 1"), "error={error}");
+}
