@@ -65,3 +65,22 @@ An executor that is cut off from the ledger and its peers has an old newest slot
 The first rule answered 503 instead of 400 whenever the executor had no quorum. A cluster test then got 503 for slot 2^40,
 just after a cold start. The gateway now adds the slots that have passed since its newest slot last advanced, and always
 answers 400 beyond that.
+
+## Cost at commit fdfd5ff
+
+`cargo bench -p quorate-gateway --bench request_cost` runs the SDK and the gateway over loopback without TLS, in front of
+an engine that only replies. The figures are the range of three runs on a 32-core AMD EPYC virtual machine that ran other
+work at a load average of 12 to 25, so they are noisy.
+
+| clients | requests/s | fired together | gateway CPU per request, us | SDK tasks' CPU per request, us | from `fire` to the engine, p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 30,000 | 300 | 4.0 to 4.2 | 3.8 to 4.3 | 0.61 to 0.68 |
+| 1 | 30,000 | 3 | 14 to 15 | 12 to 13 | 0.14 to 0.24 |
+| 4 | 30,000 | 3 | 26 to 30 | 19 to 22 | 0.15 to 0.27 |
+| 4 | 10,000 | 1 | 65 to 70 | 48 to 49 | 0.15 to 0.25 |
+| 900 | 10,000 | 1 | 80 to 87 | 68 to 74 | 0.16 to 0.21 |
+| 1 | 1,000 | 1 | 155 to 201 | 140 to 180 | 0.21 to 0.28 |
+
+A request itself costs about 4 us. The rest is paid per message, mostly in the kernel for putting threads to sleep and
+waking them, so the cost per request falls as load fills the batches. With 900 clients and 100 requests/s the gateway
+uses 11% to 13% of a core, most of it to send each client every new pin.

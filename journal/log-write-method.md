@@ -30,7 +30,7 @@ The rounds differ more than the methods do.
 ## Choice
 
 `O_DIRECT`, `fdatasync`, one writer: nothing measured faster, it makes the fewest syncs, and it keeps the log out of
-the page cache. The other variants remain in `LogOptions`.
+the page cache. Commit fdfd5ff holds the other variants.
 
 ## Interference from the outcome store
 

@@ -71,3 +71,42 @@ Both were measured on a busy machine.
 they cost nearly 4 us and missed it. Overlapping the probe's cache misses was expected to halve it; the gain is inside
 the noise at 4 million outcomes. Probe plus insert is 0.43-0.52 us at 6 million outcomes on an idle machine, and
 0.79 us at 100 million on a busy one, against a goal of 0.6 us.
+
+## Measurements of format version 1
+
+Commit fdfd5ff holds the fjall comparison.
+
+KVM guest with 32 AMD EPYC vCPUs and ext4 on a virtio disk. The disk is virtual: a power loss of the host was not tested.
+Times of single calls include the timer.
+
+```sh
+cargo build --release -p quorate-storage --examples
+target/release/examples/log_latency --directory DIR
+target/release/examples/store_load --directory DIR/store --count 100000000 insert   # also: import, preload
+```
+
+Five logs on one disk, each with 180 bytes for 40,000 intents/s; idle machine, range of six runs:
+
+| Append to sync, ms | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Logs alone | 0.44-0.53 | 0.84-1.07 | 1.1-1.7 |
+| Beside five stores at 40,000/s | 0.49-0.59 | 1.05-1.80 | 1.7-3.6 |
+
+The store, with a probe and an insert for 200,000 new keys per second:
+
+| | 6 million, idle machine, six runs | 100 million, busy machine, one run |
+| --- | --- | --- |
+| Probe of a new key, mean / p99 | 0.34-0.42 / 0.75-0.88 us | 0.67 / 1.4 us |
+| Insert, mean / p99 | 0.09-0.10 / 0.22-0.24 us | 0.12 / 0.33 us |
+| Slowest probe or insert | 0.3-1.2 ms | 17 ms; 4 calls over 10 ms |
+| Read of an old key, p50 / p99 | 18-21 / 43-72 us | 31 / 369 us; 0.7 / 6.1 ms with a cold page cache |
+| CPU per outcome, with background threads and the benchmark | 1.4-1.6 us | 2.3 us |
+| Bytes written per outcome | 168 | 217 |
+| Disk per outcome, final / sampled peak | 118.5 / 118.4 | 118.0 / 125.8 |
+| Peak resident memory | 151-154 MiB | 479 MiB |
+| Start after a crash | 93 ms (5 million, busy machine) | 105 ms; 178 ms with a cold page cache |
+| Start that rebuilds the whole index | | 21 s |
+| Import by three threads, two thirds duplicates | 0.86-1.24 million new outcomes/s | |
+
+False positives of one run of 20 million outcomes, with 8, 4, 2 and 1 of each filter block's words in memory: 0.33%, 4.8%,
+21% and 45%. The rates of several large runs add up.

@@ -103,7 +103,9 @@ impl ConnectionHandler {
             .max_header_list_size(MAX_HEADER_BYTES)
             .keep_alive_interval(IDLE_TIMEOUT)
             .keep_alive_timeout(IDLE_TIMEOUT);
-        let router = crate::http::create_router(service.clone()).merge(crate::grpc::create_router(service.clone()));
+        let router = crate::http::create_router(service.clone())
+            .merge(crate::grpc::create_router(service.clone()))
+            .merge(crate::grpc_health::create_router(service.engine.watch_state()));
         Self { service, router, builder, tls_acceptor }
     }
 

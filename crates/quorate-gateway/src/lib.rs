@@ -8,6 +8,7 @@ mod connection;
 mod cursor;
 mod engine;
 mod grpc;
+mod grpc_health;
 mod http;
 mod metrics;
 mod names;

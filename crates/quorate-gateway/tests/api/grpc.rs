@@ -8,6 +8,9 @@ use quorate_config::{Scope, Token};
 use quorate_gateway::EngineState;
 use reqwest::Method;
 use tonic::{Code, Streaming};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
 
 use crate::fixture::{Fixture, add_token, create_intent, wait_until};
 use crate::scripted_engine::READY;
@@ -199,6 +202,20 @@ async fn settlement_needs_the_submit_scope_and_starts_nothing() {
         assert_eq!(OpenStream::open(&fixture, token).await.finish_with(vec![call]).await.unwrap().1, [expected_code]);
     }
     assert_eq!(fixture.engine.list_requests(), []);
+}
+
+#[tokio::test]
+async fn health_check_needs_no_token_and_agrees_with_readyz() {
+    let fixture = Fixture::start();
+    let channel = tonic::transport::Endpoint::new(fixture.get_endpoint().url).unwrap().connect().await.unwrap();
+    let mut client = HealthClient::new(channel);
+    for (state, expected) in
+        [(READY, (ServingStatus::Serving, 200)), (EngineState::default(), (ServingStatus::NotServing, 503))]
+    {
+        fixture.engine.state.send_replace(state);
+        let response = client.check(HealthCheckRequest::default()).await.unwrap();
+        assert_eq!((response.get_ref().status(), fixture.get("/readyz").await.0), expected);
+    }
 }
 
 /// `Call` is the one message that is not generated, so this test encodes it from the `.proto` file.

@@ -1,0 +1,32 @@
+# Isolation between tokens
+
+## Problem
+
+One token could fill three shared limits: unfinished intents, connections (which blocked the emergency stop), and memory,
+with outcome streams that it never read.
+
+## Options
+
+- **A fixed limit per token** either wastes capacity with one token or does not protect it with many.
+- **Rates measured at each gateway** cannot see a token that overloads the cluster through another ingress.
+- **Dynamic thresholds**, as in a switch's shared buffer: a token's limit depends on what is in use. They need no setting and no
+  timer. This was chosen, in two forms.
+
+Connections, streams and requests: a token may hold as much as is still free. A connection belongs to no token until its first
+request, so those form a pool in which the oldest is evicted. Rejecting the newest, as before, rejects the emergency stop.
+
+Intents: every shard counts unfinished intents by token, over all ingresses, and a token may use the budget less a quarter
+of its share. In a queue model, tokens that offer 1,000, 100 and 10 for a capacity of 100 get 46, 44 and 10.
+
+## Results
+
+On `quorate dev`, one run each:
+
+| One token | Before | After |
+| --- | --- | --- |
+| 420,000 dry runs with a window of 60 s, at 15,000/s | Other tokens got 503 for 30 s more | It is rejected after 300,003; 20 of 20 intents of another token land |
+| 8,200 connections to each of two executors | With three, `quorate stop` failed | All five confirm the stop |
+| 8,000 unread outcome streams | 1.3 GiB more memory | 256 streams; 3 MiB more |
+
+Still open: a client that sends on intent streams and never reads can park 16 MiB of input per connection. The window is
+announced before the token is known.
