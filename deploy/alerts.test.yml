@@ -9,6 +9,8 @@ tests:
       - { series: 'up{job="quorate",instance="a"}', values: 1x60 }
       - { series: 'quorate_ready{job="quorate",instance="a"}', values: 1x60 }
       - { series: 'quorate_has_quorum{job="quorate",instance="a"}', values: 1x60 }
+      - { series: 'quorate_serving{job="quorate",instance="a"}', values: 1x60 }
+      - { series: 'quorate_problem_executors{job="quorate",instance="a",problem="recovering"}', values: 0x50 1 0x9 }
       - { series: 'quorate_quorum_margin{job="quorate",instance="a"}', values: 2x60 }
       - { series: 'quorate_newest_slot{job="quorate",instance="a"}', values: 300+12x60 }
       - { series: 'quorate_followed_slot{job="quorate",instance="a"}', values: 299+12x60 }
@@ -29,6 +31,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples:
+          - { labels: '{alertname="QuorateNotServing"}', value: 1 }
           - { labels: '{alertname="QuorateNoQuorum"}', value: 1 }
           - { labels: '{alertname="QuorateExecutorDown"}', value: 1 }
 
@@ -45,3 +48,53 @@ tests:
           - { labels: '{alertname="QuorateMissedTriggers"}', value: 1 }
           - { labels: '{alertname="QuorateLedgerStalled"}', value: 1 }
           - { labels: '{alertname="QuorateLedgerUnreachable"}', value: 1 }
+
+  - name: a quorum that cannot land an intent is not serving
+    interval: 5s
+    input_series:
+      - { series: 'quorate_serving{job="quorate",instance="a"}', values: 1x4 0x30 }
+      - { series: 'quorate_quorum_margin{job="quorate",instance="a"}', values: 2x4 -3x30 }
+      - { series: 'quorate_problem_executors{job="quorate",instance="a",problem="submissions_lost"}', values: 0x4 5x30 }
+    promql_expr_test:
+      - expr: count by (alertname, problem) (ALERTS{alertstate="firing"})
+        eval_time: 2m30s
+        exp_samples:
+          - { labels: '{alertname="QuorateNotServing"}', value: 1 }
+          - { labels: '{alertname="QuorateProblem",problem="submissions_lost"}', value: 1 }
+
+  - name: an alarm outlasts a restart, and ends after it is cleared
+    interval: 5s
+    input_series:
+      - { series: 'quorate_alarms_total{job="quorate",instance="a"}', values: 0x5 1x5 stale _x10 1x10 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m30s
+        exp_samples: [{ labels: '{alertname="QuorateUnexplainedTransaction"}', value: 1 }]
+      - { expr: ALERTS, eval_time: 5m30s, exp_samples: [] }
+
+  - name: a first burst of rejections between two scrapes is noticed
+    interval: 5s
+    input_series:
+      - { series: 'quorate_api_errors_total{job="quorate",instance="a",code="overloaded"}', values: 0x10 50000x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m30s
+        exp_samples: [{ labels: '{alertname="QuorateRequestsRejected"}', value: 1 }]
+
+  - name: on Solana, finality raises no alert and a draining fee payer does
+    interval: 5s
+    input_series:
+      - { series: 'quorate_newest_slot{job="quorate",instance="a"}', values: 300+12x60 }
+      - { series: 'quorate_followed_slot{job="quorate",instance="a"}', values: 259+12x60 }
+      - { series: 'quorate_follower_lag_slots{job="quorate",instance="a"}', values: 1x60 }
+      - { series: 'quorate_answer_latency_seconds_bucket{job="quorate",instance="a",le="8"}', values: 0x60 }
+      - { series: 'quorate_answer_latency_seconds_bucket{job="quorate",instance="a",le="+Inf"}', values: 0+50x60 }
+      - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="steady"}', values: 9000000000-5000x60 }
+      - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="draining"}', values: 9000000000-9000000x60 }
+      - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="empty"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, address) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="QuorateFeePayerBalanceLow",address="draining"}', value: 1 }
+          - { labels: '{alertname="QuorateFeePayerBalanceLow",address="empty"}', value: 1 }

@@ -4,11 +4,12 @@ groups:
   - name: quorate-safety
     rules:
       - alert: QuorateUnexplainedTransaction
-        expr: quorate_alarms_total > 0
+        # The executor stores the count. The range covers the time for which a restarting one cannot be scraped.
+        expr: max_over_time(quorate_alarms_total[2m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} saw a fee payer's transaction that no quorum produced."
-          description: Apply the emergency stop and read the executor's log. Another holder may be using the key.
+          description: Another holder may be using the key. quorate status names the transaction, and quorate clear-alarms ends this alert.
 
       - alert: QuorateExecutorOutvoted
         expr: increase(quorate_outvoted_total[5m]) > 0
@@ -26,8 +27,24 @@ groups:
 
   - name: quorate-availability
     rules:
-      - alert: QuorateNoQuorum
+      - alert: QuorateNotServing
         # The second operand keeps the series while no executor can be scraped.
+        expr: (max by (job) (quorate_serving) or 0 * max by (job) (up{job=~"quorate.*"})) == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: No new intent would land.
+          description: quorate status lists the causes.
+
+      - alert: QuorateProblem
+        expr: max by (job, problem) (avg_over_time(clamp_max(quorate_problem_executors, 1)[1m:5s])) > 0.5
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "At least one executor has the problem {{ $labels.problem }}."
+          description: quorate status names the executors, and docs/operations.md describes the problem.
+
+      - alert: QuorateNoQuorum
         expr: (max by (job) (quorate_has_quorum * quorate_ready) or 0 * max by (job) (up{job=~"quorate.*"})) == 0
         for: 10s
         labels: { severity: critical }
@@ -36,12 +53,12 @@ groups:
           description: Start or reconnect a majority of the executors. Do not empty or restore any disk.
 
       - alert: QuorateNoQuorumMargin
-        expr: max by (job) (quorate_quorum_margin) <= 0
+        expr: max by (job) (quorate_quorum_margin and quorate_serving == 1) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: One more failed executor ends the service.
-          description: Interrupt any rolling restart, and repair the executors that quorate status lists as unhealthy.
+          description: Interrupt any rolling restart, and repair the executors for which quorate status lists a problem.
 
       - alert: QuorateMissedTriggers
         expr: >-
@@ -90,6 +107,14 @@ groups:
           summary: "The handshake between {{ $labels.instance }} and {{ $labels.peer }} is rejected."
           description: quorate status names the differing key or setting.
 
+      - alert: QuorateReloadFailed
+        expr: quorate_reload_failed == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The configuration file of {{ $labels.instance }} is not in force."
+          description: quorate status shows the error. The earlier limits and keys still apply.
+
       - alert: QuorateEmergencyStop
         expr: max by (job) (quorate_stopped) == 1
         labels: { severity: critical }
@@ -108,19 +133,19 @@ groups:
           description: Check the ledger and its feed port.
 
       - alert: QuorateFeedLag
-        expr: max by (job, peer) (quorate_peer_slot_lag) > 2
+        expr: quorate_feed_lag_slots > 2
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "The ledger feed of {{ $labels.peer }} is {{ $value }} slots behind."
+          summary: "The ledger feed of {{ $labels.instance }} is {{ $value }} slots behind."
           description: It votes late or not at all. Check its path to the ledger.
 
       - alert: QuorateFollowerLag
-        expr: quorate_newest_slot - quorate_followed_slot > 8 and quorate_ready == 1
+        expr: quorate_follower_lag_slots > 8 and quorate_ready == 1
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has not processed the last {{ $value }} blocks."
+          summary: "{{ $labels.instance }} has not processed the last {{ $value }} final blocks."
           description: Answers that wait for an expiry stay pending. Check its CPU and its path to the ledger.
 
       - alert: QuorateLedgerUnreachable
@@ -131,11 +156,38 @@ groups:
           summary: "{{ $labels.instance }} gets no reply from the ledger's submission port."
           description: Check that UDP passes in both directions.
 
+      - alert: QuorateLedgerRejections
+        expr: sum by (job, cause) (increase(quorate_ledger_rejections_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger rejected transactions as {{ $labels.cause }}."
+          description: Read the executors' logs.
+
+      - alert: QuorateSendFailures
+        expr: increase(quorate_ledger_send_failures_total{cause!="deadline_passed"}[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} could not send transactions: {{ $labels.cause }}."
+          description: quorate status shows the last error.
+
+      - alert: QuorateFeePayerBalanceLow
+        # Below 0.1 SOL, or empty within six hours at the rate of the last hour.
+        expr: >-
+          min by (job, address) (quorate_fee_payer_balance_lamports) < 1e8
+          or min by (job, address) (predict_linear(quorate_fee_payer_balance_lamports[1h], 6 * 3600)) < 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Fee payer {{ $labels.address }} is running out of lamports."
+          description: Fund it. The transactions of an empty fee payer do not land.
+
   - name: quorate-resources
     rules:
       - alert: QuorateAnswerLatency
+        # Only a Solana connection reports balances, and there every answer waits for finality.
         expr: >-
           histogram_quantile(0.99, sum by (job, instance, le) (rate(quorate_answer_latency_seconds_bucket[1m]))) > 0.3
+          unless on (job) quorate_fee_payer_balance_lamports
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -143,8 +195,7 @@ groups:
           description: An answer takes about twice the time to the ledger, so triggers use half of the default window.
 
       - alert: QuorateRequestsRejected
-        expr: sum by (job, code) (rate(quorate_api_errors_total{code=~"overloaded|rate_limited|internal"}[1m])) > 0
-        for: 1m
+        expr: sum by (job, code) (rate(quorate_api_errors_total{code=~"overloaded|rate_limited|stale_feed|internal"}[1m])) > 0
         labels: { severity: warning }
         annotations:
           summary: "Requests are rejected as {{ $labels.code }}."

@@ -179,6 +179,32 @@ paths:
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "500": { $ref: "#/components/responses/Internal" }
+  /v1/alarms/clear:
+    post:
+      operationId: clearAlarms
+      summary: Clear this executor's alarms. Scope `admin`.
+      responses:
+        "200":
+          description: The alarms are cleared on disk.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/ClearedAlarms" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "500": { $ref: "#/components/responses/Internal" }
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: Read the counters at each second of the last minute, oldest first. Scope `read`.
+      responses:
+        "200":
+          description: At most 61 samples.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/HistorySample" } }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/RateLimited" }
   /healthz:
     get:
       operationId: getHealth
@@ -193,16 +219,16 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Check that recovery is complete.
+      summary: Check that a new intent would land. The body has the verdict and the codes of the problems.
       security: []
       responses:
         "200":
-          description: Recovery is complete.
+          description: It would land, apart from an emergency stop or a difference between the executors' builds.
           content:
             text/plain:
               schema: { type: string }
         "503":
-          description: The executor is recovering.
+          description: The executor is recovering, or no intent that it takes would land.
           content:
             text/plain:
               schema: { type: string }
@@ -515,6 +541,7 @@ components:
         executor: { type: string }
         requests: { type: array, items: { $ref: "#/components/schemas/ExplainedRequest" } }
         votes: { type: array, items: { $ref: "#/components/schemas/ExplainedVote" } }
+        reason_description: { type: [string, "null"] }
         mismatches: { type: array, items: { $ref: "#/components/schemas/Mismatch" } }
         timeline: { type: array, items: { $ref: "#/components/schemas/TimelineEvent" } }
         outcome: { oneOf: [{ $ref: "#/components/schemas/StoredOutcome" }, { type: "null" }] }
@@ -582,6 +609,11 @@ components:
         - peers
         - answer_latency
         - time_ms
+        - verdict
+        - problems
+        - last_alarm
+        - ledger
+        - configuration
       properties:
         name: { type: string }
         region: { type: string }
@@ -610,6 +642,59 @@ components:
         peers: { type: array, items: { $ref: "#/components/schemas/PeerStatus" } }
         answer_latency: { type: array, items: { $ref: "#/components/schemas/LatencyBucket" } }
         time_ms: { type: integer, minimum: 0 }
+        verdict: { enum: [serving, degraded, not_serving] }
+        problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
+        last_alarm: { type: [string, "null"] }
+        ledger: { $ref: "#/components/schemas/LedgerStatus" }
+        configuration: { $ref: "#/components/schemas/Configuration" }
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [code, description, executors]
+      properties:
+        code: { type: string }
+        description: { type: string }
+        executors: { type: array, items: { type: string } }
+    LedgerStatus:
+      type: object
+      additionalProperties: false
+      required: [feed_lag_slots, follower_lag_slots, rejection_counts, send_failure_counts, errors, fee_payer_balances]
+      properties:
+        feed_lag_slots: { type: integer, minimum: 0 }
+        follower_lag_slots: { type: integer, minimum: 0 }
+        rejection_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+        send_failure_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+        errors: { type: array, items: { type: string } }
+        fee_payer_balances: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+    Configuration:
+      type: object
+      additionalProperties: false
+      required: [hash, limits_hash, keys, strategies, reload_error]
+      properties:
+        hash: { type: string }
+        limits_hash: { type: string }
+        keys: { type: array, items: { type: string } }
+        strategies: { type: array, items: { type: string } }
+        reload_error: { type: [string, "null"] }
+    HistorySample:
+      type: object
+      additionalProperties: false
+      required: [time_ms, submitted_count, refusal_counts, answer_counts]
+      properties:
+        time_ms: { type: integer, minimum: 0 }
+        submitted_count: { type: integer, minimum: 0 }
+        refusal_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+        answer_counts:
+          description: The count of each bucket of ExecutorStatus.answer_latency.
+          type: array
+          items: { type: integer, minimum: 0 }
+    ClearedAlarms:
+      type: object
+      additionalProperties: false
+      required: [executor, alarm_count]
+      properties:
+        executor: { type: string }
+        alarm_count: { type: integer, minimum: 0 }
     PeerStatus:
       type: object
       additionalProperties: false
@@ -623,6 +708,7 @@ components:
         - mismatch_count
         - last_mismatch_field
         - handshake_error
+        - configuration_hash
       properties:
         name: { type: string }
         region: { type: string }
@@ -633,6 +719,7 @@ components:
         mismatch_count: { type: integer, minimum: 0 }
         last_mismatch_field: { type: [string, "null"] }
         handshake_error: { type: [string, "null"] }
+        configuration_hash: { type: [string, "null"] }
     LatencyBucket:
       type: object
       additionalProperties: false

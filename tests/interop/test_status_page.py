@@ -121,7 +121,62 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
 
     assert submit_example(cluster, "old-pin", "--pinned-slot", "200")["reason"] == "stale_pin"
     expect(page.locator("#refusals tr", has_text="stale_pin").locator("td")).to_have_text(["stale_pin", "1", "1"])
-    expect(look_up_intent(page, "old-pin")).to_contain_text(re.compile("refused.*stale_pin"))
+    expect(look_up_intent(page, "old-pin")).to_contain_text(re.compile(r"refused.*stale_pin: The pinned slot.*First seen\d{4}-\d\d-\d\d"))
+
+
+def test_last_minute_includes_the_time_before_sign_in(page: Page, cluster: Cluster) -> None:
+    assert submit_example(cluster, "late", "--triggered-at-ms", str(int(time.time() - 30) * 1000))["status"] == "refused"
+    time.sleep(2)
+    sign_in(page, cluster.description["api_token"])
+    row = page.locator("#refusals tr", has_text="window_passed")
+    expect(row.locator("td")).to_have_text(["window_passed", "1", "1"])
+
+
+def test_render_keeps_selection_and_scroll_position_on_a_phone(page: Page, cluster: Cluster) -> None:
+    page.set_viewport_size({"width": 320, "height": 640})
+    sign_in(page, cluster.description["api_token"])
+    panel = page.locator("#regions .panel").last
+    panel.get_by_text("ap-northeast-1").select_text()
+    scroll_left = panel.evaluate("panel => { panel.scrollLeft = 20; return panel.scrollLeft }")
+    slot = find_figure(page, "Ledger slot")
+    expect(slot).not_to_have_text(slot.inner_text())
+    assert page.evaluate("getSelection().toString()") == "ap-northeast-1"
+    assert panel.evaluate("panel => panel.scrollLeft") == scroll_left > 0
+    assert page.evaluate("document.documentElement.scrollWidth") == 320
+    assert page.locator("#rate-chart text").first.evaluate("label => label.getBoundingClientRect().height") >= 12
+
+
+def test_look_up_shows_its_progress_and_follows_the_intent(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    expect(page.locator("#dashboard")).to_be_visible()
+    run_quorate(cluster, "fault", "pause", "us-east-1")
+    explanation = look_up_intent(page, "fired-later")
+    expect(explanation).to_have_text("Looking up…")
+    run_quorate(cluster, "heal")
+    expect(explanation).to_contain_text("no record")
+    expect(explanation).to_contain_text(submit_example(cluster, "fired-later")["signature"])
+
+
+def test_paused_executor_is_shown_with_its_age_and_keeps_its_charts(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    expect(page.get_by_role("status")).to_contain_text("Serving")
+    run_quorate(cluster, "fault", "pause", "us-east-1")
+    # The request's own timeout is 5 s.
+    expect(page.get_by_role("status")).to_have_text("No answer", timeout=4000)
+    expect(page.locator("#regions tr", has_text="us-east-1")).to_contain_text(re.compile(r"no answer for \d+ s"))
+    expect(page.get_by_role("alert")).to_contain_text("Cannot read the status")
+    run_quorate(cluster, "heal")
+    expect(page.get_by_role("status")).to_contain_text("Serving")
+    assert (page.locator("#rate-chart path.primary").get_attribute("d") or "").count("L") >= 2
+
+
+def test_page_is_not_serving_without_the_ledger(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    run_quorate(cluster, "fault", "ledger_partition", "us-east", "eu-central", "ap-northeast")
+    expect(page.get_by_role("status")).to_have_text("Not serving")
+    expect(page.get_by_label("Problems")).to_contain_text("ledger_unreachable on us-east-1, us-east-2")
+    run_quorate(cluster, "heal")
+    expect(page.get_by_role("status")).to_have_text("Serving")
 
 
 def test_look_up_keeps_markup_as_text(page: Page, cluster: Cluster) -> None:
@@ -146,10 +201,13 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     divergent_row = page.locator("#divergence tr", has_text="us-east-2")
     repeat_until(lambda intent_id: submit_example(cluster, intent_id), divergent_row.is_visible)
     expect(divergent_row).to_contain_text("price")
+    expect(page.get_by_label("Problems")).to_contain_text("divergent on us-east-2")
     run_quorate(cluster, "heal")
 
     run_quorate(cluster, "stop")
-    expect(verdict).to_have_text("Emergency stop")
+    expect(verdict).to_have_text("Not serving")
+    expect(page.locator("#regions .error")).to_have_text(["stopped"] * 5)
+    expect(page.get_by_label("Problems")).to_contain_text("The emergency stop is applied.")
     run_quorate(cluster, "resume")
 
     run_quorate(cluster, "fault", "kill", "ap-northeast-1")
@@ -157,7 +215,7 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     expect(verdict).to_have_text("Serving, degraded")
 
     run_quorate(cluster, "fault", "kill", "us-east-1")
-    expect(verdict).to_have_text("Unreachable")
+    expect(verdict).to_have_text("No answer")
     run_quorate(cluster, "heal")
     expect(verdict).to_have_text("Serving")
     expect(page.get_by_role("alert")).to_be_hidden()

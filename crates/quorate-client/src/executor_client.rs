@@ -6,8 +6,8 @@ use std::time::Duration;
 use quorate_api::config::Endpoint;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
-    ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest, GetStatusRequest, OutcomePage,
-    SetStoppedRequest, StopState, StoredOutcome, StreamOutcomesRequest, executor_client,
+    ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest,
+    GetStatusRequest, OutcomePage, SetStoppedRequest, StopState, StoredOutcome, StreamOutcomesRequest, executor_client,
 };
 use quorate_api::{ApiError, ErrorCode};
 use tonic::metadata::AsciiMetadataValue;
@@ -101,6 +101,10 @@ impl ExecutorClient {
     pub async fn explain_intent(&self, intent_id: &str) -> Result<Explanation, ApiError> {
         let request = ExplainIntentRequest { intent_id: intent_id.to_owned() };
         Ok(self.connect().await?.explain_intent(request).await?.into_inner())
+    }
+
+    pub async fn clear_alarms(&self) -> Result<ClearedAlarms, ApiError> {
+        Ok(self.connect().await?.clear_alarms(ClearAlarmsRequest {}).await?.into_inner())
     }
 
     /// Applies or lifts this executor's emergency stop.

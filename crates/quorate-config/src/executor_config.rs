@@ -164,6 +164,19 @@ impl ExecutorConfig {
         check_unique("executor.certificate_sha256", self.executors.iter().map(|member| member.certificate_sha256))
     }
 
+    /// Returns this configuration with the parts of `newer` that an executor can apply while it serves, and the
+    /// top-level keys in which `newer` still differs from that.
+    pub fn merge_reloadable(&self, newer: Self) -> Result<(Self, Vec<String>), ConfigError> {
+        let requirement = format_args!("this process is {} of cluster {}", self.name, self.cluster_id);
+        let is_same_executor = (newer.cluster_id, &newer.name) == (self.cluster_id, &self.name);
+        check_value(is_same_executor, "cluster_id and name", (newer.cluster_id.to_string(), &newer.name), requirement)?;
+        let merged = Self { limits: newer.limits.clone(), fee_payers: newer.fee_payers.clone(), ..self.clone() };
+        let [merged_value, newer_value] =
+            [&merged, &newer].map(|config| serde_json::to_value(config).expect("a configuration is JSON"));
+        let keys = newer_value.as_object().into_iter().flatten().filter(|(key, value)| merged_value[key] != **value);
+        Ok((merged, keys.map(|(key, _)| key.clone()).collect()))
+    }
+
     pub fn get_own_index(&self) -> ExecutorIndex {
         self.topology.find_executor(&self.name).expect("validate() found the name in the topology")
     }

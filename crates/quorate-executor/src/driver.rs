@@ -17,7 +17,9 @@ use quorate_protocol::{
 use quorate_storage::{Probe, RecordBatch};
 use quorate_transaction::ActiveBuilder;
 
+use crate::alarms::Alarms;
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
+use crate::configuration::ActiveConfiguration;
 use crate::disk::Disk;
 use crate::event_log::{Counters, EventLog};
 use crate::failure::unwrap_or_exit;
@@ -32,6 +34,8 @@ pub struct ProcessDriver {
     pub queues: Arc<Queues>,
     pub disk: Disk,
     pub ledger: LedgerState,
+    pub alarms: Alarms,
+    pub configuration: ActiveConfiguration,
     pub builder: Arc<ActiveBuilder>,
     /// One for each shard.
     pub event_logs: Vec<EventLog>,

@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
+use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Waiter};
 use quorate_protocol::node::NodeState;
-use quorate_protocol::{IntentKey, Outcome, Request, Slot};
+use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
 use quorate_storage::OutcomeStore;
 use tokio::sync::watch;
 
@@ -18,6 +19,7 @@ pub struct ExecutorEngine {
     pub node: Arc<ProcessNode>,
     pub config: Arc<ExecutorConfig>,
     pub state_sender: watch::Sender<NodeState>,
+    pub health: Arc<Mutex<Judgement>>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
 }
 
@@ -56,6 +58,10 @@ impl Engine for ExecutorEngine {
         self.state_sender.subscribe()
     }
 
+    fn get_health(&self) -> Judgement {
+        *self.health.lock()
+    }
+
     fn get_status(&self) -> ExecutorStatus {
         let (sender, receiver) = crossbeam_channel::bounded(1);
         self.status_requests.send(sender).expect("the network thread never ends");
@@ -69,6 +75,10 @@ impl Engine for ExecutorEngine {
 
     fn get_outcome_store(&self) -> &OutcomeStore {
         self.get_store()
+    }
+
+    fn clear_alarms(&self) -> io::Result<u64> {
+        self.node.get_driver().alarms.clear().map_err(io::Error::other)
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {

@@ -3,7 +3,9 @@
 //!
 //! Only the log's sync is on the voting path. Every other disk access runs on a thread of its own.
 
+mod alarms;
 mod clock;
+mod configuration;
 mod cpu_layout;
 mod disk;
 mod driver;
@@ -12,6 +14,7 @@ mod engine;
 mod event_log;
 mod explain;
 mod failure;
+mod health;
 mod ledger;
 mod mailbox;
 mod network;

@@ -1,12 +1,15 @@
 //! Starts the executor's threads, and waits for a termination signal.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::GatewaySettings;
 use quorate_ledger::LedgerConnection;
+use quorate_protocol::Judgement;
 use quorate_protocol::node::{Node, NodeSettings, NodeState};
 use quorate_scheduling::{Placement, start_threads};
 use quorate_transaction::{ActiveBuilder, StrategyRegistry, check_batch_signer};
@@ -14,6 +17,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tokio::sync::watch;
 
+use crate::alarms::Alarms;
+use crate::configuration::ActiveConfiguration;
 use crate::cpu_layout::CpuLayout;
 use crate::disk::Disk;
 use crate::driver::ProcessDriver;
@@ -33,15 +38,16 @@ use crate::tasks::Tasks;
 const DRAIN_TIME: Duration = Duration::from_millis(400);
 
 /// Runs an executor until SIGINT or SIGTERM. The caller must then end the process: its threads never stop. A failure
-/// after the start ends the process with status 1.
+/// after the start ends the process with status 1. The limits and the keys follow the file `config_path`.
 pub fn run_executor(
+    config_path: PathBuf,
     config: ExecutorConfig,
     strategies: StrategyRegistry,
     ledger: Box<dyn LedgerConnection>,
 ) -> anyhow::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let config = Arc::new(config);
-    let builder = ActiveBuilder::new(config.create_transaction_builder(strategies)?);
+    let builder = ActiveBuilder::new(config.create_transaction_builder(strategies.clone())?);
     let layout = CpuLayout::new(config.settings.shard_count);
     let shard_count = layout.shard_count;
     let gateway_settings = GatewaySettings::from_executor_config(&config, layout.get_gateway_thread_count())?;
@@ -59,6 +65,8 @@ pub fn run_executor(
     let (lookup_sender, lookup_receiver) = crossbeam_channel::unbounded();
     let driver = ProcessDriver {
         ledger: LedgerState::new(ledger, disk.directory.clone(), config.settings.max_blockhash_age)?,
+        alarms: Alarms::open(disk.directory.clone())?,
+        configuration: ActiveConfiguration::new(config_path, ExecutorConfig::clone(&config), strategies),
         queues,
         disk,
         builder: Arc::clone(&builder),
@@ -76,13 +84,19 @@ pub fn run_executor(
     let tasks = Tasks::start(Arc::clone(&node), Arc::clone(&config), streams)?;
     let state_sender = watch::Sender::new(NodeState::default());
     let (status_sender, status_requests) = crossbeam_channel::unbounded();
-    let observers = Observers { state_sender: state_sender.clone(), status_requests };
+    let health = Arc::new(Mutex::new(Judgement::default()));
+    let observers = Observers { state_sender: state_sender.clone(), health: Arc::clone(&health), status_requests };
     let network = Network::new(Arc::clone(&node), Arc::clone(&config), socket, links, replay, observers);
     spawn_thread("network", layout.get_network_placement(), move || {
         network.run(&tasks, PollPolicy::new(layout.has_own_cpus()))
     });
-    let engine =
-        Arc::new(ExecutorEngine { node: Arc::clone(&node), config, state_sender, status_requests: status_sender });
+    let engine = Arc::new(ExecutorEngine {
+        node: Arc::clone(&node),
+        config,
+        state_sender,
+        health,
+        status_requests: status_sender,
+    });
     let gateway = start_threads(Placement::LastCpu, || quorate_gateway::serve(gateway_settings, engine, builder))?;
 
     signals.forever().next();

@@ -3,14 +3,16 @@
 use std::sync::atomic::Ordering;
 
 use quorate_config::ExecutorConfig;
-use quorate_gateway::{ExecutorStatus, PeerStatus};
+use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
+use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_protocol::node::NodeState;
-use quorate_protocol::{Coordinator, ExecutorIndex, Phase, Slot};
+use quorate_protocol::{Coordinator, ExecutorIndex, Judgement, Slot};
 use quorate_transport::PeerLinks;
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
 use crate::driver::ProcessNode;
 use crate::event_log::Counters;
+use crate::health::list_problems;
 
 /// What the network thread knows of the executor.
 pub struct StatusSources<'a> {
@@ -20,21 +22,21 @@ pub struct StatusSources<'a> {
     pub links: &'a PeerLinks,
     pub state: NodeState,
     pub followed_slot: Slot,
-    pub alarm_count: u64,
+    pub judgement: Judgement,
 }
 
 impl StatusSources<'_> {
     pub fn collect_status(&self) -> ExecutorStatus {
         let (driver, cluster, view) = (self.node.get_driver(), self.node.get_cluster(), self.node.get_view());
         let counters = driver.sum_counters();
-        let is_ready = self.node.is_ready();
         let log_backlog_us = driver.disk.log.get_backlog_age().as_micros() as u64;
-        let build_delay_us = self.node.get_max_build_delay_us();
-        let is_slow = log_backlog_us + build_delay_us > cluster.settings.suspicion_timeout_us;
-        let healthy_count = (cluster.peers - view.suspected).len() + usize::from(is_ready && !is_slow);
         ExecutorStatus {
-            state: to_health(is_ready, is_slow).to_owned(),
-            quorum_margin: healthy_count as i32 - cluster.get_quorum_size() as i32,
+            state: self.judgement.conditions[cluster.get_own_index()].to_state().to_owned(),
+            verdict: self.judgement.to_verdict().to_owned(),
+            problems: list_problems(&self.judgement, self.config),
+            quorum_margin: self.judgement.margin,
+            ledger: Some(self.collect_ledger_status()),
+            configuration: Some(self.collect_configuration()),
             newest_slot: driver.ledger.get_newest_slot().unwrap_or(0),
             followed_slot: self.followed_slot,
             clock_offset_ms: view.is_clock_bounded.then(|| to_ms(measure_wall_offset_us() - view.clock_offset_us)),
@@ -51,23 +53,57 @@ impl StatusSources<'_> {
             ledger_send_count: counters.send_count,
             log_sync_count: driver.disk.sync_count.load(Ordering::Relaxed),
             outvoted_count: counters.outvoted_count,
-            alarm_count: self.alarm_count,
+            alarm_count: driver.alarms.get_count(),
+            last_alarm: driver.alarms.describe_last_alarm(),
             log_backlog_ms: to_ms(log_backlog_us as i64),
             peers: cluster.peers.iter().map(|peer| self.collect_peer_status(&counters, peer)).collect(),
             ..ExecutorStatus::default()
         }
     }
 
+    /// Returns the newest slot that the ledger or any executor has reported.
+    fn get_ledger_slot(&self) -> Slot {
+        self.node.get_driver().ledger.get_ledger_slot().max(self.state.newest_slot)
+    }
+
+    fn collect_ledger_status(&self) -> LedgerStatus {
+        let ledger = &self.node.get_driver().ledger;
+        let report = ledger.get_report();
+        let rejection_counts = RejectionCause::ALL
+            .map(|cause| (cause.to_code().to_owned(), report.rejection_counts.get(&cause).copied().unwrap_or(0)));
+        let send_failure_counts = SendFailure::ALL
+            .map(|cause| (cause.to_code().to_owned(), report.send_failure_counts.get(&cause).copied().unwrap_or(0)));
+        let send_error = report.last_send_error.map(|error| format!("the last failed send: {error}"));
+        LedgerStatus {
+            feed_lag_slots: self.get_ledger_slot().saturating_sub(ledger.get_feed_slot()),
+            follower_lag_slots: report.link.final_slot.saturating_sub(self.followed_slot),
+            rejection_counts: rejection_counts.into(),
+            send_failure_counts: send_failure_counts.into(),
+            errors: report.subscription_errors.into_values().chain(send_error).collect(),
+            fee_payer_balances: Default::default(),
+        }
+    }
+
+    fn collect_configuration(&self) -> Configuration {
+        let status = self.node.get_driver().configuration.get_status();
+        Configuration {
+            hash: hex::encode(status.summary.hash),
+            limits_hash: hex::encode(status.summary.limits_hash),
+            keys: status.summary.keys.iter().map(|(address, role)| format!("{address} ({role})")).collect(),
+            strategies: status.summary.strategies.clone(),
+            reload_error: status.reload_error.clone(),
+        }
+    }
+
     fn collect_peer_status(&self, counters: &Counters, peer: ExecutorIndex) -> PeerStatus {
         let status = self.coordinator.get_peer_status(peer);
-        let is_slow = self.coordinator.get_view().suspected.contains(peer);
-        let health =
-            if status.is_silent { "unreachable" } else { to_health(status.heartbeat.phase == Phase::Active, is_slow) };
-        let newest_slot = self.state.newest_slot;
+        let newest_slot = self.get_ledger_slot();
         PeerStatus {
             name: self.config.topology.get_executor_names()[peer].clone(),
             region: self.config.get_region_name(peer).to_owned(),
-            health: health.to_owned(),
+            health: self.judgement.conditions[peer].to_state().to_owned(),
+            configuration_hash: (!self.coordinator.get_view().inactive.contains(peer))
+                .then(|| hex::encode(status.heartbeat.health.configuration_hash)),
             slot_lag: (!status.is_silent).then(|| newest_slot.saturating_sub(status.heartbeat.newest_slot)),
             clock_offset_ms: status.clock_offset_us.map(to_ms),
             round_trip_ms: status
@@ -78,14 +114,6 @@ impl StatusSources<'_> {
             last_mismatch_field: counters.last_mismatches[peer].map(|(_, field)| field.to_owned()),
             handshake_error: self.links.get_link(peer).get_statistics(get_monotonic_us()).rejection,
         }
-    }
-}
-
-fn to_health(is_active: bool, is_slow: bool) -> &'static str {
-    match (is_active, is_slow) {
-        (false, _) => "recovering",
-        (true, true) => "slow",
-        (true, false) => "active",
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quorate_client::{Client, ClientError, ClientOptions, Endpoint, FinalAnswer, FireOptions, Intent, Observer};
 use quorate_config::{Scope, TokenGrant, TokenSet};
 use quorate_gateway::{Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Reply, Waiter, serve};
-use quorate_protocol::{Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Request, Signature, Slot};
+use quorate_protocol::{Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, Request, Signature, Slot};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
 use quorate_storage::{DataDirectory, OutcomeStore};
 use quorate_transaction::{ActiveBuilder, FeePayer, StrategyRegistry, TransactionBuilder};
@@ -50,6 +50,10 @@ impl Engine for EchoEngine {
     fn watch_state(&self) -> watch::Receiver<EngineState> {
         self.state.subscribe()
     }
+    fn get_health(&self) -> Judgement {
+        Judgement::HEALTHY
+    }
+
     fn get_status(&self) -> ExecutorStatus {
         ExecutorStatus::default()
     }
@@ -59,6 +63,10 @@ impl Engine for EchoEngine {
     fn get_outcome_store(&self) -> &OutcomeStore {
         &self.store
     }
+    fn clear_alarms(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
     fn set_stopped(&self, _: bool) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
-use quorate_protocol::{IntentKey, Request, RequestFlags, Slot, TokenId};
+use quorate_protocol::{IntentKey, MAX_FEED_LAG_SLOTS, Request, RequestFlags, Slot, TokenId};
 use quorate_transaction::TransactionBuilder;
 use tokio::sync::watch;
 
@@ -127,6 +127,8 @@ pub(crate) fn convert_rejection(rejection: Rejection) -> ApiError {
     match rejection {
         Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
         Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
+        Rejection::StaleFeed => ErrorCode::StaleFeed
+            .with_message(format_args!("the state feeds are more than {MAX_FEED_LAG_SLOTS} slots behind the ledger")),
         Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),
     }
 }

@@ -105,7 +105,7 @@ impl ConnectionHandler {
             .keep_alive_timeout(IDLE_TIMEOUT);
         let router = crate::http::create_router(service.clone())
             .merge(crate::grpc::create_router(service.clone()))
-            .merge(crate::grpc_health::create_router(service.engine.watch_state()));
+            .merge(crate::grpc_health::create_router(service.clone()));
         Self { service, router, builder, tls_acceptor }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_api::proto::{ExecutorStatus, Explanation};
 pub use quorate_protocol::node::{NodeState as EngineState, Rejection, Reply};
-use quorate_protocol::{IntentKey, Outcome, Request, Slot};
+use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
 use quorate_storage::OutcomeStore;
 use tokio::sync::watch;
 
@@ -29,6 +29,8 @@ pub trait Engine: Send + Sync + 'static {
 
     fn watch_state(&self) -> watch::Receiver<EngineState>;
 
+    fn get_health(&self) -> Judgement;
+
     /// Blocking. The gateway fills in `name`, `region`, `version`, `is_ready`, `is_stopped`, `has_quorum`,
     /// `quorum_size`, `pin_slot`, `answer_latency` and `time_ms`.
     fn get_status(&self) -> ExecutorStatus;
@@ -40,6 +42,9 @@ pub trait Engine: Send + Sync + 'static {
 
     /// Blocking. Applies or lifts the emergency stop durably, and publishes it in [`EngineState::is_stopped`].
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()>;
+
+    /// Blocking. Clears the alarms durably, and returns their number.
+    fn clear_alarms(&self) -> io::Result<u64>;
 }
 
 /// A client's call that waits for replies.

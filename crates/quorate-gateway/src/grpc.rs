@@ -8,9 +8,9 @@ use futures::stream::BoxStream;
 use quorate_api::limits::{MAX_MESSAGE_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
 use quorate_api::proto::{
-    CallBatch, ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest, FoundOutcomes, GetIntentRequest,
-    GetStatusRequest, IntentAnswer, OutcomePage, SetStoppedRequest, SettleIntentRequest, StopState,
-    StreamOutcomesRequest, SubmitIntentRequest,
+    CallBatch, ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation,
+    FindOutcomesRequest, FoundOutcomes, GetIntentRequest, GetStatusRequest, IntentAnswer, OutcomePage,
+    SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
 };
 use quorate_api::{ApiError, ErrorCode, Intent};
 use quorate_config::Scope;
@@ -125,6 +125,11 @@ impl Executor for GrpcService {
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Result<Response<ExecutorStatus>, Status> {
         self.authorize(request, Scope::Read)?;
         self.respond(self.service.get_status().await)
+    }
+
+    async fn clear_alarms(&self, request: Request<ClearAlarmsRequest>) -> Result<Response<ClearedAlarms>, Status> {
+        let (caller, _) = self.authorize(request, Scope::Admin)?;
+        self.respond(self.service.clear_alarms(&caller).await)
     }
 
     async fn set_stopped(&self, request: Request<SetStoppedRequest>) -> Result<Response<StopState>, Status> {

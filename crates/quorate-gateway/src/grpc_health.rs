@@ -1,23 +1,24 @@
 //! `grpc.health.v1`, for load balancers and orchestrators. It gives the answer of `GET /readyz`, and needs no token.
 
+use std::sync::Arc;
+
 use futures::stream::Empty;
-use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::{Health, HealthServer};
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
-use crate::engine::EngineState;
+use crate::service::Service;
 
 /// A request has only a service's name.
 const MAX_REQUEST_BYTES: usize = 1_024;
 
-pub(crate) fn create_router(engine_state: watch::Receiver<EngineState>) -> axum::Router {
-    let server = HealthServer::new(HealthService(engine_state)).max_decoding_message_size(MAX_REQUEST_BYTES);
+pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
+    let server = HealthServer::new(HealthService(service)).max_decoding_message_size(MAX_REQUEST_BYTES);
     axum::Router::new().route_service("/grpc.health.v1.Health/{method}", server)
 }
 
-struct HealthService(watch::Receiver<EngineState>);
+struct HealthService(Arc<Service>);
 
 #[tonic::async_trait]
 impl Health for HealthService {
@@ -27,7 +28,7 @@ impl Health for HealthService {
         if !["", "quorate.v1.Executor"].contains(&request.get_ref().service.as_str()) {
             return Err(Status::not_found("service: expected \"\" or \"quorate.v1.Executor\""));
         }
-        let status = if self.0.borrow().is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+        let status = if self.0.is_ready() { ServingStatus::Serving } else { ServingStatus::NotServing };
         Ok(Response::new(HealthCheckResponse { status: status.into() }))
     }
 

@@ -12,15 +12,17 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use quorate_api::limits::{MAX_JSON_BODY_BYTES, MAX_OUTCOME_PAGE_LENGTH};
-use quorate_api::proto::{ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StreamOutcomesRequest};
+use quorate_api::proto::{
+    ClearedAlarms, ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StreamOutcomesRequest,
+};
 use quorate_api::{ApiError, ErrorCode, IntentStatus, parse_intent_json};
 use quorate_config::Scope;
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::admission::check_ready;
 use crate::calls::{IdOperation, resolve_wait_ms};
 use crate::connection::Authentication;
+use crate::history::Sample;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::tokens::Caller;
@@ -57,6 +59,8 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/v1/outcomes", get(list_outcomes))
         .route("/v1/outcomes/find", post(find_outcomes))
         .route("/v1/status", get(get_status))
+        .route("/v1/history", get(get_history))
+        .route("/v1/alarms/clear", post(clear_alarms))
         .route("/v1/stop", post(async |service, authentication| set_stopped(service, authentication, true).await))
         .route("/v1/resume", post(async |service, authentication| set_stopped(service, authentication, false).await))
         .fallback(async |uri: Uri| {
@@ -142,11 +146,16 @@ struct OutcomeParameters {
 }
 
 /// Probes poll this during every recovery, so its 503 is not counted as an API error.
-async fn get_readiness(State(service): State<Arc<Service>>) -> (StatusCode, &'static str) {
-    match check_ready(&service.get_engine_state()) {
-        Ok(()) => (StatusCode::OK, "ready\n"),
-        Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "recovering\n"),
-    }
+async fn get_readiness(State(service): State<Arc<Service>>) -> (StatusCode, String) {
+    let health = service.engine.get_health();
+    let status = if service.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let codes = health.iter_problems().map(|(condition, _)| condition.to_code());
+    (
+        status,
+        [health.to_verdict()].into_iter().chain(codes).collect::<Vec<_>>().join(" ")
+            + "
+",
+    )
 }
 
 async fn get_metrics(State(service): State<Arc<Service>>) -> Result<Response, HttpError> {
@@ -257,6 +266,22 @@ async fn get_status(
 ) -> Result<Json<ExecutorStatus>, HttpError> {
     authorize(authentication, Scope::Read)?;
     Ok(Json(service.get_status().await?))
+}
+
+async fn get_history(
+    State(service): State<Arc<Service>>,
+    authentication: Extension<Authentication>,
+) -> Result<Json<Vec<Sample>>, HttpError> {
+    authorize(authentication, Scope::Read)?;
+    Ok(Json(service.history.list_samples()))
+}
+
+async fn clear_alarms(
+    State(service): State<Arc<Service>>,
+    authentication: Extension<Authentication>,
+) -> Result<Json<ClearedAlarms>, HttpError> {
+    let caller = authorize(authentication, Scope::Admin)?;
+    Ok(Json(service.clear_alarms(&caller).await?))
 }
 
 async fn set_stopped(

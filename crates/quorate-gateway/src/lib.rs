@@ -9,6 +9,7 @@ mod cursor;
 mod engine;
 mod grpc;
 mod grpc_health;
+mod history;
 mod http;
 mod metrics;
 mod names;
@@ -26,7 +27,8 @@ mod unadmitted;
 pub use cursor::OutcomeCursor;
 pub use engine::{Engine, EngineState, Rejection, Reply, ReplySink, Waiter};
 pub use quorate_api::proto::{
-    ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, Mismatch, PeerStatus, TimelineEvent,
+    Configuration, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus, Mismatch, PeerStatus,
+    Problem, TimelineEvent,
 };
 pub use server::{Gateway, GatewayError, serve};
 pub use settings::GatewaySettings;

@@ -1,12 +1,14 @@
 //! Prometheus metrics: the gateway's own, and the engine's status at the time of a scrape.
 
+use std::collections::BTreeMap;
+
 use prometheus::core::{Collector, Metric};
 use prometheus::{
     CounterVec, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
 };
-use quorate_api::proto::{ExecutorStatus, LatencyBucket, PeerStatus};
-use quorate_api::{ApiError, IntentStatus};
-use quorate_protocol::RefusalReason;
+use quorate_api::proto::{ExecutorStatus, LatencyBucket, LedgerStatus, PeerStatus};
+use quorate_api::{ApiError, ErrorCode, IntentStatus};
+use quorate_protocol::{Condition, RefusalReason};
 
 /// Dense around the round trips between regions, with bounds at the promise (150 ms) and the default window.
 const LATENCY_BOUNDS_MS: [u32; 21] =
@@ -37,6 +39,13 @@ impl Metrics {
         let add_gauge = |name, help| register(&registry, IntGauge::new(name, help));
         let add_counters = |name, help, label| register(&registry, IntCounterVec::new(Opts::new(name, help), &[label]));
         let answer_counts = add_counters("quorate_api_answers_total", "Answers that clients got.", "status");
+        let error_counts = add_counters("quorate_api_errors_total", "Calls that ended with an error.", "code");
+        // `rate()` misses the first increase of a series that did not exist before it. An invalid action has the code
+        // of a refusal.
+        let refusal_codes = RefusalReason::ALL.iter().map(|reason| reason.to_code());
+        for code in ErrorCode::ALL.iter().map(|code| code.to_code()).chain(refusal_codes) {
+            error_counts.with_label_values(&[code]);
+        }
         let latency_options = HistogramOpts::new(
             "quorate_answer_latency_seconds",
             "From the trigger to the final answer, for requests that arrived here inside their window.",
@@ -51,7 +60,7 @@ impl Metrics {
             refused_connection_count: register(&registry, refused_connections),
             stream_count: add_gauge("quorate_api_streams", "Open StreamIntents calls."),
             answer_counts: IntentStatus::NAMES.map(|name| answer_counts.with_label_values(&[name])),
-            error_counts: add_counters("quorate_api_errors_total", "Calls that ended with an error.", "code"),
+            error_counts,
             answer_latency: register(&registry, Histogram::with_opts(latency_options.buckets(latency_bounds))),
             registry,
         }
@@ -82,6 +91,8 @@ impl Metrics {
     pub fn encode_text(&self, status: &ExecutorStatus, call_counts: Vec<(String, u64)>) -> String {
         let scrape = Scrape::default();
         add_executor_metrics(&scrape, status);
+        add_health_metrics(&scrape, status);
+        status.ledger.iter().for_each(|ledger| add_ledger_metrics(&scrape, ledger));
         add_peer_metrics(&scrape, &status.peers);
         let call_counts = call_counts.iter().map(|(name, count)| ([name.as_str()], *count as f64));
         scrape.add_series("quorate_api_calls_total", "Calls, by the name of the token.", ["token"], call_counts);
@@ -133,7 +144,7 @@ fn add_executor_metrics(scrape: &Scrape, status: &ExecutorStatus) {
     let counts = [
         ("quorate_ready", "1 once recovery is complete.", status.is_ready.into()),
         ("quorate_stopped", "1 while the emergency stop is applied.", status.is_stopped.into()),
-        ("quorate_has_quorum", "1 while this executor and its healthy peers form a quorum.", status.has_quorum.into()),
+        ("quorate_has_quorum", "1 while this executor reaches a quorum.", status.has_quorum.into()),
         ("quorate_clock_bounded", "1 while the clock's offset has a bound. At 0 this executor does not submit.", status.clock_offset_ms.is_some().into()),
         ("quorate_pin_slot", "The newest slot that the fastest quorum holds.", status.pin_slot),
         ("quorate_newest_slot", "The newest slot of this executor's own ledger feed.", status.newest_slot),
@@ -145,15 +156,37 @@ fn add_executor_metrics(scrape: &Scrape, status: &ExecutorStatus) {
         ("quorate_ledger_sends_total", "Transactions sent to the ledger, resends included.", status.ledger_send_count),
         ("quorate_log_syncs_total", "Syncs of the log.", status.log_sync_count),
         ("quorate_outvoted_total", "Intents for which a quorum matched on other bytes than this executor built.", status.outvoted_count),
-        ("quorate_alarms_total", "Landed transactions of the cluster's fee payers that no quorum produced.", status.alarm_count),
     ];
     for (name, help, count) in counts {
         scrape.add_value(name, help, count as f64);
     }
-    scrape.add_value("quorate_quorum_margin", "Healthy executors minus the size of a quorum.", f64::from(status.quorum_margin));
     scrape.add_value("quorate_clock_offset_seconds", "This executor's wall clock minus the cluster's time.", to_seconds(status.clock_offset_ms));
     scrape.add_value("quorate_ledger_round_trip_seconds", "The round trip to the ledger.", to_seconds(status.ledger_round_trip_ms));
     scrape.add_value("quorate_log_backlog_seconds", "The age of the oldest log record that is not synced.", status.log_backlog_ms / 1e3);
+}
+
+#[rustfmt::skip]
+fn add_health_metrics(scrape: &Scrape, status: &ExecutorStatus) {
+    let count_executors = |code| status.problems.iter().find(|problem| problem.code == code).map_or(0, |problem| problem.executors.len());
+    let problems = Condition::ALL.iter().map(|condition| ([condition.to_code()], count_executors(condition.to_code()) as f64));
+    scrape.add_series("quorate_problem_executors", "Executors that have the problem.", ["problem"], problems);
+    scrape.add_value("quorate_serving", "1 while a new intent would land.", f64::from(status.verdict != "not_serving"));
+    scrape.add_value("quorate_quorum_margin", "How many more executors may fail.", f64::from(status.quorum_margin));
+    scrape.add_value("quorate_alarms_total", "Fee payers' transactions that no quorum produced, until cleared.", status.alarm_count as f64);
+    let has_reload_error = status.configuration.as_ref().is_some_and(|configuration| configuration.reload_error.is_some());
+    scrape.add_value("quorate_reload_failed", "1 while the configuration file is not in force.", f64::from(has_reload_error));
+}
+
+#[rustfmt::skip]
+fn add_ledger_metrics(scrape: &Scrape, ledger: &LedgerStatus) {
+    let add = |name, help, label, values: &BTreeMap<String, u64>| {
+        scrape.add_series(name, help, [label], values.iter().map(|(key, value)| ([key.as_str()], *value as f64)));
+    };
+    add("quorate_ledger_rejections_total", "Transactions that the ledger rejected.", "cause", &ledger.rejection_counts);
+    add("quorate_ledger_send_failures_total", "Transactions that could not be sent.", "cause", &ledger.send_failure_counts);
+    add("quorate_fee_payer_balance_lamports", "The balance, on Solana.", "address", &ledger.fee_payer_balances);
+    scrape.add_value("quorate_feed_lag_slots", "Slots by which the state feed trails the ledger.", ledger.feed_lag_slots as f64);
+    scrape.add_value("quorate_follower_lag_slots", "Final blocks that are not processed.", ledger.follower_lag_slots as f64);
 }
 
 #[rustfmt::skip]
@@ -164,7 +197,7 @@ fn add_peer_metrics(scrape: &Scrape, peers: &[PeerStatus]) {
     };
     add("quorate_peer_healthy", "1 while the peer is active.", |peer| Some((peer.health == "active").into()));
     add("quorate_peer_rejected", "1 while the handshake with the peer is rejected.", |peer| Some(peer.handshake_error.is_some().into()));
-    add("quorate_peer_slot_lag", "The newest slot that any executor holds minus the peer's.", |peer| peer.slot_lag.map(|lag| lag as f64));
+    add("quorate_peer_slot_lag", "Slots by which the peer's feed trails the ledger.", |peer| peer.slot_lag.map(|lag| lag as f64));
     add("quorate_peer_clock_offset_seconds", "The peer's wall clock minus the cluster's time.", |peer| to_seconds(peer.clock_offset_ms));
     add("quorate_peer_round_trip_seconds", "The round trip to the peer.", |peer| to_seconds(peer.round_trip_ms));
     add("quorate_peer_mismatches_total", "The peer's votes whose digest differed from this executor's for the same request.", |peer| Some(peer.mismatch_count as f64));

@@ -93,6 +93,7 @@ pub fn serve(
     gateway.local_address = listener.local_addr()?;
     let service = Arc::new(Service::new(settings, engine, builder, tokens));
     tokio::spawn(service.tokens.clone().reload_continuously(signal(SignalKind::hangup())?));
+    tokio::spawn(crate::history::record_history(service.clone()));
     tokio::spawn(service.clone().follow_engine_state());
     tokio::spawn(service.clone().update_names_continuously());
     tokio::spawn(accept_connections(listener, Arc::new(ConnectionHandler::new(service, tls_acceptor)), runtimes));

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use parking_lot::Mutex;
-use quorate_api::proto::{ExecutorStatus, Explanation, StopState};
+use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState};
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, parse_intent_id};
-use quorate_protocol::IntentKey;
+use quorate_protocol::{IntentKey, OutcomeStatus};
 use quorate_transaction::ActiveBuilder;
 use tokio::sync::{Semaphore, watch};
 
 use crate::admission::{Admission, SlotClock, check_ready};
 use crate::calls::{CallEvent, CallTable, IdOperation};
 use crate::engine::{Engine, EngineState};
+use crate::history::History;
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::server_state::StatePublisher;
@@ -28,6 +29,7 @@ pub(crate) struct Service {
     pub engine: Arc<dyn Engine>,
     pub tokens: Arc<TokenTable>,
     pub metrics: Metrics,
+    pub history: History,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
     pub builder: Arc<ActiveBuilder>,
@@ -52,6 +54,7 @@ impl Service {
             engine,
             tokens: Arc::new(tokens),
             metrics: Metrics::new(),
+            history: History::default(),
             server_state,
             builder,
             names: Mutex::default(),
@@ -64,6 +67,11 @@ impl Service {
             self.server_state.publish_continuously(self.engine_state.clone()),
             self.slot_clock.follow_continuously(self.engine_state.clone())
         );
+    }
+
+    /// The condition of `/readyz` and of the gRPC health check.
+    pub fn is_ready(&self) -> bool {
+        self.get_engine_state().is_ready && self.engine.get_health().is_ready
     }
 
     pub fn get_engine_state(&self) -> EngineState {
@@ -145,6 +153,10 @@ impl Service {
         Ok(Explanation {
             intent_id,
             intent_key: key.to_string(),
+            reason_description: outcome.and_then(|outcome| match outcome.status {
+                OutcomeStatus::Refused { reason } => Some(reason.to_description().to_owned()),
+                OutcomeStatus::Submitted { .. } => None,
+            }),
             executor: self.settings.get_executor_name().to_owned(),
             outcome: outcome.map(|outcome| names.describe_outcome(&outcome, &self.settings.executor_names)),
             ..explanation
@@ -162,6 +174,12 @@ impl Service {
             is_stopped,
             quorum_size: self.settings.get_quorum_size(),
         })
+    }
+
+    pub async fn clear_alarms(self: &Arc<Self>, caller: &Caller) -> Result<ClearedAlarms, ApiError> {
+        let alarm_count = self.run_blocking(|service| service.engine.clear_alarms().map_err(report_disk_error)).await?;
+        tracing::warn!(token = caller.record.name, alarm_count, "cleared the alarms");
+        Ok(ClearedAlarms { executor: self.settings.get_executor_name().to_owned(), alarm_count })
     }
 
     /// Runs a read whose cost its caller chooses, so that it waits behind the reads of the same token first.

@@ -2,6 +2,7 @@
 //!
 //! `docs/storage.md` gives the formats, the sync and replay rules, and the sizing.
 
+mod alarms;
 mod control;
 mod directory;
 mod error;
@@ -10,6 +11,7 @@ mod log;
 mod spending;
 mod store;
 
+pub use alarms::AlarmRecord;
 pub use directory::{DataDirectory, DirectoryState};
 pub use error::{DecodeError, StorageError};
 pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, Ticket};

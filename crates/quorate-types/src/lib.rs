@@ -27,6 +27,9 @@ pub use validation_error::{ErrorClass, ValidationError};
 /// A ledger slot number.
 pub type Slot = u64;
 
+/// A pin more than this many slots behind the newest slot is `stale_pin`.
+pub const MAX_PIN_AGE_SLOTS: Slot = 4;
+
 /// Returns the first `N` bytes of the SHA-256 of the concatenated `parts`.
 fn hash_parts<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
     use sha2::Digest as _;

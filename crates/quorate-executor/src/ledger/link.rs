@@ -38,6 +38,11 @@ impl LedgerState {
         self.ledger_slot.load(Ordering::Relaxed).max(self.get_newest_slot().unwrap_or(0))
     }
 
+    /// Returns the newest slot on the state feed, or 0 before the first.
+    pub fn get_feed_slot(&self) -> Slot {
+        self.feed.load().as_ref().map_or(0, |feed| feed.window.get_newest_slot())
+    }
+
     /// Returns whether a transaction that this executor sent now would reach its ledger.
     pub fn can_submit(&self) -> bool {
         let link = self.report.lock().link;

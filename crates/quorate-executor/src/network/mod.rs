@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use anyhow::bail;
 use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::ExecutorStatus;
+use quorate_protocol::Judgement;
 use quorate_protocol::node::{Control, ControlInput, NodeState, Replay};
 use quorate_transport::{Packet, PeerLinks, PeerSocket};
 use tokio::sync::watch;
@@ -23,6 +25,7 @@ use self::packets::PacketChannel;
 pub use self::settings::open_transport;
 use crate::clock::get_monotonic_us;
 use crate::driver::{ProcessDriver, ProcessNode};
+use crate::health::HealthPublisher;
 use crate::polling::PollPolicy;
 use crate::status::StatusSources;
 use crate::tasks::Tasks;
@@ -38,6 +41,7 @@ const BUSY_ITEM_COUNT: usize = 4;
 /// The network thread's end of its connection to the gateway.
 pub struct Observers {
     pub state_sender: watch::Sender<NodeState>,
+    pub health: Arc<Mutex<Judgement>>,
     /// Each request is answered within a heartbeat interval.
     pub status_requests: Receiver<Sender<ExecutorStatus>>,
 }
@@ -47,6 +51,7 @@ pub struct Network {
     config: Arc<ExecutorConfig>,
     control: Control<ProcessDriver, PacketChannel>,
     monitor: Monitor,
+    health: HealthPublisher,
     observers: Observers,
 }
 
@@ -62,7 +67,8 @@ impl Network {
         let channel = PacketChannel::new(socket, links, node.get_cluster());
         let control = Control::new(Arc::clone(&node), channel, replay, rand::random());
         let monitor = Monitor::new(Arc::clone(&node), Arc::clone(&config));
-        Self { node, config, control, monitor, observers }
+        let health = HealthPublisher::new(Arc::clone(&node), Arc::clone(&config), Arc::clone(&observers.health));
+        Self { node, config, control, monitor, health, observers }
     }
 
     pub fn run(mut self, tasks: &Arc<Tasks>, mut poll_policy: PollPolicy) -> anyhow::Result<()> {
@@ -116,6 +122,9 @@ impl Network {
     }
 
     fn update_observers(&mut self, now_us: u64) {
+        if self.health.is_due(now_us) || !self.observers.status_requests.is_empty() {
+            self.health.update_health(now_us, &mut self.control);
+        }
         let (state, coordinator) = (self.control.get_state(), self.control.get_coordinator());
         self.observers.state_sender.send_if_modified(|published| std::mem::replace(published, state) != state);
         let links = &self.control.channel.links;
@@ -133,7 +142,7 @@ impl Network {
                 links,
                 state,
                 followed_slot: self.control.get_followed_slot(),
-                alarm_count: self.monitor.get_alarm_count(),
+                judgement: *self.observers.health.lock(),
             };
             reply.send(sources.collect_status()).expect("the caller waits for the status");
         }

@@ -1,4 +1,4 @@
-//! Logs changes in the cluster's health, and raises alarms.
+//! Logs wrong clocks and mismatches, and raises alarms.
 
 use std::sync::Arc;
 
@@ -6,24 +6,23 @@ use quorate_config::ExecutorConfig;
 use quorate_protocol::{CLOCK_TOLERANCE_US, Coordinator, Event, ExecutorSet, IntentKey, Phase};
 
 use super::stable_period::StablePeriod;
+use crate::alarms::AlarmCause;
 use crate::clock::measure_wall_offset_us;
 use crate::driver::ProcessNode;
 
 /// A longer gap between two observations means that the process was paused and may have lost packets.
 const MAX_GAP_US: u64 = 100_000;
-/// Mismatches and alarms are logged at most this often; the counters in `status` miss none.
+/// Mismatches are logged at most this often; the counters in `status` miss none.
 const REPORT_INTERVAL_US: u64 = 1_000_000;
 
 pub struct Monitor {
     node: Arc<ProcessNode>,
     config: Arc<ExecutorConfig>,
-    alarm_count: u64,
     inactive: ExecutorSet,
     skewed: ExecutorSet,
     observed_us: u64,
     stable_period: StablePeriod,
     next_report_us: u64,
-    next_alarm_us: u64,
     reported_mismatch_counts: [u64; quorate_protocol::MAX_EXECUTOR_COUNT],
 }
 
@@ -32,19 +31,13 @@ impl Monitor {
         Self {
             node,
             config,
-            alarm_count: 0,
             inactive: ExecutorSet::EMPTY,
             skewed: ExecutorSet::EMPTY,
             observed_us: 0,
             stable_period: StablePeriod::default(),
             next_report_us: 0,
-            next_alarm_us: 0,
             reported_mismatch_counts: Default::default(),
         }
-    }
-
-    pub fn get_alarm_count(&self) -> u64 {
-        self.alarm_count
     }
 
     pub fn observe(&mut self, coordinator: &Coordinator, now_us: u64, lost_datagram_count: u64) {
@@ -60,10 +53,6 @@ impl Monitor {
             is_interrupted,
             lost_datagram_count,
         );
-        for peer in cluster.peers.iter().filter(|&peer| view.inactive.contains(peer) != self.inactive.contains(peer)) {
-            let (peer, is_active) = (&names[peer], !view.inactive.contains(peer));
-            tracing::info!(peer, is_active, "a peer's state changed");
-        }
         self.inactive = view.inactive;
         for index in cluster.members.iter().filter(|_| view.is_clock_bounded) {
             let own_offset_us = (index == cluster.get_own_index()).then(|| wall_offset_us - view.clock_offset_us);
@@ -102,24 +91,17 @@ impl Monitor {
 
     /// Raises an alarm for a contradiction, and for an unknown landing if this executor would have heard a vote of any
     /// quorum that produced it.
-    pub fn check_event(&mut self, key: IntentKey, event: Event) {
+    pub fn check_event(&self, key: IntentKey, event: Event) {
         let lifetime_slots = self.node.get_cluster().settings.lifetime_slots;
+        let alarms = &self.node.get_driver().alarms;
         match event {
             Event::UnknownLanding { slot } if self.stable_period.covers_landing(slot, lifetime_slots) => {
-                self.raise_alarm(key, "a transaction of a fee payer landed, and no quorum voted for it");
+                alarms.raise_for_intent(AlarmCause::NoVotes, key);
             }
             Event::Contradiction => {
-                self.raise_alarm(key, "a block or a peer contradicts the intent's certificate or outcome");
+                alarms.raise_for_intent(AlarmCause::Contradiction, key);
             }
             _ => {}
-        }
-    }
-
-    fn raise_alarm(&mut self, key: IntentKey, description: &str) {
-        self.alarm_count += 1;
-        if self.observed_us >= self.next_alarm_us {
-            self.next_alarm_us = self.observed_us + REPORT_INTERVAL_US;
-            tracing::error!(intent_key = %key, alarm_count = self.alarm_count, "alarm: {description}");
         }
     }
 }

@@ -33,6 +33,10 @@ impl Tasks {
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             tasks.node.get_driver().ledger.run_state_feed(|| tasks.node.broadcast_input(|| ShardInput::NewSlot))
         });
+        tasks.spawn("reload", Placement::Any, |tasks| {
+            let driver = tasks.node.get_driver();
+            driver.configuration.reload_continuously(&driver.builder)
+        });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)
@@ -79,6 +83,9 @@ impl Tasks {
             let builder = driver.builder.load();
             let fee_payers = builder.get_fee_payer_addresses();
             let entries = block.transactions.iter().filter(|entry| fee_payers.contains(&entry.fee_payer));
+            let keyless = entries.clone().filter(|entry| entry.intent_key.is_none());
+            driver.alarms.raise_for_block(block.slot, &keyless.map(|entry| entry.signature).collect::<Vec<_>>());
+            driver.alarms.sync()?;
             let landings = entries.filter_map(|entry| {
                 Some(Landing {
                     key: entry.intent_key?,

@@ -10,6 +10,7 @@ interface PeerStatus {
   mismatch_count: number;
   last_mismatch_field?: string | null;
   handshake_error?: string | null;
+  configuration_hash?: string | null;
 }
 
 interface LatencyBucket {
@@ -22,10 +23,8 @@ interface ExecutorStatus {
   region: string;
   version: string;
   state: string;
-  is_ready: boolean;
-  is_stopped: boolean;
-  has_quorum: boolean;
-  quorum_size: number;
+  verdict: string;
+  problems: { code: string; description: string; executors: string[] }[];
   quorum_margin: number;
   newest_slot: number;
   clock_offset_ms?: number | null;
@@ -33,11 +32,28 @@ interface ExecutorStatus {
   open_intent_count: number;
   submitted_count: number;
   refusal_counts: Record<string, number>;
-  log_sync_count: number;
+  ledger_send_count: number;
   outvoted_count: number;
   alarm_count: number;
   peers: PeerStatus[];
   answer_latency: LatencyBucket[];
+  time_ms: number;
+  last_alarm?: string | null;
+  ledger: {
+    feed_lag_slots: number;
+    rejection_counts: Record<string, number>;
+    send_failure_counts: Record<string, number>;
+    errors: string[];
+    fee_payer_balances: Record<string, number>;
+  };
+  configuration: { hash: string; limits_hash: string; keys: string[]; strategies: string[]; reload_error?: string | null };
+}
+
+interface HistorySample {
+  time_ms: number;
+  submitted_count: number;
+  refusal_counts: Record<string, number>;
+  answer_counts: number[];
 }
 
 interface Explanation {
@@ -47,7 +63,9 @@ interface Explanation {
   votes: { voter: string; round: number; digest: string; excluded: string[] }[];
   mismatches: { executor: string; field: string }[];
   timeline: { time_us: number; event: string; detail: string }[];
+  reason_description?: string | null;
   outcome?: {
+    time_ms?: number | null;
     status: string;
     signature?: string | null;
     slot?: number | null;

@@ -1,4 +1,4 @@
-//! The status page: static files that read `/v1/status` and `/v1/explanations` with the operator's token.
+//! The status page: static files that read `/v1/status`, `/v1/history` and `/v1/explanations` with the operator's token.
 
 use axum::Router;
 use axum::http::header;

@@ -1,9 +1,8 @@
 //! Checks that `deploy/alerts.yml` names only metrics, labels and codes that an executor serves.
 
-use quorate_api::ErrorCode;
 use serde_json::Value;
 
-use crate::fixture::{Fixture, create_intent};
+use crate::fixture::Fixture;
 
 /// Prometheus adds these to every series.
 const TARGET_LABELS: [&str; 2] = ["job", "instance"];
@@ -20,8 +19,6 @@ fn list_identifiers_between<'a>(text: &'a str, start: &'a str, end: char) -> imp
 #[tokio::test]
 async fn alert_rules_use_served_metrics_labels_and_codes() {
     let fixture = Fixture::start();
-    // The error counter has no series before the first error.
-    fixture.submit(&create_intent("")).await;
     let (_, scrape) = fixture.get("/metrics").await;
     let samples: Vec<_> = scrape.as_str().unwrap().lines().filter(|line| !line.starts_with('#')).collect();
 
@@ -37,9 +34,6 @@ async fn alert_rules_use_served_metrics_labels_and_codes() {
             let series: Vec<_> = samples.iter().filter(|line| list_identifiers(line).next() == Some(metric)).collect();
             assert!(!series.is_empty(), "{name}: metric {metric} is not served");
             served.extend(series.into_iter().flat_map(|line| list_identifiers(line)));
-        }
-        if served.contains(&"quorate_api_errors_total") {
-            served.extend(ErrorCode::ALL.iter().map(|code| code.to_code()));
         }
         let summary = rule["annotations"]["summary"].as_str().unwrap();
         let labels_and_values = list_identifiers_between(expression, "{", '}')

@@ -57,6 +57,10 @@ async fn metric_reference_is_current_and_values_reach_the_scrape() {
         r#"quorate_peer_round_trip_seconds{peer="us-east-2"} 0.08"#,
         "quorate_answer_latency_seconds_count 1",
         "quorate_ready 1",
+        "quorate_serving 1",
+        r#"quorate_api_errors_total{code="overloaded"} 0"#,
+        r#"quorate_problem_executors{problem="slow"} 1"#,
+        r#"quorate_fee_payer_balance_lamports{address="payer"} 5"#,
     ];
     for sample in expected_samples {
         assert!(text.lines().any(|line| line == sample), "expected {sample} in\n{text}");

@@ -5,11 +5,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use quorate_gateway::{
-    Engine, EngineState, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, Mismatch, PeerStatus, Reply,
-    TimelineEvent, Waiter,
+    Configuration, Engine, EngineState, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus,
+    Mismatch, PeerStatus, Problem, Reply, TimelineEvent, Waiter,
 };
 use quorate_protocol::{
-    Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason, Request, Signature, Slot,
+    Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, RefusalReason, Request, Signature, Slot,
 };
 use quorate_storage::{DataDirectory, OutcomeStore, StoreOptions};
 use tokio::sync::watch;
@@ -126,6 +126,10 @@ impl Engine for ScriptedEngine {
         self.state.subscribe()
     }
 
+    fn get_health(&self) -> Judgement {
+        Judgement::HEALTHY
+    }
+
     fn get_status(&self) -> ExecutorStatus {
         let peer = PeerStatus {
             name: "us-east-2".into(),
@@ -142,6 +146,15 @@ impl Engine for ScriptedEngine {
             ledger_round_trip_ms: Some(2.0),
             refusal_counts: [("stale_pin".to_owned(), 4)].into(),
             peers: vec![peer],
+            verdict: "degraded".into(),
+            problems: vec![Problem { code: "slow".into(), executors: vec!["us-east-2".into()], ..Default::default() }],
+            ledger: Some(LedgerStatus {
+                rejection_counts: [("malformed".to_owned(), 0)].into(),
+                send_failure_counts: [("deadline_passed".to_owned(), 0)].into(),
+                fee_payer_balances: [("payer".to_owned(), 5)].into(),
+                ..Default::default()
+            }),
+            configuration: Some(Configuration::default()),
             ..Default::default()
         }
     }
@@ -159,6 +172,10 @@ impl Engine for ScriptedEngine {
 
     fn get_outcome_store(&self) -> &OutcomeStore {
         &self.store
+    }
+
+    fn clear_alarms(&self) -> io::Result<u64> {
+        Ok(0)
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {

@@ -48,7 +48,6 @@ macro_rules! define_conditions {
 
 define_conditions! {
     Unreachable, NoVote, "unreachable", "Heartbeats do not pass in both directions.";
-    WrongLedger, NoVote, "wrong_ledger", "The ledger is not the one that the executor's data belongs to.";
     Recovering, NoVote, "recovering", "The executor is recovering or shutting down.";
     Stopped, NoVote, "stopped", "The emergency stop is applied.";
     LedgerUnreachable, NoSend, "ledger_unreachable", "The ledger does not reply.";

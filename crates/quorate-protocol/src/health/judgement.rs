@@ -73,8 +73,7 @@ pub fn judge_health(cluster: &Cluster, members: &Members) -> Judgement {
         MemberHealth { report: HealthReport { conditions: conditions.collect(), ..HealthReport::default() }, ..member }
     });
     let own_conditions = conditions[cluster.get_own_index()];
-    let is_started =
-        !own_conditions.contains(Condition::Recovering) && !own_conditions.contains(Condition::WrongLedger);
+    let is_started = !own_conditions.contains(Condition::Recovering);
     Judgement {
         is_serving: is_started && !own_conditions.contains(Condition::Stopped) && margin >= 0,
         is_ready: is_started && find_margin(cluster, &lenient_members).0 >= 0,

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Condition, Conditions, Judgement, MemberHealth, judge_health};
-use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Phase, Slot};
+use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, MAX_PIN_AGE_SLOTS, Phase, Slot};
 
 /// A pin from a feed that lags further can become stale before the intent is built.
-pub const MAX_FEED_LAG_SLOTS: Slot = 3;
+pub const MAX_FEED_LAG_SLOTS: Slot = MAX_PIN_AGE_SLOTS - 1;
 /// Three absent Solana leaders in a row are silent for 12 slots.
 const MAX_SILENT_SLOT_COUNT: u64 = 16;
 /// The default window. A vote with this much excess delay is of no use.
@@ -47,7 +47,6 @@ pub struct HealthInput {
     pub is_ready: bool,
     pub is_stopped: bool,
     pub has_alarm: bool,
-    pub is_wrong_ledger: bool,
     pub is_fee_payer_unfunded: bool,
     /// The path for submissions works, as far as the ledger connection can tell without a transaction.
     pub accepts_submissions: bool,
@@ -165,7 +164,6 @@ impl HealthMonitor {
         let is_stale = lag_slots > MAX_FEED_LAG_SLOTS;
         let is_silent = now_us > self.slot_advanced_us + MAX_SILENT_SLOT_COUNT * self.slot_us;
         let mut conditions = Conditions::EMPTY;
-        conditions.insert_if(input.is_wrong_ledger, Condition::WrongLedger);
         conditions.insert_if(!is_reachable, Condition::LedgerUnreachable);
         conditions.insert_if(is_reachable && !input.accepts_submissions, Condition::SubmissionsLost);
         conditions.insert_if(now_us > self.ledger_timely_us + LEDGER_FAILURE_DELAY_US, Condition::LedgerSlow);

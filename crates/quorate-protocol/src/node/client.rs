@@ -1,5 +1,7 @@
 //! The calls of clients, and what they get back.
 
+use std::sync::atomic::Ordering;
+
 use super::{Driver, Node, ShardInput};
 use crate::{Answer, IntentKey, Request, Slot};
 
@@ -39,6 +41,8 @@ pub enum Rejection {
     Overloaded,
     Recovering,
     Stopped,
+    /// The state feeds of the nearest quorum lag, so the intent would be built from old state.
+    StaleFeed,
 }
 
 impl<D: Driver> Node<D> {
@@ -86,6 +90,8 @@ impl<D: Driver> Node<D> {
         let load = &self.shard_loads[key.to_prefix().to_shard_index(self.settings.shard_count)];
         if self.driver.is_stopped() {
             Err(Rejection::Stopped)
+        } else if self.is_pin_stale.load(Ordering::Relaxed) {
+            Err(Rejection::StaleFeed)
         } else if !self.admission.admits_request(key, load.get_build_delay_us()) {
             Err(Rejection::Overloaded)
         } else {

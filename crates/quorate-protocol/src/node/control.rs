@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::channel::oneshot;
 
@@ -9,8 +10,8 @@ use super::admission::PeerDelays;
 use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
 use crate::wire::{Frame, LogRecord};
 use crate::{
-    CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, Incarnations, LocalStatus,
-    LogSequence, Slot,
+    CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, HealthInput, HealthMonitor,
+    Incarnations, Judgement, LocalStatus, LogSequence, MAX_FEED_LAG_SLOTS, Slot,
 };
 
 /// Under load, the coordinator is advanced this often. An idle executor advances it for each heartbeat.
@@ -89,6 +90,14 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
     /// Returns whether the driver should discard the packets that have waited for this pass.
     pub fn has_stalled(&self, now_us: u64) -> bool {
         now_us.saturating_sub(self.advanced_us) > STALE_INPUT_US
+    }
+
+    /// Judges the cluster's health, and tells the shards and the admission how far the ledger is.
+    pub fn update_health(&mut self, now_us: u64, monitor: &mut HealthMonitor, input: &HealthInput) -> Judgement {
+        let is_pin_stale = input.ledger_slot > self.state.pin_slot + MAX_FEED_LAG_SLOTS;
+        self.node.is_pin_stale.store(is_pin_stale, Ordering::Relaxed);
+        self.node.ledger_slot.store(input.ledger_slot, Ordering::Relaxed);
+        monitor.update_health(now_us, &self.node.cluster, &mut self.coordinator, input)
     }
 
     pub fn poll_task(&mut self) -> Option<Task> {

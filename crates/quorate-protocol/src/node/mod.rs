@@ -23,7 +23,7 @@ mod replay;
 mod worker;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 pub use catch_up::{CatchUpStream, CopyCounts};
@@ -62,6 +62,10 @@ pub struct Node<D> {
     admission: Admission,
     /// Recovery is complete, and the process is not shutting down.
     is_ready: AtomicBool,
+    /// The newest slot that the ledger has reported, which a lagging feed has not delivered yet.
+    ledger_slot: AtomicU64,
+    /// The default pin is too far behind `ledger_slot` for a new intent.
+    is_pin_stale: AtomicBool,
     /// A copy from a peer holds this for reading while it changes local state. The activation sets it to false.
     is_import_allowed: async_lock::RwLock<bool>,
 }
@@ -78,6 +82,8 @@ impl<D: Driver> Node<D> {
             shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
             admission: Admission::default(),
             is_ready: AtomicBool::new(false),
+            ledger_slot: AtomicU64::new(0),
+            is_pin_stale: AtomicBool::new(false),
             is_import_allowed: async_lock::RwLock::new(true),
         };
         node.restore_intents(unfinished);

@@ -33,7 +33,6 @@ fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
         (Unreachable, 3..5, ("degraded", 0, true)),
         (Unreachable, 2..5, ("not_serving", -1, false)),
         (Recovering, 0..1, ("not_serving", 1, false)),
-        (WrongLedger, 0..1, ("not_serving", 1, false)),
         (Stopped, 0..1, ("not_serving", 1, true)),
         (Stopped, 1..5, ("not_serving", -2, true)),
         (LedgerUnreachable, 0..4, ("degraded", 0, true)),

@@ -2,12 +2,9 @@
 
 use std::sync::Arc;
 
-use quorate_types::{BuildError, RefusalReason, Slot};
+use quorate_types::{BuildError, MAX_PIN_AGE_SLOTS, RefusalReason, Slot};
 
 use super::{SlotGapError, SlotState, SlotUpdate, Snapshot};
-
-/// A pin more than this many slots behind the newest slot is `stale_pin`.
-pub const MAX_PIN_AGE_SLOTS: Slot = 4;
 
 /// The states of the newest slot and up to [`MAX_PIN_AGE_SLOTS`] before it. Cloning copies one pointer.
 #[derive(Clone, Debug)]

@@ -19,6 +19,6 @@ pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result
     super::reserve_resources()?;
     let config = ExecutorConfig::load(&arguments.config)?;
     let ledger = quorate_executor::connect_ledger(&config)?;
-    quorate_executor::run_executor(config, strategies, ledger)?;
+    quorate_executor::run_executor(arguments.config, config, strategies, ledger)?;
     Ok(ExitCode::SUCCESS)
 }

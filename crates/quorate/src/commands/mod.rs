@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod clear_alarms;
 mod client_arguments;
 mod cluster_arguments;
 mod executor;
@@ -27,7 +28,7 @@ pub enum Command {
     /// Fires an intent and waits for its outcome. Exits with 3 if it is refused, 4 if it is pending, and 5 if another
     /// action ran under its id.
     Submit(submit::Arguments),
-    /// Shows each executor's health and its view of its peers. Exits with 1 if the cluster does not serve.
+    /// Shows the cluster's health, its problems and each executor's view. Exits with 0 only if a new intent would land.
     Status(client_arguments::ClientArguments),
     /// Shows one intent's requests, votes, timeline and outcome, from all reachable executors.
     Explain(explain::Arguments),
@@ -37,6 +38,8 @@ pub enum Command {
     Stop(client_arguments::ClientArguments),
     /// Lifts the emergency stop on all executors. Exits with 3 if only a majority confirmed.
     Resume(client_arguments::ClientArguments),
+    /// Clears the alarms of all executors. Exits with 1 unless all confirmed.
+    ClearAlarms(client_arguments::ClientArguments),
     /// Creates a deployment's configuration, keys and data directories.
     Init(init::Arguments),
     /// Adds, revokes and lists API tokens.
@@ -60,6 +63,7 @@ impl Command {
             Self::Outcomes(arguments) => outcomes::run(arguments),
             Self::Stop(arguments) => stop::run(arguments, true),
             Self::Resume(arguments) => stop::run(arguments, false),
+            Self::ClearAlarms(arguments) => clear_alarms::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Token(arguments) => token::run(arguments),
             Self::FeePayer(arguments) => fee_payer::run(arguments),

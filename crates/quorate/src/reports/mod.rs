@@ -1,5 +1,6 @@
 //! Reports that combine the views of all executors, for the command line. `Display` gives text and `Serialize` JSON.
 
+mod alarms;
 mod explanation;
 mod export;
 mod status;
@@ -9,6 +10,7 @@ use std::fmt;
 use std::io::Write;
 use std::time::Duration;
 
+pub use alarms::ClearReport;
 pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote};
 pub use export::{ExportFormat, OutcomeWriter};
 use quorate_api::{ApiError, ErrorCode};

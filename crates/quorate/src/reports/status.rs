@@ -1,40 +1,133 @@
 //! The health of a cluster: `quorate status`.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
-use quorate_api::proto::ExecutorStatus;
+use quorate_api::proto::{ExecutorStatus, Problem};
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
 use quorate_client::ExecutorClient;
 
+/// The time in which a change at one executor reaches its peers' judgements.
+const PROPAGATION_DELAY: Duration = Duration::from_millis(250);
+
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ClusterStatus {
-    /// At least one executor is ready, and has a quorum in which no executor is stopped.
+    /// At least one executor judges that a new intent would land.
     pub is_serving: bool,
-    /// The largest margin that a ready executor reports: how many more executors may fail.
+    /// How many more executors may fail. This and `problems` are the judgement of the best-connected executor.
     pub quorum_margin: Option<i32>,
+    pub problems: Vec<Problem>,
     pub executors: Vec<ExecutorStatus>,
     pub failures: Vec<ExecutorFailure>,
 }
 
 impl ClusterStatus {
     pub async fn collect(executors: &[ExecutorClient]) -> Self {
+        let status = Self::collect_once(executors).await;
+        if !status.has_outdated_stop() {
+            return status;
+        }
+        tokio::time::sleep(PROPAGATION_DELAY).await;
+        Self::collect_once(executors).await
+    }
+
+    async fn collect_once(executors: &[ExecutorClient]) -> Self {
         let (executors, failures) = call_all(executors, ExecutorClient::get_status).await;
-        let ready = executors.iter().filter(|status| status.is_ready);
-        // A stopped executor is healthy to its peers, but casts no vote.
-        let is_stopped = |name: &str| executors.iter().any(|status| status.name == name && status.is_stopped);
-        let has_voting_quorum = |status: &ExecutorStatus| {
-            let stopped_peers = status.peers.iter().filter(|peer| peer.health == "active" && is_stopped(&peer.name));
-            status.has_quorum && !status.is_stopped && status.quorum_margin >= stopped_peers.count() as i32
-        };
+        let is_serving = |status: &ExecutorStatus| matches!(status.verdict.as_str(), "serving" | "degraded");
+        let best = executors.iter().max_by_key(|status| (is_serving(status), status.is_ready, status.quorum_margin));
         Self {
-            is_serving: ready.clone().any(has_voting_quorum),
-            quorum_margin: ready.map(|status| status.quorum_margin).max(),
+            is_serving: best.is_some_and(is_serving),
+            quorum_margin: best.filter(|status| status.is_ready).map(|status| status.quorum_margin),
+            problems: best.map(|status| status.problems.clone()).unwrap_or_default(),
             executors,
             failures,
         }
     }
+
+    /// Returns whether the judgement predates a stop or a resume, as it does directly after those commands.
+    fn has_outdated_stop(&self) -> bool {
+        let stopped = self.problems.iter().find(|problem| problem.code == "stopped");
+        let is_listed = |name: &String| stopped.is_some_and(|problem| problem.executors.contains(name));
+        self.executors.iter().any(|status| status.is_stopped != is_listed(&status.name))
+    }
+
+    fn list_executor_rows(&self) -> impl Iterator<Item = String> {
+        self.executors.iter().map(|status| {
+            let cells = [
+                status.name.clone(),
+                status.state.clone(),
+                status.version.clone(),
+                status.quorum_margin.to_string(),
+                status.newest_slot.to_string(),
+                format_optional(status.ledger.as_ref().map(|ledger| ledger.feed_lag_slots)),
+                format_milliseconds(status.clock_offset_ms),
+                format_milliseconds(status.ledger_round_trip_ms),
+                status.open_intent_count.to_string(),
+                status.submitted_count.to_string(),
+                status.refusal_counts.values().sum::<u64>().to_string(),
+                status.outvoted_count.to_string(),
+                status.alarm_count.to_string(),
+            ];
+            cells.join("\t")
+        })
+    }
+
+    fn list_link_rows(&self) -> impl Iterator<Item = String> {
+        let links = self.executors.iter().flat_map(|status| status.peers.iter().map(move |peer| (status, peer)));
+        links.map(|(status, peer)| {
+            let field = peer.last_mismatch_field.as_ref().map(|field| format!(" (last in {field})"));
+            let cells = [
+                status.name.clone(),
+                peer.name.clone(),
+                peer.health.clone(),
+                format_milliseconds(peer.round_trip_ms),
+                format_milliseconds(peer.clock_offset_ms),
+                format_optional(peer.slot_lag),
+                format!("{}{}", peer.mismatch_count, field.unwrap_or_default()),
+                format_optional(peer.handshake_error.as_ref()),
+            ];
+            cells.join("\t")
+        })
+    }
+
+    /// Returns one row for each distinct value that `list_values` gives, with the executors that have it.
+    fn group_executors(&self, list_values: fn(&ExecutorStatus) -> Vec<String>) -> impl Iterator<Item = String> {
+        let mut groups = BTreeMap::<String, Vec<&str>>::new();
+        for status in &self.executors {
+            list_values(status).into_iter().for_each(|value| groups.entry(value).or_default().push(&status.name));
+        }
+        let has_all = |names: &[&str]| names.len() == self.executors.len() + self.failures.len();
+        groups.into_iter().map(move |(value, names)| {
+            format!("{value}\t{}", if has_all(&names) { "all".to_owned() } else { names.join(", ") })
+        })
+    }
+}
+
+fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
+    let Some(configuration) = &status.configuration else { return Vec::new() };
+    let keys = configuration.keys.iter().map(|key| format!("key {key}"));
+    let strategies = configuration.strategies.iter().map(|strategy| format!("strategy {strategy}"));
+    keys.chain(strategies).chain([format!("limits {}", configuration.limits_hash)]).collect()
+}
+
+fn list_notes(status: &ExecutorStatus) -> Vec<String> {
+    let mut notes = Vec::from_iter(status.last_alarm.iter().map(|alarm| format!("ALARM: {alarm}")));
+    let reload_error = status.configuration.as_ref().and_then(|configuration| configuration.reload_error.as_ref());
+    // A syntax error quotes its line on lines of its own.
+    notes.extend(reload_error.map(|error| format!("not reloaded: {}", error.replace(char::is_control, " "))));
+    if let Some(ledger) = &status.ledger {
+        notes.extend(ledger.errors.iter().cloned());
+        for (label, counts) in [("rejected", &ledger.rejection_counts), ("not sent", &ledger.send_failure_counts)] {
+            let counts = counts.iter().filter(|(_, count)| **count > 0);
+            notes.extend(counts.map(|(cause, count)| format!("{count} {label}: {cause}")));
+        }
+        let balances = ledger.fee_payer_balances.iter();
+        notes.extend(balances.map(|(address, lamports)| format!("{address} has {lamports} lamports")));
+    }
+    notes
 }
 
 fn format_milliseconds(value_ms: Option<f64>) -> String {
@@ -49,49 +142,18 @@ impl fmt::Display for ClusterStatus {
         let margin = format_optional(self.quorum_margin);
         write!(formatter, "{verdict}: {answer_count} of {total_count} executors answered, quorum margin {margin}")?;
 
-        let newest_slot = self.executors.iter().map(|status| status.newest_slot).max().unwrap_or(0);
-        let executor_rows = self.executors.iter().map(|status| {
-            let cells = [
-                status.name.clone(),
-                if status.is_stopped { "stopped".to_owned() } else { status.state.clone() },
-                status.version.clone(),
-                status.quorum_margin.to_string(),
-                status.newest_slot.to_string(),
-                (newest_slot - status.newest_slot).to_string(),
-                format_milliseconds(status.clock_offset_ms),
-                format_milliseconds(status.ledger_round_trip_ms),
-                status.open_intent_count.to_string(),
-                status.submitted_count.to_string(),
-                status.refusal_counts.values().sum::<u64>().to_string(),
-                status.outvoted_count.to_string(),
-                status.alarm_count.to_string(),
-            ];
-            cells.join("\t")
-        });
+        let problem_rows = self
+            .problems
+            .iter()
+            .map(|Problem { code, description, executors }| format!("{code}\t{}\t{description}", executors.join(", ")));
+        write_table(formatter, "PROBLEM\tEXECUTORS\tMEANING", problem_rows)?;
+        write_table(formatter, "NOTE\tEXECUTORS", self.group_executors(list_notes))?;
         let header =
             "EXECUTOR\tSTATE\tVERSION\tMARGIN\tSLOT\tLAG\tCLOCK\tLEDGER\tOPEN\tSUBMITTED\tREFUSED\tOUTVOTED\tALARMS";
-        write_table(formatter, header, executor_rows)?;
-
-        let links = self.executors.iter().flat_map(|status| status.peers.iter().map(move |peer| (status, peer)));
-        let peer_rows = links.map(|(status, peer)| {
-            let field = peer.last_mismatch_field.as_ref().map(|field| format!(" (last in {field})"));
-            let cells = [
-                status.name.clone(),
-                peer.name.clone(),
-                peer.health.clone(),
-                format_milliseconds(peer.round_trip_ms),
-                format_milliseconds(peer.clock_offset_ms),
-                format_optional(peer.slot_lag),
-                format!("{}{}", peer.mismatch_count, field.unwrap_or_default()),
-                format_optional(peer.handshake_error.as_ref()),
-            ];
-            cells.join("\t")
-        });
-        write_table(
-            formatter,
-            "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR",
-            peer_rows,
-        )?;
+        write_table(formatter, header, self.list_executor_rows())?;
+        write_table(formatter, "CONFIGURATION\tEXECUTORS", self.group_executors(list_configuration))?;
+        let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";
+        write_table(formatter, header, self.list_link_rows())?;
         write_failures(formatter, &self.failures)
     }
 }

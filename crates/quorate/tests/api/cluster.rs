@@ -1,16 +1,17 @@
 //! A local cluster on the `global` topology, and its clients.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
 use quorate_client::{Client, ClientOptions};
 use quorate_cluster::{ClusterDescription, ClusterOptions, Fault, FaultId, FaultKind, LocalCluster};
-use quorate_config::Topology;
+use quorate_config::{ClusterLayout, Topology};
 use quorate_protocol::IntentKey;
 use quorate_simulated_ledger::LedgerRecords;
 use quorate_simulated_ledger::market::{ActionKind, Market};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -75,6 +76,24 @@ impl TestCluster {
     pub async fn get(&self, executor: usize, target: &str) -> (u16, Value) {
         self.send_request(self.http_client.get(format!("{}{target}", self.description.executors[executor].http_url)))
             .await
+    }
+
+    pub async fn get_text(&self, executor: usize, target: &str) -> (u16, String) {
+        let url = format!("{}{target}", self.description.executors[executor].http_url);
+        let response = self.http_client.get(url).send().await.unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    }
+
+    pub fn get_config_path(&self, executor_name: &str) -> PathBuf {
+        ClusterLayout::new(self.directory.path()).unwrap().get_executor_config_path(executor_name)
+    }
+
+    pub async fn call_ledger(&self, method: &str, parameters: Value) -> Value {
+        let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters});
+        let (_, response) =
+            self.send_request(self.http_client.post(&self.description.ledger.rpc_url).json(&request)).await;
+        assert_eq!(response["error"], Value::Null, "{method}");
+        response["result"].clone()
     }
 
     pub async fn post_intent(&self, executor: usize, intent: &Intent, wait_ms: u32) -> (u16, Value) {

@@ -205,7 +205,9 @@ impl Deployment {
     /// Waits until every running executor is ready and counts every other one as healthy.
     pub async fn wait_until_healthy(&self) {
         let running_count = self.executors.iter().flatten().count();
-        let is_healthy = |status: &&ExecutorStatus| status.is_ready && status.quorum_margin == running_count as i32 - 3;
+        let count_active = |status: &ExecutorStatus| status.peers.iter().filter(|peer| peer.health == "active").count();
+        let is_healthy =
+            |status: &&ExecutorStatus| status.state == "active" && count_active(status) == running_count - 1;
         let description = format!("{running_count} executors are ready and active");
         wait_until(&description, async || {
             self.collect_statuses().await.iter().filter(is_healthy).count() == running_count

@@ -3,10 +3,10 @@
 import { formatCount } from "./dom.js";
 import { HISTORY_MS } from "./samples.js";
 
-const [WIDTH, HEIGHT] = [590, 165];
-const [LEFT, RIGHT, TOP, BOTTOM] = [52, 584, 24, 145];
+const HEIGHT = 165;
+const [LEFT, RIGHT_MARGIN, TOP, BOTTOM] = [52, 6, 24, 145];
 const GRID_STEP_COUNT = 4;
-const LEGEND_SPACING = 92;
+const LEGEND_SPACING = 100;
 
 /** @typedef {{ label: string, className: string, values: (number | undefined)[] }} Series */
 
@@ -34,16 +34,18 @@ function findGridStep(maximum) {
 
 /**
  * @param {string} title
+ * @param {number} width in CSS pixels, so that labels have one size on every screen
  * @param {number[]} timesMs ascending, one for each value of a series
  * @param {Series[]} seriesList an undefined value leaves a gap, and an infinite one is drawn at the top
  * @param {{ label: string, value: number }} [limit]
  */
-export function createChart(title, timesMs, seriesList, limit) {
+export function createChart(title, width, timesMs, seriesList, limit) {
+  const right = width - RIGHT_MARGIN;
   const finiteValues = seriesList.flatMap(({ values }) => values).map(Number).filter(Number.isFinite);
   const step = findGridStep(1.05 * Math.max(limit?.value ?? 0, ...finiteValues));
-  const toX = (/** @type {number} */ ageMs) => RIGHT - (ageMs / HISTORY_MS) * (RIGHT - LEFT);
+  const toX = (/** @type {number} */ ageMs) => right - (ageMs / HISTORY_MS) * (right - LEFT);
   const toY = (/** @type {number} */ value) => BOTTOM - Math.min(1, value / step / GRID_STEP_COUNT) * (BOTTOM - TOP);
-  const chart = createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title });
+  const chart = createSvgElement("svg", { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": title });
   /** @type {(x: number, y: number, anchor: string, className: string, text: string) => void} */
   const addLabel = (x, y, anchor, className, text) =>
     chart.append(createSvgElement("text", { x, y, "text-anchor": anchor, class: className }, text));
@@ -51,14 +53,14 @@ export function createChart(title, timesMs, seriesList, limit) {
   const addPath = (className, commands) => chart.append(createSvgElement("path", { class: className, d: commands }));
 
   for (let index = 0; index <= GRID_STEP_COUNT; index++) {
-    addPath("grid", `M${LEFT} ${toY(index * step)}H${RIGHT}`);
+    addPath("grid", `M${LEFT} ${toY(index * step)}H${right}`);
     addLabel(LEFT - 6, toY(index * step) + 4, "end", "muted", formatCount(index * step));
   }
   addLabel(LEFT, HEIGHT - 4, "start", "muted", `${HISTORY_MS / 1000} s ago`);
-  addLabel(RIGHT, HEIGHT - 4, "end", "muted", "now");
+  addLabel(right, HEIGHT - 4, "end", "muted", "now");
   if (limit) {
-    addPath("limit error", `M${LEFT} ${toY(limit.value)}H${RIGHT}`);
-    addLabel(RIGHT, toY(limit.value) - 5, "end", "error", limit.label);
+    addPath("limit error", `M${LEFT} ${toY(limit.value)}H${right}`);
+    addLabel(right, toY(limit.value) - 5, "end", "error", limit.label);
   }
   seriesList.forEach(({ label, className, values }, seriesIndex) => {
     const commands = values.map((value, index) => {

@@ -23,6 +23,41 @@ export function createElement(tagName, className, ...children) {
 }
 
 /**
+ * Makes the children of `parent` equal to `children`. It changes only the text and the attributes that differ, so the
+ * selection and the scroll positions survive.
+ * @param {Node} parent
+ * @param {Node[]} children
+ */
+function patchChildren(parent, children) {
+  children.forEach((child, index) => {
+    const existing = parent.childNodes.item(index);
+    if (!existing) {
+      parent.appendChild(child);
+    } else if (existing.nodeName !== child.nodeName) {
+      parent.replaceChild(child, existing);
+    } else if (existing instanceof Element && child instanceof Element) {
+      for (const name of new Set([...existing.getAttributeNames(), ...child.getAttributeNames()])) {
+        const value = child.getAttribute(name);
+        if (value === null) existing.removeAttribute(name);
+        else if (value !== existing.getAttribute(name)) existing.setAttribute(name, value);
+      }
+      patchChildren(existing, [...child.childNodes]);
+    } else if (existing.nodeValue !== child.nodeValue) {
+      existing.nodeValue = child.nodeValue;
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+}
+
+/**
+ * @param {string} id
+ * @param {...(Node | string)} children
+ */
+export function renderChildren(id, ...children) {
+  patchChildren(getElement(id), [...createElement("div", "", ...children.filter(Boolean)).childNodes]);
+}
+
+/**
  * @param {string[]} headers
  * @param {(Node | string)[][]} rows
  * @param {string} [emptyText] replaces a table without rows
@@ -37,6 +72,11 @@ export function createTable(headers, rows, emptyText = "") {
 /** @param {number | null | undefined} count */
 export function formatCount(count) {
   return count == null ? "–" : Math.round(count).toLocaleString("en-US");
+}
+
+/** @param {number | null | undefined} timeMs Unix time */
+export function formatTime(timeMs) {
+  return timeMs ? new Date(timeMs).toISOString().replace("T", " ").replace("Z", " UTC") : undefined;
 }
 
 /** @param {number | null | undefined} timeMs */

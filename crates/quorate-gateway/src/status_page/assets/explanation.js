@@ -1,19 +1,22 @@
 // Renders what this executor knows of one intent.
 
-import { createElement, createTable, formatMilliseconds } from "./dom.js";
+import { createElement, createTable, formatMilliseconds, formatTime } from "./dom.js";
 
 /** @param {Explanation} explanation */
 function createSummary({ intent_id, outcome, timeline }) {
   const unknownText = timeline.length > 0 ? "no outcome yet" : "this executor has no record of it";
   const className = outcome ? (outcome.status === "submitted" ? "ok" : "warning") : "muted";
   const status = createElement("strong", className, outcome?.status ?? unknownText);
-  return createElement("p", "", createElement("code", "", intent_id), ": ", status);
+  const refreshNote = outcome ? "" : createElement("span", "muted", " (checked every second)");
+  return createElement("p", "", createElement("code", "", intent_id), ": ", status, refreshNote);
 }
 
 /** @param {Explanation} explanation */
-function createOutcomeTable({ outcome, mismatches }) {
+function createOutcomeTable({ outcome, mismatches, reason_description, timeline }) {
   const fields = [
-    ["Reason", outcome?.reason],
+    ["Reason", outcome?.reason && `${outcome.reason}: ${reason_description}`],
+    ["First seen", formatTime(timeline.length > 0 ? timeline[0].time_us / 1000 : undefined)],
+    ["Decided", formatTime(outcome?.time_ms)],
     ["Signature", outcome?.signature],
     ["Pinned slot", outcome?.pinned_slot],
     ["Landing slot", outcome?.slot],

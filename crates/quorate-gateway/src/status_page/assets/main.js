@@ -1,14 +1,21 @@
 // Signs in, polls the status and handles look-ups.
 
-import { createElement, getElement, getInput } from "./dom.js";
+import { createElement, getElement, getInput, renderChildren } from "./dom.js";
 import { createExplanationNodes } from "./explanation.js";
 import { renderOverview, renderVerdict } from "./overview.js";
-import { appendSample } from "./samples.js";
 
-const POLL_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 500;
+const RENDER_INTERVAL_MS = 250;
 const REQUEST_TIMEOUT_MS = 5000;
+/** An older status is not shown as current. A paused executor fails no request before its timeout. */
+const MAX_STATUS_AGE_MS = 1500;
+/** A look-up is repeated at this interval while its intent has no outcome. */
+const LOOK_UP_INTERVAL_MS = 1000;
 
-/** @typedef {{ token: string, samples: import("./samples.js").Sample[], lookUpCount: number }} Session */
+/**
+ * @typedef {{ status: ExecutorStatus, history: HistorySample[], receivedMs: number }} Snapshot
+ * @typedef {{ token: string, snapshot?: Snapshot, hasFailed: boolean, lookUpCount: number }} Session
+ */
 
 /**
  * A response for any other session is stale and is dropped.
@@ -46,37 +53,44 @@ function showView(isSignedIn) {
 function endSession(errorText) {
   currentSession = undefined;
   showView(false);
-  for (const id of ["identity", "verdict", "explanation"]) getElement(id).replaceChildren();
-  getElement("error").textContent = errorText;
+  for (const id of ["identity", "verdict", "explanation"]) renderChildren(id);
+  renderChildren("error", errorText);
+}
+
+function renderSession() {
+  if (!currentSession?.snapshot) return;
+  const { status, history, receivedMs } = currentSession.snapshot;
+  const ageMs = performance.now() - receivedMs;
+  const isStale = currentSession.hasFailed || ageMs > MAX_STATUS_AGE_MS;
+  const windowInput = getInput("window");
+  const windowMs = windowInput.valueAsNumber > 0 ? windowInput.valueAsNumber : +windowInput.defaultValue;
+  showView(true);
+  renderOverview(status, history, windowMs, isStale ? ageMs : undefined);
 }
 
 /** @param {Session} session */
 async function pollStatus(session) {
   if (session !== currentSession) return;
   try {
-    const status = await fetchJson(session, "v1/status");
+    const [status, history] = await Promise.all([fetchJson(session, "v1/status"), fetchJson(session, "v1/history")]);
     if (session !== currentSession) return;
-    session.samples = appendSample(session.samples, { timeMs: performance.now(), status });
-    const windowInput = getInput("window");
-    renderOverview(session.samples, windowInput.valueAsNumber > 0 ? windowInput.valueAsNumber : +windowInput.defaultValue);
-    getElement("error").textContent = "";
-    getElement("live").classList.remove("stale");
-    showView(true);
+    Object.assign(session, { snapshot: { status, history, receivedMs: performance.now() }, hasFailed: false });
+    renderChildren("error");
   } catch (error) {
     if (session !== currentSession) return;
     if (error instanceof AuthorizationError) return endSession(error.message);
-    // The executor may be restarting, which resets its counters.
-    session.samples = [];
-    getElement("error").textContent = `Cannot read the status; retrying. ${describeError(error)}`;
-    getElement("live").classList.add("stale");
-    renderVerdict("Unreachable", "error");
+    session.hasFailed = true;
+    renderChildren("error", `Cannot read the status; retrying. ${describeError(error)}`);
+    renderVerdict("No answer", "error");
   }
+  renderSession();
   setTimeout(pollStatus, POLL_INTERVAL_MS, session);
 }
 
 /**
  * @param {Session} session
  * @param {string} intentId
+ * @returns {Promise<Explanation>}
  */
 async function fetchExplanation(session, intentId) {
   if (intentId === "." || intentId === "..") {
@@ -85,26 +99,40 @@ async function fetchExplanation(session, intentId) {
   return fetchJson(session, `v1/explanations/${encodeURIComponent(intentId)}`);
 }
 
+/**
+ * Shows the intent, and repeats until it has an outcome or another look-up has begun.
+ * @param {Session} session
+ * @param {string} intentId
+ * @param {number} lookUpNumber
+ */
+async function lookUpIntent(session, intentId, lookUpNumber) {
+  const isCurrent = () => session === currentSession && lookUpNumber === session.lookUpCount;
+  if (!isCurrent()) return;
+  try {
+    const explanation = await fetchExplanation(session, intentId);
+    if (isCurrent()) renderChildren("explanation", ...createExplanationNodes(explanation));
+    if (!explanation.outcome) setTimeout(lookUpIntent, LOOK_UP_INTERVAL_MS, session, intentId, lookUpNumber);
+  } catch (error) {
+    if (isCurrent()) renderChildren("explanation", createElement("p", "error", describeError(error)));
+  }
+}
+
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   const token = getInput("token").value.trim();
   getInput("token").value = "";
   if (!/^[!-~]+$/.test(token)) return endSession("A token consists of printable ASCII characters without spaces.");
-  currentSession = { token, samples: [], lookUpCount: 0 };
+  currentSession = { token, hasFailed: false, lookUpCount: 0 };
   pollStatus(currentSession);
 });
 
 getElement("sign-out").addEventListener("click", () => endSession(""));
 
-getElement("look-up").addEventListener("submit", async (event) => {
+getElement("look-up").addEventListener("submit", (event) => {
   event.preventDefault();
-  const session = currentSession;
-  if (!session) return;
-  const lookUpNumber = ++session.lookUpCount;
-  const nodes = await fetchExplanation(session, getInput("intent-id").value)
-    .then(createExplanationNodes)
-    .catch((error) => [createElement("p", "error", describeError(error))]);
-  if (session === currentSession && lookUpNumber === session.lookUpCount) {
-    getElement("explanation").replaceChildren(...nodes);
-  }
+  if (!currentSession) return;
+  renderChildren("explanation", createElement("p", "muted", "Looking up…"));
+  lookUpIntent(currentSession, getInput("intent-id").value, ++currentSession.lookUpCount);
 });
+
+setInterval(renderSession, RENDER_INTERVAL_MS);

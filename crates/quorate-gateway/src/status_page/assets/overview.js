@@ -1,35 +1,47 @@
-// Renders the live part of the page: verdict, figures, regions, charts, refusals and divergence.
+// Renders the live part of the page: verdict, problems, figures, regions, charts, refusals, divergence and configuration.
 
 import { createChart } from "./chart.js";
-import { createElement, createTable, formatCount, formatMilliseconds, getElement } from "./dom.js";
-import { measureInterval } from "./samples.js";
+import { createElement, createTable, formatCount, formatMilliseconds, getElement, renderChildren } from "./dom.js";
+import { HISTORY_MS, measureIntervals } from "./samples.js";
 
-/** @import { Interval, Sample } from "./samples.js" */
+/** @import { Interval } from "./samples.js" */
 
 /** @type {Record<string, string>} */
-const HEALTH_CLASSES = { active: "ok", slow: "warning", recovering: "warning" };
+const HEALTH_CLASSES = { active: "ok", slow: "warning", recovering: "warning", unknown: "muted" };
+
+/** @type {Record<string, [text: string, className: string]>} */
+const VERDICTS = {
+  serving: ["Serving", "ok"],
+  degraded: ["Serving, degraded", "warning"],
+  not_serving: ["Not serving", "error"],
+};
 
 /**
  * @param {string} text
  * @param {string} className
  */
 export function renderVerdict(text, className) {
-  const element = getElement("verdict");
-  // Screen readers announce every assignment.
-  if (element.textContent !== text) Object.assign(element, { textContent: text, className });
+  renderChildren("verdict", text);
+  getElement("verdict").className = className;
 }
 
 /**
  * @param {ExecutorStatus} status
  * @returns {[text: string, className: string]}
  */
-function describeVerdict(status) {
-  if (status.is_stopped) return ["Emergency stop", "error"];
-  if (!status.is_ready) return ["Recovering", "warning"];
-  if (!status.has_quorum) return ["No quorum", "error"];
-  if (status.alarm_count > 0) return ["Alarm", "error"];
-  const isHealthy = status.state === "active" && status.peers.every((peer) => peer.health === "active");
-  return isHealthy ? ["Serving", "ok"] : ["Serving, degraded", "warning"];
+function describeVerdict({ verdict, problems }) {
+  const [text, className] = VERDICTS[verdict];
+  return problems.some(({ code }) => code === "alarm") ? [`${text}, with an alarm`, "error"] : [text, className];
+}
+
+/** @param {ExecutorStatus} status */
+function renderProblems({ verdict, problems, last_alarm, configuration }) {
+  const items = problems.map(({ code, description, executors }) => {
+    const className = verdict === "not_serving" || code === "alarm" ? "error" : "warning";
+    return [createElement("strong", className, code), ` on ${executors.join(", ")}. ${description}`];
+  });
+  const notes = [last_alarm, configuration.reload_error].flatMap((text) => (text ? [[text]] : []));
+  renderChildren("problems", ...[...items, ...notes].map((children) => createElement("li", "", ...children)));
 }
 
 /**
@@ -53,15 +65,20 @@ function renderFigures(status, interval, windowMs) {
   const panels = figures.map(([label, text, className]) =>
     createElement("div", "panel", createElement("dt", "", label), createElement("dd", className, text)),
   );
-  getElement("figures").replaceChildren(...panels);
+  renderChildren("figures", ...panels);
 }
 
-/** @param {ExecutorStatus} status */
-function renderRegions(status) {
-  const { name, region, clock_offset_ms, is_stopped, state } = status;
+/**
+ * @param {ExecutorStatus} status
+ * @param {number} [staleAgeMs]
+ */
+function renderRegions(status, staleAgeMs) {
+  const { name, region, clock_offset_ms, ledger } = status;
+  const health = staleAgeMs === undefined ? status.state : `no answer for ${Math.floor(staleAgeMs / 1000)} s`;
   /** @type {PeerStatus} */
-  const ownStatus = { name, region, clock_offset_ms, health: is_stopped ? "stopped" : state, mismatch_count: 0 };
-  const executors = [ownStatus, ...status.peers];
+  const ownStatus = { name, region, clock_offset_ms, health, slot_lag: ledger.feed_lag_slots, mismatch_count: 0 };
+  const peers = status.peers.map((peer) => (staleAgeMs === undefined ? peer : { ...peer, health: "unknown" }));
+  const executors = [ownStatus, ...peers];
   const panels = [...new Set(executors.map((executor) => executor.region))].map((regionName) => {
     const members = executors.filter((executor) => executor.region === regionName);
     const rows = members.map((executor) => [
@@ -77,7 +94,7 @@ function renderRegions(status) {
     const table = createTable(["Executor", "Health", "Round trip", "Clock", "Lag"], rows);
     return createElement("div", "panel", createElement("h2", "", regionName), table, ...errors);
   });
-  getElement("regions").replaceChildren(...panels);
+  renderChildren("regions", ...panels);
 }
 
 /**
@@ -85,31 +102,32 @@ function renderRegions(status) {
  * @param {number} windowMs
  */
 function renderCharts(intervals, windowMs) {
+  const width = getElement("latency-chart").clientWidth;
   const timesMs = intervals.map((interval) => interval.timeMs);
   const latencies = [
     { label: "p50", className: "primary", values: intervals.map((interval) => interval.p50Ms) },
     { label: "p99", className: "secondary", values: intervals.map((interval) => interval.p99Ms) },
   ];
   const limit = { label: `window ${formatCount(windowMs)} ms`, value: windowMs };
-  getElement("latency-chart").replaceChildren(createChart("Latency in the last minute", timesMs, latencies, limit));
+  renderChildren("latency-chart", createChart("Latency in the last minute", width, timesMs, latencies, limit));
   const rates = [
     { label: "submitted", className: "primary", values: intervals.map((interval) => interval.submittedPerS) },
     { label: "refused", className: "warning", values: intervals.map((interval) => interval.refusedPerS) },
   ];
-  getElement("rate-chart").replaceChildren(createChart("Intents per second in the last minute", timesMs, rates));
+  renderChildren("rate-chart", createChart("Intents per second in the last minute", width, timesMs, rates));
 }
 
 /**
- * @param {ExecutorStatus} oldest
+ * @param {HistorySample | undefined} oldest
  * @param {ExecutorStatus} status
  */
 function renderRefusals(oldest, status) {
   const rows = Object.entries(status.refusal_counts)
     .filter(([, count]) => count > 0)
     .sort(([, left], [, right]) => right - left)
-    .map(([reason, count]) => [reason, formatCount(count - (oldest.refusal_counts[reason] ?? 0)), formatCount(count)]);
+    .map(([reason, count]) => [reason, formatCount(count - (oldest?.refusal_counts[reason] ?? 0)), formatCount(count)]);
   const table = createTable(["Reason", "Last minute", "Since the start"], rows, "None since this executor started.");
-  getElement("refusals").replaceChildren(table);
+  renderChildren("refusals", table);
 }
 
 /** @param {ExecutorStatus} status */
@@ -122,25 +140,64 @@ function renderDivergence(status) {
     [status.outvoted_count, "Intents for which this executor was outvoted"],
     [status.alarm_count, "Landed transactions that no quorum produced"],
   ];
-  getElement("divergence").replaceChildren(
+  renderChildren("divergence",
     ...findings.flatMap(([count, text]) => (count ? [createElement("p", "error", `${text}: ${formatCount(count)}`)] : [])),
     createTable(["Peer", "Differing votes", "Last differing field"], rows, "No peer's vote has differed."),
   );
 }
 
+/** @param {ExecutorStatus} status */
+function renderLedger({ ledger, ledger_send_count }) {
+  /** @type {(label: string, counts: Record<string, number>) => string[][]} */
+  const listCounts = (label, counts) =>
+    Object.entries(counts).flatMap(([cause, count]) => (count > 0 ? [[`${label}: ${cause}`, formatCount(count)]] : []));
+  const rows = [
+    ["Sent", formatCount(ledger_send_count)],
+    ...listCounts("Rejected", ledger.rejection_counts),
+    ...listCounts("Not sent", ledger.send_failure_counts),
+  ];
+  const balanceRows = Object.entries(ledger.fee_payer_balances).map(([address, lamports]) => [address, formatCount(lamports)]);
+  renderChildren(
+    "ledger",
+    createTable(["Transactions", "Since the start"], rows),
+    createTable(["Fee payer", "Lamports"], balanceRows),
+    ...ledger.errors.map((error) => createElement("p", "warning", error)),
+  );
+}
+
+/** @param {ExecutorStatus} status */
+function renderConfiguration({ configuration: { hash, limits_hash, keys, strategies }, peers }) {
+  const differing = peers.filter((peer) => peer.configuration_hash && peer.configuration_hash !== hash);
+  const rows = [
+    ["Hash", [hash, ...differing.map((peer) => `${peer.name} has ${peer.configuration_hash}`)].join("; ")],
+    ["Limits", limits_hash],
+    ...keys.map((key) => ["Key", key]),
+    ["Strategies", strategies.join(", ")],
+  ];
+  renderChildren("configuration", createTable(["Field", "Value"], rows));
+}
+
 /**
- * @param {Sample[]} samples at least one
+ * @param {ExecutorStatus} status
+ * @param {HistorySample[]} history
  * @param {number} windowMs
+ * @param {number} [staleAgeMs] the age of `status`, if the executor has stopped answering
  */
-export function renderOverview(samples, windowMs) {
-  const { status } = samples[samples.length - 1];
-  const intervals = samples.slice(1).map((sample, index) => measureInterval(samples[index], sample));
+export function renderOverview(status, history, windowMs, staleAgeMs) {
+  const samples = history.filter(({ time_ms }) => status.time_ms - time_ms <= HISTORY_MS + 1000);
+  const intervals = measureIntervals(samples, status.answer_latency);
+  const isStale = staleAgeMs !== undefined;
   document.title = `${status.name} · quorate`;
-  getElement("identity").textContent = `${status.name} · version ${status.version}`;
-  renderVerdict(...describeVerdict(status));
+  getElement("live").classList.toggle("stale", isStale);
+  renderChildren("identity", `${status.name} · version ${status.version}`);
+  if (isStale) renderVerdict("No answer", "error");
+  else renderVerdict(...describeVerdict(status));
+  renderProblems(status);
   renderFigures(status, intervals.at(-1), windowMs);
-  renderRegions(status);
+  renderRegions(status, staleAgeMs);
   renderCharts(intervals, windowMs);
-  renderRefusals(samples[0].status, status);
+  renderRefusals(samples.at(0), status);
   renderDivergence(status);
+  renderLedger(status);
+  renderConfiguration(status);
 }

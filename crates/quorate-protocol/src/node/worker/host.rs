@@ -1,12 +1,13 @@
 //! A shard's effects. They are collected here and carried out in batches by the worker.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use crate::node::{ControlInput, Driver, Node, Reply};
 use crate::wire::{LogRecord, Message};
 use crate::{
     Answer, BuildError, BuildResults, CertifiedTransaction, Delivery, Event, ExecutorSet, Host, IntentKey, LogSequence,
-    Lookup, RefusalReason, Request,
+    Lookup, MAX_PIN_AGE_SLOTS, RefusalReason, Request,
 };
 
 pub(super) struct BufferedHost<D: Driver> {
@@ -43,7 +44,13 @@ impl<D: Driver> Host for BufferedHost<D> {
         if self.node.driver.is_stopped() {
             return requests.iter().map(|_| Err(BuildError::Refused(RefusalReason::Stopped))).collect();
         }
-        self.node.driver.build_transactions(requests)
+        // The builder measures a pin's age against the feed, which may itself be behind the ledger.
+        let oldest_slot = self.node.ledger_slot.load(Ordering::Relaxed).saturating_sub(MAX_PIN_AGE_SLOTS);
+        let mut results = self.node.driver.build_transactions(requests);
+        for (result, _) in results.iter_mut().zip(requests).filter(|(_, request)| request.pinned_slot < oldest_slot) {
+            *result = Err(BuildError::Refused(RefusalReason::StalePin));
+        }
+        results
     }
 
     fn append_log(&mut self, record: LogRecord) -> LogSequence {

@@ -128,6 +128,10 @@ class GetStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class ClearAlarmsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class SetStoppedRequest(_message.Message):
     __slots__ = ("is_stopped",)
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -42,6 +42,11 @@ class ExecutorStatus(_message.Message):
     PEERS_FIELD_NUMBER: _ClassVar[int]
     ANSWER_LATENCY_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    VERDICT_FIELD_NUMBER: _ClassVar[int]
+    PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    LAST_ALARM_FIELD_NUMBER: _ClassVar[int]
+    LEDGER_FIELD_NUMBER: _ClassVar[int]
+    CONFIGURATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     version: str
@@ -69,10 +74,76 @@ class ExecutorStatus(_message.Message):
     peers: _containers.RepeatedCompositeFieldContainer[PeerStatus]
     answer_latency: _containers.RepeatedCompositeFieldContainer[LatencyBucket]
     time_ms: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ...) -> None: ...
+    verdict: str
+    problems: _containers.RepeatedCompositeFieldContainer[Problem]
+    last_alarm: str
+    ledger: LedgerStatus
+    configuration: Configuration
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ...) -> None: ...
+
+class Problem(_message.Message):
+    __slots__ = ("code", "description", "executors")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
+    EXECUTORS_FIELD_NUMBER: _ClassVar[int]
+    code: str
+    description: str
+    executors: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, code: _Optional[str] = ..., description: _Optional[str] = ..., executors: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class LedgerStatus(_message.Message):
+    __slots__ = ("feed_lag_slots", "follower_lag_slots", "rejection_counts", "send_failure_counts", "errors", "fee_payer_balances")
+    class RejectionCountsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    class SendFailureCountsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    class FeePayerBalancesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    FEED_LAG_SLOTS_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWER_LAG_SLOTS_FIELD_NUMBER: _ClassVar[int]
+    REJECTION_COUNTS_FIELD_NUMBER: _ClassVar[int]
+    SEND_FAILURE_COUNTS_FIELD_NUMBER: _ClassVar[int]
+    ERRORS_FIELD_NUMBER: _ClassVar[int]
+    FEE_PAYER_BALANCES_FIELD_NUMBER: _ClassVar[int]
+    feed_lag_slots: int
+    follower_lag_slots: int
+    rejection_counts: _containers.ScalarMap[str, int]
+    send_failure_counts: _containers.ScalarMap[str, int]
+    errors: _containers.RepeatedScalarFieldContainer[str]
+    fee_payer_balances: _containers.ScalarMap[str, int]
+    def __init__(self, feed_lag_slots: _Optional[int] = ..., follower_lag_slots: _Optional[int] = ..., rejection_counts: _Optional[_Mapping[str, int]] = ..., send_failure_counts: _Optional[_Mapping[str, int]] = ..., errors: _Optional[_Iterable[str]] = ..., fee_payer_balances: _Optional[_Mapping[str, int]] = ...) -> None: ...
+
+class Configuration(_message.Message):
+    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error")
+    HASH_FIELD_NUMBER: _ClassVar[int]
+    LIMITS_HASH_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    STRATEGIES_FIELD_NUMBER: _ClassVar[int]
+    RELOAD_ERROR_FIELD_NUMBER: _ClassVar[int]
+    hash: str
+    limits_hash: str
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    strategies: _containers.RepeatedScalarFieldContainer[str]
+    reload_error: str
+    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ...) -> None: ...
 
 class PeerStatus(_message.Message):
-    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error")
+    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     HEALTH_FIELD_NUMBER: _ClassVar[int]
@@ -82,6 +153,7 @@ class PeerStatus(_message.Message):
     MISMATCH_COUNT_FIELD_NUMBER: _ClassVar[int]
     LAST_MISMATCH_FIELD_FIELD_NUMBER: _ClassVar[int]
     HANDSHAKE_ERROR_FIELD_NUMBER: _ClassVar[int]
+    CONFIGURATION_HASH_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     health: str
@@ -91,7 +163,8 @@ class PeerStatus(_message.Message):
     mismatch_count: int
     last_mismatch_field: str
     handshake_error: str
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ...) -> None: ...
+    configuration_hash: str
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ...) -> None: ...
 
 class LatencyBucket(_message.Message):
     __slots__ = ("upper_bound_ms", "count")
@@ -102,7 +175,7 @@ class LatencyBucket(_message.Message):
     def __init__(self, upper_bound_ms: _Optional[float] = ..., count: _Optional[int] = ...) -> None: ...
 
 class Explanation(_message.Message):
-    __slots__ = ("intent_id", "intent_key", "executor", "requests", "votes", "mismatches", "timeline", "outcome")
+    __slots__ = ("intent_id", "intent_key", "executor", "requests", "votes", "mismatches", "timeline", "outcome", "reason_description")
     INTENT_ID_FIELD_NUMBER: _ClassVar[int]
     INTENT_KEY_FIELD_NUMBER: _ClassVar[int]
     EXECUTOR_FIELD_NUMBER: _ClassVar[int]
@@ -111,6 +184,7 @@ class Explanation(_message.Message):
     MISMATCHES_FIELD_NUMBER: _ClassVar[int]
     TIMELINE_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    REASON_DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
     intent_id: str
     intent_key: str
     executor: str
@@ -119,7 +193,8 @@ class Explanation(_message.Message):
     mismatches: _containers.RepeatedCompositeFieldContainer[Mismatch]
     timeline: _containers.RepeatedCompositeFieldContainer[TimelineEvent]
     outcome: StoredOutcome
-    def __init__(self, intent_id: _Optional[str] = ..., intent_key: _Optional[str] = ..., executor: _Optional[str] = ..., requests: _Optional[_Iterable[_Union[ExplainedRequest, _Mapping]]] = ..., votes: _Optional[_Iterable[_Union[ExplainedVote, _Mapping]]] = ..., mismatches: _Optional[_Iterable[_Union[Mismatch, _Mapping]]] = ..., timeline: _Optional[_Iterable[_Union[TimelineEvent, _Mapping]]] = ..., outcome: _Optional[_Union[StoredOutcome, _Mapping]] = ...) -> None: ...
+    reason_description: str
+    def __init__(self, intent_id: _Optional[str] = ..., intent_key: _Optional[str] = ..., executor: _Optional[str] = ..., requests: _Optional[_Iterable[_Union[ExplainedRequest, _Mapping]]] = ..., votes: _Optional[_Iterable[_Union[ExplainedVote, _Mapping]]] = ..., mismatches: _Optional[_Iterable[_Union[Mismatch, _Mapping]]] = ..., timeline: _Optional[_Iterable[_Union[TimelineEvent, _Mapping]]] = ..., outcome: _Optional[_Union[StoredOutcome, _Mapping]] = ..., reason_description: _Optional[str] = ...) -> None: ...
 
 class ExplainedRequest(_message.Message):
     __slots__ = ("request_hash", "pinned_slot", "deadline_ms")
@@ -224,3 +299,11 @@ class StopState(_message.Message):
     is_stopped: bool
     quorum_size: int
     def __init__(self, executor: _Optional[str] = ..., is_stopped: _Optional[bool] = ..., quorum_size: _Optional[int] = ...) -> None: ...
+
+class ClearedAlarms(_message.Message):
+    __slots__ = ("executor", "alarm_count")
+    EXECUTOR_FIELD_NUMBER: _ClassVar[int]
+    ALARM_COUNT_FIELD_NUMBER: _ClassVar[int]
+    executor: str
+    alarm_count: int
+    def __init__(self, executor: _Optional[str] = ..., alarm_count: _Optional[int] = ...) -> None: ...

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/status.proto.
  */
 export const file_quorate_v1_status: GenFile = /*@__PURE__*/
-  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSKfBgoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQaNAoSUmVmdXNhbENvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAFCEgoQX2Nsb2NrX29mZnNldF9tc0IXChVfbGVkZ2VyX3JvdW5kX3RyaXBfbXMiwgIKClBlZXJTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGaGVhbHRoGAMgASgJEhUKCHNsb3RfbGFnGAQgASgESACIAQESHAoPY2xvY2tfb2Zmc2V0X21zGAUgASgBSAGIAQESGgoNcm91bmRfdHJpcF9tcxgGIAEoAUgCiAEBEhYKDm1pc21hdGNoX2NvdW50GAcgASgEEiAKE2xhc3RfbWlzbWF0Y2hfZmllbGQYCCABKAlIA4gBARIcCg9oYW5kc2hha2VfZXJyb3IYCSABKAlIBIgBAUILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yIk4KDUxhdGVuY3lCdWNrZXQSGwoOdXBwZXJfYm91bmRfbXMYASABKAFIAIgBARINCgVjb3VudBgCIAEoBEIRCg9fdXBwZXJfYm91bmRfbXMitAIKC0V4cGxhbmF0aW9uEhEKCWludGVudF9pZBgBIAEoCRISCgppbnRlbnRfa2V5GAIgASgJEhAKCGV4ZWN1dG9yGAMgASgJEi4KCHJlcXVlc3RzGAQgAygLMhwucXVvcmF0ZS52MS5FeHBsYWluZWRSZXF1ZXN0EigKBXZvdGVzGAUgAygLMhkucXVvcmF0ZS52MS5FeHBsYWluZWRWb3RlEigKCm1pc21hdGNoZXMYBiADKAsyFC5xdW9yYXRlLnYxLk1pc21hdGNoEisKCHRpbWVsaW5lGAcgAygLMhkucXVvcmF0ZS52MS5UaW1lbGluZUV2ZW50Ei8KB291dGNvbWUYCCABKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWVIAIgBAUIKCghfb3V0Y29tZSJSChBFeHBsYWluZWRSZXF1ZXN0EhQKDHJlcXVlc3RfaGFzaBgBIAEoCRITCgtwaW5uZWRfc2xvdBgCIAEoBBITCgtkZWFkbGluZV9tcxgDIAEoBCJlCg1FeHBsYWluZWRWb3RlEg0KBXZvdGVyGAEgASgJEg0KBXJvdW5kGAIgASgNEhQKDHJlcXVlc3RfaGFzaBgDIAEoCRIOCgZkaWdlc3QYBCABKAkSEAoIZXhjbHVkZWQYBSADKAkiKwoITWlzbWF0Y2gSEAoIZXhlY3V0b3IYASABKAkSDQoFZmllbGQYAiABKAkiPwoNVGltZWxpbmVFdmVudBIPCgd0aW1lX3VzGAEgASgEEg0KBWV2ZW50GAIgASgJEg4KBmRldGFpbBgDIAEoCSL3AwoNU3RvcmVkT3V0Y29tZRISCgppbnRlbnRfa2V5GAEgASgJEg4KBnN0YXR1cxgCIAEoCRIWCglzaWduYXR1cmUYAyABKAlIAIgBARIRCgRzbG90GAQgASgESAGIAQESGAoLcGlubmVkX3Nsb3QYBSABKARIAogBARIOCgZ2b3RlcnMYBiADKAkSEwoGcmVhc29uGAcgASgJSAOIAQESEgoKaGFzX2ZhaWxlZBgIIAEoCBIcCg9leGVjdXRpb25fZXJyb3IYCSABKAlIBIgBARIZCgxmZWVfbGFtcG9ydHMYCiABKARIBYgBARIYCgtzb2xhbmFfc2xvdBgLIAEoBEgGiAEBEhQKB3RpbWVfbXMYDCABKARIB4gBARISCgV0b2tlbhgNIAEoCUgIiAEBEhYKCWZlZV9wYXllchgOIAEoCUgJiAEBEhYKCWludGVudF9pZBgPIAEoCUgKiAEBQgwKCl9zaWduYXR1cmVCBwoFX3Nsb3RCDgoMX3Bpbm5lZF9zbG90QgkKB19yZWFzb25CEgoQX2V4ZWN1dGlvbl9lcnJvckIPCg1fZmVlX2xhbXBvcnRzQg4KDF9zb2xhbmFfc2xvdEIKCghfdGltZV9tc0IICgZfdG9rZW5CDAoKX2ZlZV9wYXllckIMCgpfaW50ZW50X2lkIncKC091dGNvbWVQYWdlEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEhMKC25leHRfY3Vyc29yGAIgASgJEhAKCHBvc2l0aW9uGAMgASgEEhQKDGVuZF9wb3NpdGlvbhgEIAEoBCI8Cg1Gb3VuZE91dGNvbWVzEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lIkYKCVN0b3BTdGF0ZRIQCghleGVjdXRvchgBIAEoCRISCgppc19zdG9wcGVkGAIgASgIEhMKC3F1b3J1bV9zaXplGAMgASgNYgZwcm90bzM");
+  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSLbBwoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESKAoGbGVkZ2VyGB8gASgLMhgucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMSMAoNY29uZmlndXJhdGlvbhggIAEoCzIZLnF1b3JhdGUudjEuQ29uZmlndXJhdGlvbho0ChJSZWZ1c2FsQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4AUISChBfY2xvY2tfb2Zmc2V0X21zQhcKFV9sZWRnZXJfcm91bmRfdHJpcF9tc0INCgtfbGFzdF9hbGFybSI/CgdQcm9ibGVtEgwKBGNvZGUYASABKAkSEwoLZGVzY3JpcHRpb24YAiABKAkSEQoJZXhlY3V0b3JzGAMgAygJIuADCgxMZWRnZXJTdGF0dXMSFgoOZmVlZF9sYWdfc2xvdHMYASABKAQSGgoSZm9sbG93ZXJfbGFnX3Nsb3RzGAIgASgEEkcKEHJlamVjdGlvbl9jb3VudHMYAyADKAsyLS5xdW9yYXRlLnYxLkxlZGdlclN0YXR1cy5SZWplY3Rpb25Db3VudHNFbnRyeRJMChNzZW5kX2ZhaWx1cmVfY291bnRzGAQgAygLMi8ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuU2VuZEZhaWx1cmVDb3VudHNFbnRyeRIOCgZlcnJvcnMYBSADKAkSSgoSZmVlX3BheWVyX2JhbGFuY2VzGAYgAygLMi4ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuRmVlUGF5ZXJCYWxhbmNlc0VudHJ5GjYKFFJlamVjdGlvbkNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaOAoWU2VuZEZhaWx1cmVDb3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjcKFUZlZVBheWVyQmFsYW5jZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBIoABCg1Db25maWd1cmF0aW9uEgwKBGhhc2gYASABKAkSEwoLbGltaXRzX2hhc2gYAiABKAkSDAoEa2V5cxgDIAMoCRISCgpzdHJhdGVnaWVzGAQgAygJEhkKDHJlbG9hZF9lcnJvchgFIAEoCUgAiAEBQg8KDV9yZWxvYWRfZXJyb3Ii+gIKClBlZXJTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGaGVhbHRoGAMgASgJEhUKCHNsb3RfbGFnGAQgASgESACIAQESHAoPY2xvY2tfb2Zmc2V0X21zGAUgASgBSAGIAQESGgoNcm91bmRfdHJpcF9tcxgGIAEoAUgCiAEBEhYKDm1pc21hdGNoX2NvdW50GAcgASgEEiAKE2xhc3RfbWlzbWF0Y2hfZmllbGQYCCABKAlIA4gBARIcCg9oYW5kc2hha2VfZXJyb3IYCSABKAlIBIgBARIfChJjb25maWd1cmF0aW9uX2hhc2gYCiABKAlIBYgBAUILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yQhUKE19jb25maWd1cmF0aW9uX2hhc2giTgoNTGF0ZW5jeUJ1Y2tldBIbCg51cHBlcl9ib3VuZF9tcxgBIAEoAUgAiAEBEg0KBWNvdW50GAIgASgEQhEKD191cHBlcl9ib3VuZF9tcyLsAgoLRXhwbGFuYXRpb24SEQoJaW50ZW50X2lkGAEgASgJEhIKCmludGVudF9rZXkYAiABKAkSEAoIZXhlY3V0b3IYAyABKAkSLgoIcmVxdWVzdHMYBCADKAsyHC5xdW9yYXRlLnYxLkV4cGxhaW5lZFJlcXVlc3QSKAoFdm90ZXMYBSADKAsyGS5xdW9yYXRlLnYxLkV4cGxhaW5lZFZvdGUSKAoKbWlzbWF0Y2hlcxgGIAMoCzIULnF1b3JhdGUudjEuTWlzbWF0Y2gSKwoIdGltZWxpbmUYByADKAsyGS5xdW9yYXRlLnYxLlRpbWVsaW5lRXZlbnQSLwoHb3V0Y29tZRgIIAEoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZUgAiAEBEh8KEnJlYXNvbl9kZXNjcmlwdGlvbhgUIAEoCUgBiAEBQgoKCF9vdXRjb21lQhUKE19yZWFzb25fZGVzY3JpcHRpb24iUgoQRXhwbGFpbmVkUmVxdWVzdBIUCgxyZXF1ZXN0X2hhc2gYASABKAkSEwoLcGlubmVkX3Nsb3QYAiABKAQSEwoLZGVhZGxpbmVfbXMYAyABKAQiZQoNRXhwbGFpbmVkVm90ZRINCgV2b3RlchgBIAEoCRINCgVyb3VuZBgCIAEoDRIUCgxyZXF1ZXN0X2hhc2gYAyABKAkSDgoGZGlnZXN0GAQgASgJEhAKCGV4Y2x1ZGVkGAUgAygJIisKCE1pc21hdGNoEhAKCGV4ZWN1dG9yGAEgASgJEg0KBWZpZWxkGAIgASgJIj8KDVRpbWVsaW5lRXZlbnQSDwoHdGltZV91cxgBIAEoBBINCgVldmVudBgCIAEoCRIOCgZkZXRhaWwYAyABKAki9wMKDVN0b3JlZE91dGNvbWUSEgoKaW50ZW50X2tleRgBIAEoCRIOCgZzdGF0dXMYAiABKAkSFgoJc2lnbmF0dXJlGAMgASgJSACIAQESEQoEc2xvdBgEIAEoBEgBiAEBEhgKC3Bpbm5lZF9zbG90GAUgASgESAKIAQESDgoGdm90ZXJzGAYgAygJEhMKBnJlYXNvbhgHIAEoCUgDiAEBEhIKCmhhc19mYWlsZWQYCCABKAgSHAoPZXhlY3V0aW9uX2Vycm9yGAkgASgJSASIAQESGQoMZmVlX2xhbXBvcnRzGAogASgESAWIAQESGAoLc29sYW5hX3Nsb3QYCyABKARIBogBARIUCgd0aW1lX21zGAwgASgESAeIAQESEgoFdG9rZW4YDSABKAlICIgBARIWCglmZWVfcGF5ZXIYDiABKAlICYgBARIWCglpbnRlbnRfaWQYDyABKAlICogBAUIMCgpfc2lnbmF0dXJlQgcKBV9zbG90Qg4KDF9waW5uZWRfc2xvdEIJCgdfcmVhc29uQhIKEF9leGVjdXRpb25fZXJyb3JCDwoNX2ZlZV9sYW1wb3J0c0IOCgxfc29sYW5hX3Nsb3RCCgoIX3RpbWVfbXNCCAoGX3Rva2VuQgwKCl9mZWVfcGF5ZXJCDAoKX2ludGVudF9pZCJ3CgtPdXRjb21lUGFnZRIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZRITCgtuZXh0X2N1cnNvchgCIAEoCRIQCghwb3NpdGlvbhgDIAEoBBIUCgxlbmRfcG9zaXRpb24YBCABKAQiPAoNRm91bmRPdXRjb21lcxIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZSJGCglTdG9wU3RhdGUSEAoIZXhlY3V0b3IYASABKAkSEgoKaXNfc3RvcHBlZBgCIAEoCBITCgtxdW9ydW1fc2l6ZRgDIAEoDSI2Cg1DbGVhcmVkQWxhcm1zEhAKCGV4ZWN1dG9yGAEgASgJEhMKC2FsYXJtX2NvdW50GAIgASgEYgZwcm90bzM");
 
 /**
  * @generated from message quorate.v1.ExecutorStatus
@@ -34,13 +34,15 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
   version: string;
 
   /**
-   * "recovering", "active", or "slow" while the executor's log or queues lag.
+   * "active", or the code of the first problem that takes this executor out of the margin.
    *
    * @generated from field: string state = 4;
    */
   state: string;
 
   /**
+   * Recovery is complete.
+   *
    * @generated from field: bool is_ready = 5;
    */
   isReady: boolean;
@@ -61,7 +63,7 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
   quorumSize: number;
 
   /**
-   * Healthy executors, this one included, minus quorum_size.
+   * How many more executors may fail. Negative if no intent would land.
    *
    * @generated from field: int32 quorum_margin = 9;
    */
@@ -151,7 +153,7 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
   outvotedCount: bigint;
 
   /**
-   * Landed transactions of the cluster's fee payers that no quorum produced.
+   * Landed transactions of the cluster's fee payers that no quorum produced, since the alarms were last cleared.
    *
    * @generated from field: uint64 alarm_count = 23;
    */
@@ -182,6 +184,34 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
    * @generated from field: uint64 time_ms = 27;
    */
   timeMs: bigint;
+
+  /**
+   * Whether a new intent that is sent to this executor would land: "serving", "degraded" (it would, despite
+   * `problems`) or "not_serving".
+   *
+   * @generated from field: string verdict = 28;
+   */
+  verdict: string;
+
+  /**
+   * @generated from field: repeated quorate.v1.Problem problems = 29;
+   */
+  problems: Problem[];
+
+  /**
+   * @generated from field: optional string last_alarm = 30;
+   */
+  lastAlarm?: string;
+
+  /**
+   * @generated from field: quorate.v1.LedgerStatus ledger = 31;
+   */
+  ledger?: LedgerStatus;
+
+  /**
+   * @generated from field: quorate.v1.Configuration configuration = 32;
+   */
+  configuration?: Configuration;
 };
 
 /**
@@ -190,6 +220,134 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
  */
 export const ExecutorStatusSchema: GenMessage<ExecutorStatus> = /*@__PURE__*/
   messageDesc(file_quorate_v1_status, 0);
+
+/**
+ * A condition of docs/operations.md, and the executors that have it.
+ *
+ * @generated from message quorate.v1.Problem
+ */
+export type Problem = Message<"quorate.v1.Problem"> & {
+  /**
+   * @generated from field: string code = 1;
+   */
+  code: string;
+
+  /**
+   * @generated from field: string description = 2;
+   */
+  description: string;
+
+  /**
+   * @generated from field: repeated string executors = 3;
+   */
+  executors: string[];
+};
+
+/**
+ * Describes the message quorate.v1.Problem.
+ * Use `create(ProblemSchema)` to create a new message.
+ */
+export const ProblemSchema: GenMessage<Problem> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 1);
+
+/**
+ * @generated from message quorate.v1.LedgerStatus
+ */
+export type LedgerStatus = Message<"quorate.v1.LedgerStatus"> & {
+  /**
+   * The newest slot that the ledger or any executor has reported, minus the newest of this executor's feed.
+   *
+   * @generated from field: uint64 feed_lag_slots = 1;
+   */
+  feedLagSlots: bigint;
+
+  /**
+   * Final blocks that this executor has not processed.
+   *
+   * @generated from field: uint64 follower_lag_slots = 2;
+   */
+  followerLagSlots: bigint;
+
+  /**
+   * Transactions that the ledger rejected, by cause.
+   *
+   * @generated from field: map<string, uint64> rejection_counts = 3;
+   */
+  rejectionCounts: { [key: string]: bigint };
+
+  /**
+   * Transactions that could not be sent, by cause.
+   *
+   * @generated from field: map<string, uint64> send_failure_counts = 4;
+   */
+  sendFailureCounts: { [key: string]: bigint };
+
+  /**
+   * The last failure of a send, and why each subscription that is down has failed.
+   *
+   * @generated from field: repeated string errors = 5;
+   */
+  errors: string[];
+
+  /**
+   * In lamports, by address. Empty on a ledger without balances.
+   *
+   * @generated from field: map<string, uint64> fee_payer_balances = 6;
+   */
+  feePayerBalances: { [key: string]: bigint };
+};
+
+/**
+ * Describes the message quorate.v1.LedgerStatus.
+ * Use `create(LedgerStatusSchema)` to create a new message.
+ */
+export const LedgerStatusSchema: GenMessage<LedgerStatus> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 2);
+
+/**
+ * What decides whether an executor signs. Executors with equal hashes agree in all of it.
+ *
+ * @generated from message quorate.v1.Configuration
+ */
+export type Configuration = Message<"quorate.v1.Configuration"> & {
+  /**
+   * @generated from field: string hash = 1;
+   */
+  hash: string;
+
+  /**
+   * @generated from field: string limits_hash = 2;
+   */
+  limitsHash: string;
+
+  /**
+   * Each is an address, its role, and "pending" while it cannot be used yet.
+   *
+   * @generated from field: repeated string keys = 3;
+   */
+  keys: string[];
+
+  /**
+   * Each is "NAME/VERSION".
+   *
+   * @generated from field: repeated string strategies = 4;
+   */
+  strategies: string[];
+
+  /**
+   * Why the configuration file on the disk is not in force.
+   *
+   * @generated from field: optional string reload_error = 5;
+   */
+  reloadError?: string;
+};
+
+/**
+ * Describes the message quorate.v1.Configuration.
+ * Use `create(ConfigurationSchema)` to create a new message.
+ */
+export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 3);
 
 /**
  * @generated from message quorate.v1.PeerStatus
@@ -206,14 +364,14 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
   region: string;
 
   /**
-   * "active", "slow", "recovering", "stopped" or "unreachable".
+   * As ExecutorStatus.state.
    *
    * @generated from field: string health = 3;
    */
   health: string;
 
   /**
-   * The newest slot that any executor holds minus this peer's.
+   * The newest slot that the ledger or any executor has reported, minus the newest of this peer's feed.
    *
    * @generated from field: optional uint64 slot_lag = 4;
    */
@@ -249,6 +407,11 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
    * @generated from field: optional string handshake_error = 9;
    */
   handshakeError?: string;
+
+  /**
+   * @generated from field: optional string configuration_hash = 10;
+   */
+  configurationHash?: string;
 };
 
 /**
@@ -256,7 +419,7 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
  * Use `create(PeerStatusSchema)` to create a new message.
  */
 export const PeerStatusSchema: GenMessage<PeerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 1);
+  messageDesc(file_quorate_v1_status, 4);
 
 /**
  * A cumulative histogram bucket. The last one has no upper bound.
@@ -280,7 +443,7 @@ export type LatencyBucket = Message<"quorate.v1.LatencyBucket"> & {
  * Use `create(LatencyBucketSchema)` to create a new message.
  */
 export const LatencyBucketSchema: GenMessage<LatencyBucket> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 2);
+  messageDesc(file_quorate_v1_status, 5);
 
 /**
  * What one executor knows of one intent. Only the outcome is kept permanently.
@@ -329,6 +492,13 @@ export type Explanation = Message<"quorate.v1.Explanation"> & {
    * @generated from field: optional quorate.v1.StoredOutcome outcome = 8;
    */
   outcome?: StoredOutcome;
+
+  /**
+   * The meaning of outcome.reason.
+   *
+   * @generated from field: optional string reason_description = 20;
+   */
+  reasonDescription?: string;
 };
 
 /**
@@ -336,7 +506,7 @@ export type Explanation = Message<"quorate.v1.Explanation"> & {
  * Use `create(ExplanationSchema)` to create a new message.
  */
 export const ExplanationSchema: GenMessage<Explanation> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 3);
+  messageDesc(file_quorate_v1_status, 6);
 
 /**
  * @generated from message quorate.v1.ExplainedRequest
@@ -365,7 +535,7 @@ export type ExplainedRequest = Message<"quorate.v1.ExplainedRequest"> & {
  * Use `create(ExplainedRequestSchema)` to create a new message.
  */
 export const ExplainedRequestSchema: GenMessage<ExplainedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 4);
+  messageDesc(file_quorate_v1_status, 7);
 
 /**
  * @generated from message quorate.v1.ExplainedVote
@@ -406,7 +576,7 @@ export type ExplainedVote = Message<"quorate.v1.ExplainedVote"> & {
  * Use `create(ExplainedVoteSchema)` to create a new message.
  */
 export const ExplainedVoteSchema: GenMessage<ExplainedVote> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 5);
+  messageDesc(file_quorate_v1_status, 8);
 
 /**
  * `executor`, which may be the reporting one, built other bytes than the others for the same request.
@@ -432,7 +602,7 @@ export type Mismatch = Message<"quorate.v1.Mismatch"> & {
  * Use `create(MismatchSchema)` to create a new message.
  */
 export const MismatchSchema: GenMessage<Mismatch> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 6);
+  messageDesc(file_quorate_v1_status, 9);
 
 /**
  * @generated from message quorate.v1.TimelineEvent
@@ -463,7 +633,7 @@ export type TimelineEvent = Message<"quorate.v1.TimelineEvent"> & {
  * Use `create(TimelineEventSchema)` to create a new message.
  */
 export const TimelineEventSchema: GenMessage<TimelineEvent> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 7);
+  messageDesc(file_quorate_v1_status, 10);
 
 /**
  * A final outcome. Executors store the key of an intent, not its id.
@@ -568,7 +738,7 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
  * Use `create(StoredOutcomeSchema)` to create a new message.
  */
 export const StoredOutcomeSchema: GenMessage<StoredOutcome> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 8);
+  messageDesc(file_quorate_v1_status, 11);
 
 /**
  * @generated from message quorate.v1.OutcomePage
@@ -605,7 +775,7 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
  * Use `create(OutcomePageSchema)` to create a new message.
  */
 export const OutcomePageSchema: GenMessage<OutcomePage> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 9);
+  messageDesc(file_quorate_v1_status, 12);
 
 /**
  * @generated from message quorate.v1.FoundOutcomes
@@ -624,7 +794,7 @@ export type FoundOutcomes = Message<"quorate.v1.FoundOutcomes"> & {
  * Use `create(FoundOutcomesSchema)` to create a new message.
  */
 export const FoundOutcomesSchema: GenMessage<FoundOutcomes> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 10);
+  messageDesc(file_quorate_v1_status, 13);
 
 /**
  * @generated from message quorate.v1.StopState
@@ -653,5 +823,27 @@ export type StopState = Message<"quorate.v1.StopState"> & {
  * Use `create(StopStateSchema)` to create a new message.
  */
 export const StopStateSchema: GenMessage<StopState> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 11);
+  messageDesc(file_quorate_v1_status, 14);
+
+/**
+ * @generated from message quorate.v1.ClearedAlarms
+ */
+export type ClearedAlarms = Message<"quorate.v1.ClearedAlarms"> & {
+  /**
+   * @generated from field: string executor = 1;
+   */
+  executor: string;
+
+  /**
+   * @generated from field: uint64 alarm_count = 2;
+   */
+  alarmCount: bigint;
+};
+
+/**
+ * Describes the message quorate.v1.ClearedAlarms.
+ * Use `create(ClearedAlarmsSchema)` to create a new message.
+ */
+export const ClearedAlarmsSchema: GenMessage<ClearedAlarms> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 15);
 

@@ -1,0 +1,55 @@
+//! The parts of a configuration that decide whether an executor signs, in a form that executors can compare.
+
+use quorate_transaction::StrategyRegistry;
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+
+use crate::executor_config::ExecutorConfig;
+use crate::keys::PublicKey;
+
+/// Nothing in it depends on file names, or on the order of the lists in the file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConfigurationSummary {
+    pub limits_hash: [u8; 4],
+    /// Each key with its role.
+    pub keys: Vec<(PublicKey, String)>,
+    /// Each is `NAME/VERSION`.
+    pub strategies: Vec<String>,
+    /// Covers the fields above.
+    pub hash: [u8; 4],
+}
+
+impl ConfigurationSummary {
+    pub fn new(config: &ExecutorConfig, registry: &StrategyRegistry) -> Self {
+        let limits_hash = hash_text(&format_canonical(serde_json::to_value(&config.limits).expect("limits are JSON")));
+        let fee_payers = config.fee_payers.iter().map(|entry| {
+            let schedule = entry.default_from_slot.map(|slot| format!(", default from slot {slot}"));
+            (entry.address, format!("fee payer{}", schedule.unwrap_or_default()))
+        });
+        let mut keys: Vec<_> = fee_payers.collect();
+        keys.sort_by_key(|(address, role)| (address.0, role.clone()));
+        let mut strategies: Vec<_> =
+            registry.list_strategies().map(|(name, version)| format!("{name}/{version}")).collect();
+        strategies.sort();
+        let key_lines: String = keys.iter().map(|(address, role)| format!("{address} {role}\n")).collect();
+        let hash = hash_text(&format!("{}\n{key_lines}{}", hex::encode(limits_hash), strategies.join("\n")));
+        Self { limits_hash, keys, strategies, hash }
+    }
+}
+
+fn hash_text(text: &str) -> [u8; 4] {
+    *Sha256::digest(text).first_chunk().expect("a SHA-256 digest has 32 bytes")
+}
+
+/// Returns equal text for values that differ only in the order of their members.
+fn format_canonical(value: Value) -> String {
+    let mut members: Vec<String> = match value {
+        Value::Array(items) => items.into_iter().map(format_canonical).collect(),
+        Value::Object(fields) => {
+            fields.into_iter().map(|(key, value)| format!("{key:?}:{}", format_canonical(value))).collect()
+        }
+        scalar => return scalar.to_string(),
+    };
+    members.sort();
+    format!("[{}]", members.join(","))
+}

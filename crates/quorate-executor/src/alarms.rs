@@ -1,0 +1,117 @@
+//! Evidence that a fee payer's key was used outside the protocol. It stays until an operator clears it.
+
+use parking_lot::Mutex;
+use quorate_api::format_signature;
+use quorate_protocol::{IntentKey, Signature, Slot};
+use quorate_storage::{AlarmRecord, DataDirectory, StorageError};
+
+/// The numbers are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AlarmCause {
+    NoIntentKey = 1,
+    NoVotes = 2,
+    Contradiction = 3,
+}
+
+pub struct Alarms {
+    record: Mutex<AlarmRecord>,
+    /// The record on the disk. Its lock is held during a write, so that raising an alarm never waits for one.
+    stored_record: Mutex<AlarmRecord>,
+    directory: DataDirectory,
+}
+
+impl Alarms {
+    pub fn open(directory: DataDirectory) -> Result<Self, StorageError> {
+        let record = match AlarmRecord::read(&directory) {
+            // The file exists only after an alarm.
+            Err(error) if error.is_corrupt() => AlarmRecord { count: 1, ..AlarmRecord::EMPTY },
+            result => result?,
+        };
+        Ok(Self { record: Mutex::new(record), stored_record: Mutex::new(record), directory })
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.record.lock().count
+    }
+
+    pub fn describe_last_alarm(&self) -> Option<String> {
+        let AlarmRecord { count, highest_slot, cause, subject } = *self.record.lock();
+        let key = IntentKey(*subject.first_chunk().expect("a subject has 64 bytes"));
+        (count > 0).then(|| match cause {
+            cause if cause == AlarmCause::NoIntentKey as u64 => {
+                let signature = format_signature(&Signature(subject));
+                format!("transaction {signature} of a fee payer landed in slot {highest_slot} without an intent key")
+            }
+            cause if cause == AlarmCause::NoVotes as u64 => {
+                format!("a transaction with intent key {key} landed, and no quorum voted for it")
+            }
+            cause if cause == AlarmCause::Contradiction as u64 => {
+                format!("a block or a peer contradicts the certificate or the outcome of intent key {key}")
+            }
+            _ => "the record of an earlier alarm is corrupt".to_owned(),
+        })
+    }
+
+    /// Raises an alarm that the next [`Alarms::sync`] stores.
+    pub fn raise_for_intent(&self, cause: AlarmCause, key: IntentKey) {
+        let mut record = self.record.lock();
+        (record.count, record.cause) = (record.count + 1, cause as u64);
+        record.subject[..key.0.len()].copy_from_slice(&key.0);
+    }
+
+    /// Raises an alarm for each of `signatures`: the fee payers' transactions without an intent key in block `slot`.
+    /// A block that is scanned again after a restart raises none.
+    pub fn raise_for_block(&self, slot: Slot, signatures: &[Signature]) {
+        let mut record = self.record.lock();
+        let Some(signature) = signatures.last().filter(|_| slot > record.highest_slot) else { return };
+        let (count, cause) = (record.count + signatures.len() as u64, AlarmCause::NoIntentKey as u64);
+        *record = AlarmRecord { count, highest_slot: slot, cause, subject: signature.0 };
+    }
+
+    /// Logs and stores the alarms that were raised since the last call.
+    pub fn sync(&self) -> Result<(), StorageError> {
+        let mut stored_record = self.stored_record.lock();
+        let record = *self.record.lock();
+        if record != *stored_record {
+            if let Some(description) = self.describe_last_alarm() {
+                tracing::error!(alarm_count = record.count, "alarm: {description}");
+            }
+            record.write(&self.directory)?;
+            *stored_record = record;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of alarms that were cleared.
+    pub fn clear(&self) -> Result<u64, StorageError> {
+        let count = std::mem::take(&mut self.record.lock().count);
+        self.sync().map(|()| count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replayed_block_raises_no_second_alarm_and_a_corrupt_record_is_an_alarm() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(path.path(), [1; 16], 0).unwrap();
+        let (open, signatures) = (|| Alarms::open(directory.clone()).unwrap(), [Signature([7; 64]); 2]);
+        let alarms = open();
+        alarms.raise_for_block(5, &signatures);
+        alarms.sync().unwrap();
+
+        let alarms = open();
+        alarms.raise_for_block(5, &signatures);
+        assert!(alarms.describe_last_alarm().unwrap().contains(&format_signature(&signatures[0])));
+        assert_eq!(alarms.clear().unwrap(), 2);
+
+        let alarms = open();
+        alarms.raise_for_block(5, &signatures);
+        assert_eq!((alarms.get_count(), alarms.describe_last_alarm()), (0, None));
+
+        std::fs::write(path.path().join("alarms"), [0; 8192]).unwrap();
+        assert_eq!(open().get_count(), 1);
+    }
+}

@@ -1,0 +1,74 @@
+//! Keeps the limits and the keys in force equal to those of the configuration file.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use quorate_config::{ConfigError, ConfigurationSummary, ExecutorConfig};
+use quorate_transaction::{ActiveBuilder, StrategyRegistry};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct ConfigurationStatus {
+    /// The configuration of the start, with the reloadable parts that are in force.
+    pub config: ExecutorConfig,
+    pub summary: ConfigurationSummary,
+    /// Why the file, or a part of it, is not in force.
+    pub reload_error: Option<String>,
+}
+
+pub struct ActiveConfiguration {
+    path: PathBuf,
+    strategies: StrategyRegistry,
+    status: ArcSwap<ConfigurationStatus>,
+}
+
+impl ActiveConfiguration {
+    /// `config` was read from `path`.
+    pub fn new(path: PathBuf, config: ExecutorConfig, strategies: StrategyRegistry) -> Self {
+        let summary = ConfigurationSummary::new(&config, &strategies);
+        let status = ArcSwap::from_pointee(ConfigurationStatus { config, summary, reload_error: None });
+        Self { path, strategies, status }
+    }
+
+    pub fn get_status(&self) -> Arc<ConfigurationStatus> {
+        self.status.load_full()
+    }
+
+    pub fn reload_continuously(&self, builder: &ActiveBuilder) -> ! {
+        loop {
+            std::thread::sleep(RELOAD_INTERVAL);
+            let previous = self.get_status();
+            let (config, reload_error) = match self.reload(&previous.config, builder) {
+                Ok((config, fixed_keys)) if fixed_keys.is_empty() => (config, None),
+                Ok((config, fixed_keys)) => {
+                    (config, Some(format!("a change of {} needs a restart", fixed_keys.join(", "))))
+                }
+                Err(error) => (previous.config.clone(), Some(error.to_string())),
+            };
+            let summary = ConfigurationSummary::new(&config, &self.strategies);
+            if summary != previous.summary {
+                tracing::warn!(hash = hex::encode(summary.hash), "reloaded the limits and the keys");
+            }
+            if let Some(error) = reload_error.as_ref().filter(|_| reload_error != previous.reload_error) {
+                tracing::error!(error, "the configuration file is not in force");
+            }
+            self.status.store(Arc::new(ConfigurationStatus { config, summary, reload_error }));
+        }
+    }
+
+    /// Applies the reloadable parts of the file, all or none. Returns the configuration that is then in force, and the
+    /// keys in which the file still differs from it.
+    fn reload(
+        &self,
+        current: &ExecutorConfig,
+        builder: &ActiveBuilder,
+    ) -> Result<(ExecutorConfig, Vec<String>), ConfigError> {
+        let (config, fixed_keys) = current.merge_reloadable(ExecutorConfig::load(&self.path)?)?;
+        if config != *current {
+            builder.replace(config.create_transaction_builder(self.strategies.clone())?);
+        }
+        Ok((config, fixed_keys))
+    }
+}

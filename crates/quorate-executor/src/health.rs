@@ -1,0 +1,97 @@
+//! Feeds the protocol's health monitor, and publishes and logs its judgement.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorate_config::ExecutorConfig;
+use quorate_gateway::Problem;
+use quorate_protocol::node::{Control, PeerChannel};
+use quorate_protocol::{Condition, HealthInput, HealthMonitor, IntentCounts, Judgement, RefusalReason};
+
+use crate::driver::{ProcessDriver, ProcessNode};
+
+/// Each update takes the lock of every shard's counters.
+const UPDATE_INTERVAL_US: u64 = 20_000;
+/// A judgement is logged at most this often.
+const LOG_INTERVAL_US: u64 = 1_000_000;
+
+pub struct HealthPublisher {
+    node: Arc<ProcessNode>,
+    config: Arc<ExecutorConfig>,
+    monitor: HealthMonitor,
+    published: Arc<Mutex<Judgement>>,
+    logged: Judgement,
+    next_update_us: u64,
+    next_log_us: u64,
+}
+
+impl HealthPublisher {
+    pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>, published: Arc<Mutex<Judgement>>) -> Self {
+        let monitor = HealthMonitor::new(node.get_driver().slot_us);
+        Self { node, config, monitor, published, logged: Judgement::default(), next_update_us: 0, next_log_us: 0 }
+    }
+
+    pub fn is_due(&self, now_us: u64) -> bool {
+        now_us >= self.next_update_us
+    }
+
+    pub fn update_health<C>(&mut self, now_us: u64, control: &mut Control<ProcessDriver, C>)
+    where
+        C: PeerChannel<quorate_gateway::Waiter>,
+    {
+        self.next_update_us = now_us + UPDATE_INTERVAL_US;
+        let input = self.collect_input();
+        let judgement = control.update_health(now_us, &mut self.monitor, &input);
+        *self.published.lock() = judgement;
+        if judgement != self.logged && now_us >= self.next_log_us {
+            (self.logged, self.next_log_us) = (judgement, now_us + LOG_INTERVAL_US);
+            self.log_judgement(&judgement);
+        }
+    }
+
+    fn collect_input(&self) -> HealthInput {
+        let driver = self.node.get_driver();
+        let (report, counters) = (driver.ledger.get_report(), driver.sum_counters());
+        HealthInput {
+            is_ready: self.node.is_ready(),
+            is_stopped: driver.disk.stop.is_applied(),
+            has_alarm: driver.alarms.get_count() > 0,
+            is_fee_payer_unfunded: false,
+            accepts_submissions: report.link.accepts_submissions,
+            ledger_round_trip_us: report.link.round_trip_us,
+            ledger_slot: driver.ledger.get_ledger_slot(),
+            feed_slot: driver.ledger.get_feed_slot(),
+            backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,
+            configuration_hash: driver.configuration.get_status().summary.hash,
+            counts: IntentCounts {
+                send_count: counters.send_count,
+                submitted_count: counters.submitted_count,
+                ledger_timeout_count: counters.refusal_counts.get(&RefusalReason::LedgerTimeout).copied().unwrap_or(0),
+                outvoted_count: counters.outvoted_count,
+                mismatch_counts: counters.mismatch_counts,
+            },
+        }
+    }
+
+    fn log_judgement(&self, judgement: &Judgement) {
+        let problems = list_problems(judgement, &self.config).into_iter();
+        let problems: Vec<_> =
+            problems.map(|problem| format!("{}: {}", problem.code, problem.executors.join(", "))).collect();
+        let (verdict, margin, problems) = (judgement.to_verdict(), judgement.margin, problems.join("; "));
+        if judgement.is_serving || judgement.conditions[self.config.get_own_index()].contains(Condition::Recovering) {
+            tracing::info!(verdict, margin, problems, "the cluster's health changed");
+        } else {
+            tracing::warn!(verdict, margin, problems, "the cluster's health changed");
+        }
+    }
+}
+
+pub fn list_problems(judgement: &Judgement, config: &ExecutorConfig) -> Vec<Problem> {
+    let names = config.topology.get_executor_names();
+    let problems = judgement.iter_problems().map(|(condition, executors)| Problem {
+        code: condition.to_code().to_owned(),
+        description: condition.to_description().to_owned(),
+        executors: executors.iter().map(|index| names[index].clone()).collect(),
+    });
+    problems.collect()
+}

@@ -1,0 +1,53 @@
+//! The counters of the last minute, so that the status page has them from the moment that it is opened.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::MissedTickBehavior;
+
+use crate::service::Service;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_COUNT: usize = 61;
+
+/// The values of `ExecutorStatus` at one time.
+#[derive(Clone, Serialize)]
+pub(crate) struct Sample {
+    time_ms: u64,
+    submitted_count: u64,
+    refusal_counts: BTreeMap<String, u64>,
+    /// The count of each bucket of `answer_latency`.
+    answer_counts: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct History(Mutex<VecDeque<Sample>>);
+
+impl History {
+    /// Returns the samples, oldest first.
+    pub fn list_samples(&self) -> Vec<Sample> {
+        self.0.lock().iter().cloned().collect()
+    }
+}
+
+pub(crate) async fn record_history(service: Arc<Service>) {
+    let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        interval.tick().await;
+        let Ok(status) = service.get_status().await else { return };
+        let mut samples = service.history.0.lock();
+        if samples.len() == MAX_SAMPLE_COUNT {
+            samples.pop_front();
+        }
+        samples.push_back(Sample {
+            time_ms: status.time_ms,
+            submitted_count: status.submitted_count,
+            refusal_counts: status.refusal_counts,
+            answer_counts: status.answer_latency.iter().map(|bucket| bucket.count).collect(),
+        });
+    }
+}

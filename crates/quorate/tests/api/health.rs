@@ -1,0 +1,207 @@
+//! `status`, `/readyz` and the metrics give one judgement, and it matches what happens to a new intent.
+
+use std::fs;
+
+use quorate_api::Intent;
+use quorate_cluster::{Fault, FaultKind};
+use quorate_config::ExecutorConfig;
+use quorate_transaction::programs::{MEMO_PROGRAM, SYSTEM_PROGRAM};
+use quorate_transaction::{Action, FeePayer, Hash, Instruction};
+use serde_json::{Value, json};
+
+use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};
+
+const ALL_REGIONS: [&str; 3] = ["us-east", "eu-central", "ap-northeast"];
+
+fn apply_fault(cluster: &TestCluster, kind: FaultKind, targets: &[&str]) -> quorate_cluster::FaultId {
+    let targets = targets.iter().map(|&target| target.to_owned()).collect();
+    cluster.cluster.apply_fault(&Fault { kind, targets }).unwrap()
+}
+
+/// Returns the executors that `status` lists under the problem `code`.
+fn list_executors(status: &Value, code: &str) -> Vec<String> {
+    let problem = status["problems"].as_array().unwrap().iter().find(|problem| problem["code"] == code);
+    problem.map_or(Vec::new(), |problem| serde_json::from_value(problem["executors"].clone()).unwrap())
+}
+
+/// Waits until `quorate status` has `exit_code` and lists `executor_count` executors under `code`.
+async fn wait_for_problem(cluster: &TestCluster, exit_code: i32, code: &str, executor_count: usize) -> Value {
+    let mut status = Value::Null;
+    wait_until(async || {
+        let actual_exit_code;
+        (actual_exit_code, status) = cluster.run_json_command(&["status"]);
+        println!("expected {executor_count} {code}: exit_code={actual_exit_code}, problems={}", status["problems"]);
+        actual_exit_code == exit_code && list_executors(&status, code).len() == executor_count
+    })
+    .await;
+    status
+}
+
+async fn wait_for_margin(cluster: &TestCluster, executor: usize, margin: i32) {
+    wait_until(async || cluster.get(executor, "/v1/status").await.1["quorum_margin"] == margin).await;
+}
+
+async fn assert_no_executor_is_ready(cluster: &TestCluster, code: &str) {
+    for executor in 0..EXECUTOR_COUNT {
+        wait_until(async || {
+            let (http_status, text) = cluster.get_text(executor, "/readyz").await;
+            http_status == 503 && text.starts_with("not_serving") && text.contains(code)
+        })
+        .await;
+        assert!(cluster.get_text(executor, "/metrics").await.1.contains("\nquorate_serving 0\n"));
+    }
+}
+
+async fn assert_serves_again(cluster: &TestCluster, intent_id: &str) {
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    wait_for_margin(cluster, 0, 2).await;
+    assert_eq!(cluster.submit(0, &create_intent(intent_id, 0)).await["status"], "submitted");
+    assert_eq!(cluster.run_command(&["status"]).0, 0);
+}
+
+#[tokio::test]
+async fn cluster_without_its_ledger_is_not_serving() {
+    let cluster = TestCluster::start().await;
+    let loss = FaultKind::LedgerLoss { submission_loss_percent: 100.0, receipt_loss_percent: 0.0 };
+    let cases = [(FaultKind::LedgerPartition, &ALL_REGIONS[..], "ledger_unreachable"), (loss, &[], "submissions_lost")];
+    for (kind, targets, code) in cases {
+        let fault_id = apply_fault(&cluster, kind, targets);
+        wait_for_problem(&cluster, 1, code, EXECUTOR_COUNT).await;
+        assert_no_executor_is_ready(&cluster, code).await;
+        cluster.cluster.undo_fault(fault_id).unwrap();
+        assert_serves_again(&cluster, code).await;
+    }
+
+    // Lost receipts delay answers, and stop no landing.
+    apply_fault(&cluster, FaultKind::LedgerLoss { submission_loss_percent: 0.0, receipt_loss_percent: 100.0 }, &[]);
+    assert_serves_again(&cluster, "no-receipt").await;
+}
+
+#[tokio::test]
+async fn lagging_feeds_show_their_lag_and_nothing_lands_on_stale_state() {
+    let cluster = TestCluster::start().await;
+    let fault_id = apply_fault(&cluster, FaultKind::FeedLag { delay_ms: 2_500.0 }, &ALL_REGIONS);
+    wait_for_problem(&cluster, 1, "stale_feed", EXECUTOR_COUNT).await;
+    assert_no_executor_is_ready(&cluster, "stale_feed").await;
+    let get_status = async || cluster.get(0, "/v1/status").await.1;
+    let first_slot = get_status().await["newest_slot"].as_u64().unwrap();
+    wait_until(async || get_status().await["newest_slot"].as_u64().unwrap() > first_slot + 8).await;
+    let status = get_status().await;
+    assert!(status["ledger"]["feed_lag_slots"].as_u64().unwrap() >= 5, "{status}");
+    assert!(status["peers"][0]["slot_lag"].as_u64().unwrap() >= 5, "{status}");
+
+    let (http_status, body) = cluster.post_intent(0, &create_intent("stale", 0), 5_000).await;
+    assert_eq!((http_status, &body["error"]["code"]), (503, &json!("stale_feed")), "{body}");
+    assert_eq!(cluster.list_sent_signatures("stale"), [""; 0]);
+    cluster.cluster.undo_fault(fault_id).unwrap();
+    assert_serves_again(&cluster, "stale").await;
+}
+
+fn create_memo_intent(intent_id: &str) -> Intent {
+    let instructions = vec![Instruction { program_id: MEMO_PROGRAM, accounts: Vec::new(), data: b"memo".into() }];
+    Intent { action: Action::Instructions { instructions, lookup_tables: Vec::new() }, ..create_intent(intent_id, 0) }
+}
+
+#[tokio::test]
+async fn differing_limits_lower_the_margin_without_a_restart() {
+    let cluster = TestCluster::start().await;
+    let get_path = |name: &str| cluster.get_config_path(name);
+    let original_text = fs::read_to_string(get_path("us-east-1")).unwrap();
+    for name in ["us-east-1", "us-east-2"] {
+        let mut config = ExecutorConfig::load(&get_path(name)).unwrap();
+        config.limits.allowed_programs.retain(|&program| program != MEMO_PROGRAM);
+        config.save(&get_path(name)).unwrap();
+    }
+    let status = wait_for_problem(&cluster, 0, "configuration_differs", 2).await;
+    assert_eq!(list_executors(&status, "configuration_differs"), ["us-east-1", "us-east-2"]);
+    assert_eq!(status["quorum_margin"], 0);
+    let text = cluster.run_command(&["status"]).1;
+    assert!(text.lines().any(|line| line.starts_with("limits ") && line.ends_with(" us-east-1, us-east-2")), "{text}");
+    assert_eq!(cluster.post_intent(0, &create_memo_intent("forbidden"), 5_000).await.0, 403);
+    assert_eq!(cluster.submit(2, &create_memo_intent("three-voters")).await["status"], "submitted");
+
+    cluster.apply_fault(FaultKind::Kill, "ap-northeast-1");
+    wait_for_problem(&cluster, 1, "unreachable", 1).await;
+    assert_eq!(cluster.submit(2, &create_memo_intent("two-voters")).await["status"], "refused");
+
+    // A file with an error leaves the earlier limits in force.
+    fs::write(get_path("us-east-1"), original_text.replace("allowed_programs", "alowed_programs")).unwrap();
+    wait_until(async || cluster.run_command(&["status"]).1.contains("unknown field `alowed_programs`")).await;
+    assert_eq!(cluster.post_intent(0, &create_memo_intent("forbidden"), 5_000).await.0, 403);
+    fs::write(get_path("us-east-1"), original_text).unwrap();
+    wait_for_problem(&cluster, 0, "configuration_differs", 1).await;
+    assert_eq!(cluster.submit(0, &create_memo_intent("forbidden")).await["status"], "submitted");
+    assert_eq!(cluster.get(0, "/v1/status").await.1["configuration"]["reload_error"], Value::Null);
+}
+
+#[tokio::test]
+async fn executor_that_missed_the_stop_knows_that_nothing_lands() {
+    let cluster = TestCluster::start().await;
+    let fault_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
+    assert_eq!(cluster.run_command(&["stop"]).0, 3);
+    cluster.cluster.undo_fault(fault_id).unwrap();
+    // A rolling restart must be possible during the stop.
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    let status = cluster.get(0, "/v1/status").await.1;
+    assert_eq!((&status["is_stopped"], &status["verdict"]), (&json!(false), &json!("not_serving")), "{status}");
+    assert!(status["peers"].as_array().unwrap().iter().all(|peer| peer["health"] == "stopped"), "{status}");
+    assert_eq!(cluster.run_command(&["status"]).0, 1);
+    assert_eq!(cluster.run_command(&["resume"]).0, 0);
+    assert_eq!(cluster.run_command(&["status"]).0, 0);
+}
+
+#[tokio::test]
+async fn remote_divergent_executor_reports_itself_and_leaves_the_margin() {
+    let cluster = TestCluster::start().await;
+    let mut intent_count = 0;
+    for (executor, name, margin) in [(4, "ap-northeast-1", 1), (3, "eu-central-2", 0)] {
+        cluster.apply_fault(FaultKind::CorruptInput, name);
+        wait_until(async || {
+            intent_count += 1;
+            assert_eq!(cluster.submit(0, &create_intent(&format!("{intent_count}"), 0)).await["status"], "submitted");
+            let status = cluster.get(executor, "/v1/status").await.1;
+            status["state"] == "divergent" && status["outvoted_count"] != 0 && status["quorum_margin"] == margin
+        })
+        .await;
+        wait_for_margin(&cluster, 0, margin).await;
+    }
+    let status = wait_for_problem(&cluster, 0, "divergent", 2).await;
+    assert_eq!(list_executors(&status, "divergent"), ["eu-central-2", "ap-northeast-1"]);
+    assert_eq!(cluster.get(0, "/v1/status").await.1["outvoted_count"], 0);
+}
+
+/// Signs a transfer with the fee payer's key file, sends it past the executors, and returns its signature.
+async fn send_plain_transfer(cluster: &TestCluster) -> String {
+    let config = cluster.cluster.get_executor_config(0);
+    let keypair = config.fee_payers[0].load_keypair(&config.base_directory).unwrap();
+    let fee_payer = FeePayer::from_seed(*keypair.expose_secret());
+    let blockhash = cluster.call_ledger("getLatestBlockhash", json!([])).await["value"]["blockhash"].clone();
+    let blockhash: Hash = blockhash.as_str().unwrap().parse().unwrap();
+    // A legacy message: the header, three keys, the blockhash, and one System Program transfer of one lamport.
+    let keys = [fee_payer.get_address().to_bytes(), [7; 32], SYSTEM_PROGRAM.to_bytes()];
+    let instructions = [1, 2, 2, 0, 1, 12, 2, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0];
+    let message = [&[1, 0, 1, 3], keys.as_flattened(), blockhash.as_ref(), &instructions].concat();
+    let transaction = [&[1][..], &fee_payer.sign_message(&message).0, &message].concat();
+    let signature = cluster.call_ledger("sendTransaction", json!([bs58::encode(transaction).into_string()])).await;
+    signature.as_str().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart() {
+    let cluster = TestCluster::start().await;
+    let signature = send_plain_transfer(&cluster).await;
+    wait_for_problem(&cluster, 0, "alarm", EXECUTOR_COUNT).await;
+    let restart_executors = async || {
+        cluster.cluster.undo_fault(apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS)).unwrap();
+        cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    };
+    restart_executors().await;
+    for executor in 0..EXECUTOR_COUNT {
+        let status = cluster.get(executor, "/v1/status").await.1;
+        assert!(status["last_alarm"].as_str().unwrap().contains(&signature), "{status}");
+        assert!(cluster.get_text(executor, "/metrics").await.1.contains("\nquorate_alarms_total 1\n"));
+    }
+    assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
+    restart_executors().await;
+    assert_eq!(list_executors(&cluster.run_json_command(&["status"]).1, "alarm"), [""; 0]);
+}
