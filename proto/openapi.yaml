@@ -455,6 +455,7 @@ components:
         intent_id: { $ref: "#/components/schemas/IntentId" }
         status: { const: refused }
         reason: { type: string }
+        detail: { type: string, description: "Only for a dry run: the values behind the reason, for people." }
     Certified:
       description: The answer to a dry run for which a quorum built equal bytes.
       type: object

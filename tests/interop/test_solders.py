@@ -44,7 +44,8 @@ def check_transaction(wire_bytes: bytes, intent_id: str, read_table: Callable[[P
     ]
 
     accounts = [
-        AccountMeta(key, index < signer_count, index in writable_indexes) for index, key in enumerate(message.account_keys)
+        AccountMeta(key, index < signer_count, index in writable_indexes)
+        for index, key in enumerate(message.account_keys)
     ]
     tables, readonly_accounts = [], []
     for lookup in message.address_table_lookups if isinstance(message, MessageV0) else []:

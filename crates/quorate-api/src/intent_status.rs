@@ -29,7 +29,11 @@ pub enum IntentStatus {
         solana_slot: Option<Slot>,
     },
     /// Final: the intent never lands, and the action may be fired under a new id.
-    Refused { reason: Cow<'static, str> },
+    Refused {
+        reason: Cow<'static, str>,
+        /// Only for a dry run: the values behind `reason`. `explain` has those of other intents.
+        detail: Option<String>,
+    },
     /// Not final. Ask again, and never fire the action under a new id.
     Pending { reason: Cow<'static, str> },
     /// Final for a dry run: a quorum built equal bytes, and nothing was sent.
@@ -58,7 +62,9 @@ impl IntentStatus {
                             solana_slot,
                         }
                     }
-                    OutcomeStatus::Refused { reason } => Self::Refused { reason: reason.to_code().into() },
+                    OutcomeStatus::Refused { reason } => {
+                        Self::Refused { reason: reason.to_code().into(), detail: None }
+                    }
                 }
             }
             Answer::DryRunCertified { pinned_slot, voters } => Self::Certified { pinned_slot, voters },
@@ -110,7 +116,8 @@ impl IntentStatus {
                 "fee_lamports": fee_lamports,
                 "solana_slot": solana_slot,
             }),
-            Self::Refused { reason } | Self::Pending { reason } => json!({"reason": reason}),
+            Self::Refused { reason, detail: Some(detail) } => json!({"reason": reason, "detail": detail}),
+            Self::Refused { reason, detail: None } | Self::Pending { reason } => json!({"reason": reason}),
             Self::Certified { pinned_slot, voters } => {
                 json!({"pinned_slot": pinned_slot, "voters": list_names(*voters, executor_names)})
             }
@@ -182,7 +189,9 @@ impl From<IntentStatus> for proto::IntentAnswer {
                 fee_lamports,
                 solana_slot,
             }),
-            IntentStatus::Refused { reason } => Status::Refused(proto::Refused { reason: reason.into_owned() }),
+            IntentStatus::Refused { reason, detail } => {
+                Status::Refused(proto::Refused { reason: reason.into_owned(), detail })
+            }
             IntentStatus::Pending { reason } => Status::Pending(proto::Pending { reason: reason.into_owned() }),
             IntentStatus::Certified { pinned_slot, voters } => {
                 Status::Certified(proto::Certified { pinned_slot, voter_mask: voters.0.into() })
@@ -209,7 +218,7 @@ impl TryFrom<proto::IntentAnswer> for IntentStatus {
                 fee_lamports: submitted.fee_lamports,
                 solana_slot: submitted.solana_slot,
             },
-            Status::Refused(refused) => Self::Refused { reason: refused.reason.into() },
+            Status::Refused(refused) => Self::Refused { reason: refused.reason.into(), detail: refused.detail },
             Status::Pending(pending) => Self::Pending { reason: pending.reason.into() },
             Status::Certified(certified) => {
                 Self::Certified { pinned_slot: certified.pinned_slot, voters: decode_voters(certified.voter_mask)? }

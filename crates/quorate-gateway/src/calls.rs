@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quorate_api::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus};
 use quorate_config::Scope;
-use quorate_protocol::{IntentKey, Request};
+use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, Request};
 use slab::Slab;
 
 use crate::admission::Admission;
@@ -77,6 +77,7 @@ struct WaitingCall {
     triggered_at_ms: Option<u64>,
     /// For the message of `unknown_intent`.
     key: IntentKey,
+    is_dry_run: bool,
 }
 
 pub(crate) struct CallTable {
@@ -108,7 +109,10 @@ impl CallTable {
         let request = admission.admit_intent(intent, self.sink.usage.token_id)?;
         let is_in_window = request.deadline_ms >= admission.time_ms;
         let triggered_at_ms = is_in_window.then(|| request.deadline_ms - u64::from(intent.window_ms));
-        let waiter = self.add_call(WaitingCall { tag, triggered_at_ms, key: request.key }, timeout_ms);
+        let waiter = self.add_call(
+            WaitingCall { tag, triggered_at_ms, key: request.key, is_dry_run: intent.is_dry_run },
+            timeout_ms,
+        );
         self.batch.push((request, waiter));
         Ok(())
     }
@@ -133,7 +137,7 @@ impl CallTable {
         let key = IntentKey::from_intent_id(intent_id);
         // The call must see an intent that the same batch submitted before it.
         self.flush_intents(service);
-        let waiter = self.add_call(WaitingCall { tag, triggered_at_ms: None, key }, timeout_ms);
+        let waiter = self.add_call(WaitingCall { tag, triggered_at_ms: None, key, is_dry_run: false }, timeout_ms);
         match operation {
             IdOperation::Get => service.engine.query(key, bound_slot, waiter),
             IdOperation::Settle => service.engine.settle(key, bound_slot, waiter),
@@ -161,13 +165,21 @@ impl CallTable {
         }
         let (time_ms, previous_count) = (service.engine.get_time_ms(), self.calls.len());
         for (id, reply) in self.replies.drain(..) {
-            let WaitingCall { tag, triggered_at_ms, key } = self.calls[id as usize];
+            let WaitingCall { tag, triggered_at_ms, key, is_dry_run } = self.calls[id as usize];
             let result = match reply {
                 Reply::Accepted => {
                     handle_event(tag, CallEvent::Acknowledged);
                     continue;
                 }
                 Reply::Rejected(rejection) => Err(crate::admission::convert_rejection(rejection)),
+                // A dry run leaves nothing to explain. Other answers omit the detail, so that they are equal everywhere.
+                Reply::Answer(Answer::Final {
+                    outcome: Outcome { status: OutcomeStatus::Refused { reason }, .. },
+                    ..
+                }) if is_dry_run => {
+                    let detail = service.builder.find_refusal_detail(key, reason);
+                    Ok(IntentStatus::Refused { reason: reason.to_code().into(), detail })
+                }
                 Reply::Answer(answer) => IntentStatus::from_answer(answer).ok_or_else(|| {
                     ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))
                 }),

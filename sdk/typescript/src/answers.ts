@@ -23,6 +23,8 @@ export interface Refused {
   readonly status: "refused";
   /** A refusal code of docs/refusals.md. */
   readonly reason: string;
+  /** Only for a dry run: the values behind `reason`, for people. `quorate explain` has those of other intents. */
+  readonly detail?: string;
 }
 
 /** Final for a dry run: a quorum built equal bytes, and nothing was sent. */
@@ -63,7 +65,10 @@ export function decodeReply({ result }: Reply, executorNames: readonly string[])
       const { pinnedSlot, voterMask } = status.value;
       return { status: "certified", pinnedSlot: Number(pinnedSlot), voters: listVoters(voterMask) };
     }
-    case "refused":
+    case "refused": {
+      const { reason, detail } = status.value;
+      return { status: "refused", reason, ...(detail === undefined ? {} : { detail }) };
+    }
     case "pending":
       return { status: status.case, reason: status.value.reason };
     default:

@@ -89,7 +89,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let voters = list_names(*voters, names).join(", ");
             (format!("certified at pinned slot {pinned_slot}, and not sent\nvoters: {voters}"), 0)
         }
-        IntentStatus::Refused { reason } => (format!("refused: {reason}"), REFUSED_EXIT_CODE),
+        IntentStatus::Refused { reason, detail: Some(detail) } => {
+            (format!("refused: {reason}: {detail}"), REFUSED_EXIT_CODE)
+        }
+        IntentStatus::Refused { reason, detail: None } => (format!("refused: {reason}"), REFUSED_EXIT_CODE),
         IntentStatus::Pending { reason } => {
             (format!("pending: {reason}\nThe intent may have landed. Submit the same id again."), PENDING_EXIT_CODE)
         }

@@ -1,7 +1,7 @@
 """What executors answer."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from solders.signature import Signature
 
@@ -28,6 +28,8 @@ class Refused:
     """Final: the intent never lands. `reason` is a refusal code of docs/refusals.md."""
 
     reason: str
+    detail: str | None = field(default=None, compare=False)
+    """Only for a dry run: the values behind `reason`, for people. `quorate explain` has those of other intents."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +69,7 @@ def decode_reply(reply: Reply, executor_names: Sequence[str]) -> Answer | Reject
                 submitted.conflict,
             )
         case "refused":
-            return Refused(answer.refused.reason)
+            return Refused(answer.refused.reason, answer.refused.detail or None)
         case "certified":
             return Certified(answer.certified.pinned_slot, list_voters(answer.certified.voter_mask))
         case "pending":

@@ -135,10 +135,12 @@ class Submitted(_message.Message):
     def __init__(self, signature: _Optional[bytes] = ..., pinned_slot: _Optional[int] = ..., slot: _Optional[int] = ..., voter_mask: _Optional[int] = ..., conflict: _Optional[bool] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
 
 class Refused(_message.Message):
-    __slots__ = ("reason",)
+    __slots__ = ("reason", "detail")
     REASON_FIELD_NUMBER: _ClassVar[int]
+    DETAIL_FIELD_NUMBER: _ClassVar[int]
     reason: str
-    def __init__(self, reason: _Optional[str] = ...) -> None: ...
+    detail: str
+    def __init__(self, reason: _Optional[str] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class Pending(_message.Message):
     __slots__ = ("reason",)

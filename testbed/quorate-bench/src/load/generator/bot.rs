@@ -121,7 +121,7 @@ fn convert_status(status: &IntentStatus) -> Response {
             slot: *slot,
             is_conflict: *is_conflict,
         },
-        IntentStatus::Refused { reason } => convert_refusal(reason),
+        IntentStatus::Refused { reason, .. } => convert_refusal(reason),
         IntentStatus::Pending { .. } | IntentStatus::Certified { .. } => Response::Pending,
     }
 }

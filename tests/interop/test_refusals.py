@@ -1,0 +1,47 @@
+"""A refusal carries its values, and the panic of a strategy stops no executor."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from conftest import get_binary_path, run_cluster
+from solders.pubkey import Pubkey
+
+MEMO = {"program_id": "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr", "accounts": [], "data": "eA=="}
+MARKET_LOOKUP_TABLE = "H7N1sGSqjEFboCq5yWWg96R7HYzLhomqQ8ANAah25baH"
+MISSING_TABLE = str(Pubkey(bytes([7] * 32)))
+
+
+def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> None:
+    accounts = [{"pubkey": str(Pubkey.new_unique()), "is_signer": False, "is_writable": False} for _ in range(40)]
+    large_list = [{**MEMO, "accounts": accounts}]
+    cases = {
+        "strategy_panicked": (
+            {"kind": "custom", "strategy": "panicking"},
+            'strategy "panicking" version 1 panicked: addresses has 0 entries',
+        ),
+        "account_not_found": (
+            {"kind": "instructions", "instructions": [MEMO], "lookup_tables": [MISSING_TABLE]},
+            f"account {MISSING_TABLE} does not exist",
+        ),
+        "transaction_too_large": (
+            {"kind": "instructions", "instructions": large_list, "lookup_tables": [MARKET_LOOKUP_TABLE]},
+            "is 1576; the maximum is 1232",
+        ),
+    }
+    binary = get_binary_path().parent / "examples/panicking_strategy"
+    with run_cluster(binary, tmp_path) as cluster:
+        for reason, (action, expected_text) in cases.items():
+            intent = {"intent_id": reason, "window_ms": 2000, "action": action}
+            answer = cluster.submit_intent({**intent, "dry_run": True})
+            assert answer["reason"] == reason and expected_text in answer["detail"], answer
+            assert cluster.submit_intent(intent)["reason"] == reason
+            command = [str(binary), "explain", "--data-dir", str(tmp_path), reason]
+            assert expected_text in subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+        action = {"kind": "instructions", "instructions": [MEMO]}
+        assert (
+            cluster.submit_intent({"intent_id": "last", "window_ms": 2000, "action": action})["status"] == "submitted"
+        )
+        for executor in json.loads((tmp_path / "cluster.json").read_text())["executors"]:
+            assert "State:\tZ" not in Path(f"/proc/{executor['pid']}/status").read_text(), executor
