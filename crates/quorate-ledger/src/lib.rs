@@ -11,5 +11,6 @@ pub use connection::{
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{
-    DatagramSocket, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection, get_unix_time_ns,
+    DatagramSocket, DelayEstimator, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection,
+    get_unix_time_ns,
 };

@@ -1,11 +1,12 @@
 //! Clients, which hedge and resend.
 
+use quorate_protocol::node::Reply;
 use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Request, RequestFlags, Slot};
 use rand::Rng;
 
 use crate::environment::{Environment, Event};
-use crate::executor::Input;
-use crate::history::{Call, EPOCH_US};
+use crate::executor::{ClientCall, Input};
+use crate::history::{Call, EPOCH_US, GivenAnswer};
 use crate::settings::to_us;
 use crate::{ActionKind, MS, SECOND};
 
@@ -16,7 +17,7 @@ const ANSWER_MARGIN_US: u64 = 20 * MS;
 /// As in the SDKs, a hedge without an acknowledgement is followed by a second after at most this long.
 const SECOND_HEDGE_DELAY_US: u64 = 20 * MS;
 /// How long an executor holds a call before it answers `Pending`, and the interval of resends.
-pub(crate) const CALL_TIMEOUT_US: u64 = SECOND / 2;
+const CALL_TIMEOUT_US: u64 = SECOND / 2;
 
 /// The executors that get a call whose acknowledgement or answer is overdue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -119,7 +120,18 @@ fn find_delay_us(environment: &mut Environment, id: CallId, executor: ExecutorIn
     (!is_cut).then(|| to_us(environment.settings.topology.get_client_delay_ms(region_index, executor)))
 }
 
-pub(crate) fn send_to_client(environment: &mut Environment, id: CallId, executor: ExecutorIndex, event: ClientEvent) {
+pub(crate) fn send_reply(environment: &mut Environment, executor: ExecutorIndex, id: CallId, reply: Reply) {
+    let event = match reply {
+        Reply::Accepted => ClientEvent::Acknowledgement(id),
+        Reply::Answer(answer) => {
+            let (time_us, intent) = (environment.now_us, environment.history.get_intent_mut(id.key));
+            let given = GivenAnswer { answer, executor, time_us, outcome_holders: intent.outcome_holders };
+            intent.calls[id.index].answers.push(given);
+            ClientEvent::Answer(id, answer)
+        }
+        // The client resends after its timeout.
+        Reply::Rejected(_) => return,
+    };
     if let Some(delay_us) = find_delay_us(environment, id, executor) {
         environment.schedule_event(delay_us, Event::Client(event));
     }
@@ -128,7 +140,10 @@ pub(crate) fn send_to_client(environment: &mut Environment, id: CallId, executor
 fn send_call(environment: &mut Environment, id: CallId, executors: ExecutorSet) {
     for executor in executors.iter() {
         if let Some(delay_us) = find_delay_us(environment, id, executor) {
-            environment.schedule_event(delay_us, Event::Machine(executor, Input::Call(id)));
+            let Call { request, is_query, .. } = get_call(environment, id);
+            let call =
+                ClientCall { request: request.clone(), is_query: *is_query, waiter: id, timeout_us: CALL_TIMEOUT_US };
+            environment.schedule_event(delay_us, Event::Machine(executor, Input::Call(call)));
         }
     }
 }

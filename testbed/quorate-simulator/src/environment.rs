@@ -3,21 +3,22 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::{Cluster, ExecutorIndex, MAX_EXECUTOR_COUNT};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::client::ClientEvent;
-use crate::executor::Input;
+use crate::client::{CallId, ClientEvent};
+use crate::executor::{Input, Packet};
 use crate::fault::Conditions;
 use crate::history::{ContactTimes, History, Send};
 use crate::ledger::Ledger;
 use crate::transaction::Transaction;
 use crate::{SECOND, Settings};
 
-/// A capped link drops packets that would wait longer.
+/// A capped link and the ledger drop packets that would wait longer.
 const MAX_QUEUE_DELAY_US: u64 = SECOND / 2;
 /// The bytes that IP, UDP and the secure channel add to a packet.
 const PACKET_OVERHEAD_BYTES: u64 = 51;
@@ -36,6 +37,9 @@ pub(crate) struct ProcessId {
     pub start_number: u32,
 }
 
+/// Identifies the call that an executor replies to.
+pub(crate) type Waiter = CallId;
+
 pub(crate) enum Event {
     /// Input for whichever process runs on the machine.
     Machine(MachineIndex, Input),
@@ -47,7 +51,7 @@ pub(crate) enum Event {
 }
 
 pub(crate) struct Environment {
-    pub settings: Settings,
+    pub settings: Rc<Settings>,
     pub clusters: Vec<Arc<Cluster>>,
     pub now_us: u64,
     pub random: ChaCha8Rng,
@@ -60,6 +64,8 @@ pub(crate) struct Environment {
     scheduled_count: u64,
     /// When each executor's capped uplink is idle again.
     uplink_idle_us: [u64; MAX_EXECUTOR_COUNT],
+    /// When the ledger has processed the copies that it has received.
+    ledger_idle_ns: u64,
 }
 
 impl Environment {
@@ -77,7 +83,8 @@ impl Environment {
             free_indexes: Vec::new(),
             scheduled_count: 0,
             uplink_idle_us: Default::default(),
-            settings,
+            ledger_idle_ns: 0,
+            settings: Rc::new(settings),
         }
     }
 
@@ -111,12 +118,12 @@ impl Environment {
         fraction > 0.0 && self.random.random_bool(fraction)
     }
 
-    pub fn draw_sync_us(&mut self, index: ExecutorIndex) -> u64 {
-        self.random.random_range(self.settings.sync_us.clone()) + self.conditions[index].sync_delay_us
-    }
-
     pub fn get_ledger_delay_us(&self, index: ExecutorIndex) -> u64 {
         self.clusters[index].settings.ledger_delays_us[index]
+    }
+
+    pub fn get_ledger_queue_us(&self) -> u64 {
+        (self.ledger_idle_ns / 1000).saturating_sub(self.now_us)
     }
 
     /// Returns the machine that `sender` reaches under the address of `receiver`, unless the link is cut.
@@ -161,7 +168,7 @@ impl Environment {
             delay_us += departure_delay_us;
         }
         let create_event =
-            |bytes| Event::Machine(destination, Input::Packet { sender, bytes, contact_times_us: times });
+            |bytes| Event::Machine(destination, Input::Packet(Packet { sender, bytes, contact_times_us: times }));
         if let Some((fraction, max_delay_us)) = self.conditions[sender].duplication
             && self.draw_chance(fraction)
         {
@@ -185,13 +192,19 @@ impl Environment {
     pub fn deliver_transaction(&mut self, process: ProcessId, transaction: Transaction) {
         let executor = to_executor_index(process.machine);
         let conditions = self.conditions[executor];
+        if self.get_ledger_queue_us() > MAX_QUEUE_DELAY_US {
+            return;
+        }
+        self.ledger_idle_ns = self.ledger_idle_ns.max(self.now_us * 1000) + self.settings.costs.submission_ns;
         let slot = self.history.ledger.receive_transaction(self.now_us, transaction);
         self.print_trace("ledger", format_args!("{transaction:?} from {executor}: slot={slot:?}"));
         if let Some(slot) = slot
             && !conditions.is_ledger_cut
             && !self.draw_chance(conditions.receipt_loss_fraction)
         {
-            let delay_us = self.get_ledger_delay_us(executor) + self.random.random_range(self.settings.sync_us.clone());
+            let delay_us = self.get_ledger_queue_us()
+                + self.get_ledger_delay_us(executor)
+                + self.random.random_range(self.settings.sync_us.clone());
             self.schedule_event(delay_us, Event::Process(process, Input::Receipt { key: transaction.key, slot }));
         }
     }

@@ -1,11 +1,12 @@
 //! Deterministic simulation and model check of `quorate-protocol`.
 //!
-//! A [`World`] runs the real `Shard` and `Coordinator`, through the real wire codecs, on a simulated network, disks,
+//! A [`World`] runs the real node core, through the real wire codecs, on a simulated network, disks,
 //! clocks and ledger. One seeded generator makes every choice, so a seed replays exactly. The world records a
 //! [`History`], and each function in [`checkers`] tests one guarantee against it. `docs/verification.md` has the usage.
 
 pub mod checkers;
 mod client;
+mod costs;
 mod environment;
 mod executor;
 mod fault;
@@ -19,6 +20,7 @@ mod transaction;
 mod world;
 
 pub use client::{CallId, Hedging, Pin, Trigger};
+pub use costs::Costs;
 pub use fault::{Fault, FaultKind, RollbackScope};
 pub use history::{History, IntentHistory};
 pub use scenario::{RunReport, Scenario, run_seed};

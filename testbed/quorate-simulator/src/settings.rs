@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use quorate_config::Topology;
 use quorate_protocol::{Cluster, CollisionPolicy, ExecutorIndex};
 
-use crate::{Hedging, MS, SECOND};
+use crate::{Costs, Hedging, MS, SECOND};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -27,6 +27,11 @@ pub struct Settings {
     pub checkpoint_interval_us: u64,
     /// The share of store lookups that need a disk read.
     pub deferred_lookup_fraction: f64,
+    /// The share of a thread's passes after which it is preempted, so that other threads overtake it.
+    pub preemption_fraction: f64,
+    pub costs: Costs,
+    /// Whether executors ping the ledger, and so adapt their send margins to its queue.
+    pub measures_ledger_delay: bool,
     /// Prints every step to standard output.
     pub is_tracing: bool,
 }
@@ -48,6 +53,9 @@ impl Settings {
             jitter_us: 200,
             checkpoint_interval_us: SECOND,
             deferred_lookup_fraction: 0.0,
+            preemption_fraction: 0.0,
+            costs: Costs::BUILDS_ONLY,
+            measures_ledger_delay: false,
             is_tracing: false,
         }
     }

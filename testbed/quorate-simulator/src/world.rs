@@ -74,7 +74,7 @@ impl World {
     }
 
     pub fn find_coordinator(&self, index: ExecutorIndex) -> Option<&Coordinator> {
-        self.machines[index].process.as_ref().map(|process| &process.coordinator)
+        self.machines[index].process.as_ref().map(Process::get_coordinator)
     }
 
     /// Returns the executors that have completed recovery.
@@ -122,7 +122,7 @@ impl World {
                 Event::Client(event) => self.clients.handle_event(&mut self.environment, event),
                 Event::SlotEnd => {
                     for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
-                        process.send_newest_slot(&mut self.environment, 0);
+                        process.send_newest_slot(&mut self.environment);
                     }
                     self.environment.schedule_event(self.environment.settings.slot_us, Event::SlotEnd);
                 }
@@ -152,9 +152,9 @@ impl World {
         if process.has_exited {
             self.stop_process(machine, false);
         } else if !was_active && process.is_active() && self.damaged.contains(machine.min(MAX_EXECUTOR_COUNT)) {
-            let (active_sources, sources) = process.get_recovery_sources();
+            let sources = process.get_recovery_sources();
             let quorum_size = self.environment.history.quorum_size;
-            if active_sources.len() < quorum_size && (sources - self.damaged).len() < quorum_size {
+            if sources.active.len() < quorum_size && (sources.all - self.damaged).len() < quorum_size {
                 self.environment.history.blind_recovery_us = Some(self.environment.now_us);
             }
             self.damaged.remove(machine);

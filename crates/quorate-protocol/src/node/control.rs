@@ -204,7 +204,9 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
         };
         let previous_us = std::mem::replace(&mut self.advanced_us, driver.get_monotonic_us());
         self.coordinator.advance(self.advanced_us, &local);
-        node.view.store(Arc::new(self.coordinator.get_view()));
+        if node.get_view() != self.coordinator.get_view() {
+            node.view.store(Arc::new(self.coordinator.get_view()));
+        }
         let quorum_size = node.cluster.get_quorum_size();
         let peer_delays = PeerDelays {
             with_own_us: self.coordinator.find_peer_build_delay_us(quorum_size - 1).unwrap_or(0),

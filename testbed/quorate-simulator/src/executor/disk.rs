@@ -1,6 +1,7 @@
 //! A data directory: a log and an outcome store, each of which keeps only a prefix in a crash.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::ops::Range;
 
 use quorate_protocol::wire::LogRecord;
 use quorate_protocol::{IntentKey, Outcome, OutcomeStatus, Slot};
@@ -14,32 +15,41 @@ pub(crate) struct Log {
     records: Vec<Vec<u8>>,
     truncated_count: usize,
     synced_count: usize,
+    /// A truncation, and the number of records that must be durable before it takes effect.
+    pending_truncation: Option<(usize, usize)>,
 }
 
 impl Log {
-    pub fn append_record(&mut self, record: &LogRecord) -> u64 {
+    pub fn append_record(&mut self, record: &LogRecord) {
         let mut bytes = Vec::with_capacity(128);
         record.encode(&mut bytes);
         self.records.push(bytes);
-        self.get_mark()
     }
 
-    pub fn get_mark(&self) -> u64 {
+    pub fn get_end(&self) -> u64 {
         self.records.len() as u64
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.synced_count == self.records.len()
+    pub fn get_synced_end(&self) -> u64 {
+        self.synced_count as u64
     }
 
     /// Returns the records that become durable.
-    pub fn sync_through(&mut self, mark: u64) -> Vec<LogRecord> {
-        let start = std::mem::replace(&mut self.synced_count, mark as usize);
+    pub fn sync_through(&mut self, ticket: u64) -> Vec<LogRecord> {
+        let start = std::mem::replace(&mut self.synced_count, ticket as usize);
+        self.apply_truncation();
         decode_records(&self.records[start..self.synced_count])
     }
 
-    pub fn truncate_before(&mut self, mark: u64) {
-        self.truncated_count = mark as usize;
+    pub fn truncate_before(&mut self, ticket: u64) {
+        self.pending_truncation = Some((ticket as usize, self.records.len()));
+        self.apply_truncation();
+    }
+
+    fn apply_truncation(&mut self) {
+        if let Some((count, _)) = self.pending_truncation.take_if(|pending| pending.1 <= self.synced_count) {
+            self.truncated_count = count;
+        }
     }
 
     pub fn read_records(&self) -> Vec<LogRecord> {
@@ -55,7 +65,7 @@ fn decode_records(records: &[Vec<u8>]) -> Vec<LogRecord> {
 pub(crate) struct Store {
     pub outcomes: Vec<Outcome>,
     pub synced_count: usize,
-    indexes: BTreeMap<IntentKey, usize>,
+    indexes: HashMap<IntentKey, usize>,
     pub highest_slot: Slot,
 }
 
@@ -77,14 +87,17 @@ impl Store {
         true
     }
 
-    /// Returns the outcomes from `sequence` on that the retention has kept.
-    pub fn iter_outcomes(&self, sequence: usize) -> impl Iterator<Item = Outcome> {
-        let is_kept = |&(index, outcome): &(usize, &Outcome)| self.indexes.get(&outcome.key) == Some(&index);
-        self.outcomes.iter().enumerate().skip(sequence).filter(is_kept).map(|(_, &outcome)| outcome)
+    /// Returns the outcomes with `sequences` that the retention has kept.
+    pub fn read_outcomes(&self, sequences: Range<usize>) -> Vec<Outcome> {
+        let is_kept = |&index: &usize| self.indexes.get(&self.outcomes[index].key) == Some(&index);
+        sequences.filter(is_kept).map(|index| self.outcomes[index]).collect()
     }
 
     /// Drops the synced outcomes of slot-bound ids below `floor`.
     pub fn apply_retention(&mut self, floor: Slot) {
+        if floor == 0 {
+            return;
+        }
         self.indexes.retain(|_, &mut index| {
             let Outcome { is_slot_bound, pinned_slot, .. } = self.outcomes[index];
             index >= self.synced_count || !is_slot_bound || pinned_slot.is_none_or(|slot| slot >= floor)
@@ -115,6 +128,7 @@ impl Disk {
             false => random.random_range(synced_count..=count),
         };
         self.log.records.truncate(draw_count(self.log.synced_count, self.log.records.len()));
+        self.log.pending_truncation = None;
         let outcome_count = draw_count(self.store.synced_count, self.store.outcomes.len());
         self.store.outcomes.truncate(outcome_count);
         self.store.indexes.retain(|_, index| *index < outcome_count);

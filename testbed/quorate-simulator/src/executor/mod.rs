@@ -1,193 +1,185 @@
-//! One executor process: it drives the real coordinator and shards as `quorate-executor` does.
+//! One executor process: the node core of `quorate-protocol` on simulated threads, clocks, disk and connections.
 
-mod catch_up;
+mod channel;
+mod clock;
 mod disk;
-mod durability;
-mod follower;
-mod host;
-mod output;
+mod driver;
+mod effects;
+mod ledger_link;
+mod stream;
+mod tasks;
+mod threads;
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 
+pub(crate) use clock::Clock;
 pub(crate) use disk::Disk;
-use quorate_protocol::wire::{Frame, PacketCodec};
-use quorate_protocol::{
-    Coordinator, ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, LocalStatus, Outcome, Shard, Slot,
-};
+use futures::channel::oneshot;
+use futures::executor::LocalPool;
+use quorate_protocol::node::{Control, Node, NodeSettings, ShardInput, ShardWorker, Ticket};
+use quorate_protocol::{Coordinator, ExecutorIndex, IntentKey, LedgerDelay, Outcome, Request, Slot};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::catch_up::{CatchUp, CatchUpInput};
-use self::durability::{Durability, DurabilityInput};
-use self::follower::Follower;
-use self::host::{Resources, SimulatedHost};
-use crate::client::{CALL_TIMEOUT_US, CallId, ClientEvent, send_to_client};
-use crate::environment::{Environment, Event, ProcessId, to_executor_index};
+use self::channel::SimulatedChannel;
+use self::driver::{Machine, SimulatedDriver};
+use self::ledger_link::{LedgerInput, LedgerLink};
+use self::stream::{Socket, StreamOutput};
+use self::tasks::RecoverySources;
+use crate::environment::{Environment, Event, ProcessId, Waiter, to_executor_index};
 use crate::history::{ContactTimes, EPOCH_US};
 use crate::transaction::BuildInputs;
 
-/// The time that one build takes.
-const BUILD_US: u64 = 25;
-/// The highest rate at which chrony corrects a clock.
-const SLEW_PPM: i64 = 83_333;
-/// A paused process's socket holds this many packets.
-const MAX_QUEUED_INPUT_COUNT: usize = 300;
+/// A process's socket holds this many packets.
+const MAX_QUEUED_PACKET_COUNT: usize = 3_000;
+
+type SimulatedNode = Node<SimulatedDriver>;
+
+pub(crate) struct Packet {
+    pub sender: ExecutorIndex,
+    pub bytes: Vec<u8>,
+    pub contact_times_us: ContactTimes,
+}
+
+/// A client's call as the gateway passes it on.
+#[derive(Debug)]
+pub(crate) struct ClientCall {
+    pub request: Request,
+    pub is_query: bool,
+    pub waiter: Waiter,
+    pub timeout_us: u64,
+}
 
 pub(crate) enum Input {
-    Packet { sender: ExecutorIndex, bytes: Vec<u8>, contact_times_us: ContactTimes },
-    Call(CallId),
-    Receipt { key: IntentKey, slot: Slot },
-    SlotState(Slot),
-    Block(Slot),
-    Lookup(IntentKey, Option<Outcome>),
-    CoordinatorTimer,
-    ShardTimer,
-    Build,
-    Durability(DurabilityInput),
-    CatchUp(CatchUpInput),
-}
-
-/// A machine's clocks.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Clock {
-    /// The monotonic time at simulated time zero.
-    origin_us: i64,
-    drift_ppm: i64,
-    /// The wall clock's error when no fault has stepped it.
-    wall_error_us: i64,
-    /// The sum of the earlier slews, and the start and the offset of the last.
-    slewed_us: i64,
-    slew: (u64, i64),
-}
-
-impl Clock {
-    /// Returns the clocks of a machine that has booted at a random time before the present.
-    pub fn draw(environment: &mut Environment) -> Self {
-        let random = &mut environment.random;
-        Self {
-            origin_us: random.random_range(1_000_000..30_000_000) - environment.now_us.cast_signed(),
-            drift_ppm: random.random_range(-20..=20),
-            wall_error_us: random.random_range(-100..=100),
-            slewed_us: 0,
-            slew: (0, 0),
-        }
-    }
-
-    pub fn start_slew(&mut self, time_us: u64, offset_us: i64) {
-        (self.slewed_us, self.slew) = (self.compute_slew_us(time_us), (time_us, offset_us));
-    }
-
-    fn compute_slew_us(self, time_us: u64) -> i64 {
-        let max_us = (time_us - self.slew.0).cast_signed() * SLEW_PPM / 1_000_000;
-        self.slewed_us + self.slew.1.clamp(-max_us, max_us)
-    }
-
-    fn to_monotonic_us(self, time_us: u64) -> u64 {
-        // One rounding of the sum keeps the clock from stepping back.
-        let max_ppm_us = (time_us - self.slew.0).cast_signed() * SLEW_PPM;
-        let slew_ppm_us = (self.slew.1 * 1_000_000).clamp(-max_ppm_us, max_ppm_us);
-        let error_us = (time_us.cast_signed() * self.drift_ppm + slew_ppm_us).div_euclid(1_000_000);
-        time_us.strict_add_signed(self.origin_us + self.slewed_us + error_us)
-    }
+    Packet(Packet),
+    Call(ClientCall),
+    Receipt {
+        key: IntentKey,
+        slot: Slot,
+    },
+    Ledger(LedgerInput),
+    Lookup(IntentKey, Option<Box<Outcome>>),
+    LogSynced(Ticket),
+    Connection(Box<Socket>),
+    StreamFrame(Box<StreamOutput>),
+    /// Ends a task's sleep.
+    Timer(oneshot::Sender<()>),
+    /// A thread may have work.
+    Wake,
 }
 
 pub(crate) struct Process {
     pub id: ProcessId,
-    pub coordinator: Coordinator,
     /// Whether the process has exited by itself.
     pub has_exited: bool,
-    index: ExecutorIndex,
     pub clock: Clock,
-    /// The monotonic time of the present step.
-    now_us: u64,
-    shards: Vec<Shard<SimulatedHost>>,
-    resources: Rc<RefCell<Resources>>,
-    codec: PacketCodec,
+    index: ExecutorIndex,
+    node: Arc<SimulatedNode>,
+    workers: Vec<ShardWorker<SimulatedDriver>>,
+    control: Control<SimulatedDriver, SimulatedChannel>,
+    task_pool: LocalPool,
+    /// The monotonic time from which each thread can start its next pass.
+    idle_times_us: Vec<u64>,
+    /// The monotonic time at which each shard has work without new input.
+    shard_timeouts_us: Vec<u64>,
+    /// The simulated time of the earliest scheduled [`Input::Wake`].
+    wake_us: u64,
+    packets: Vec<Packet>,
+    calls: VecDeque<ClientCall>,
+    /// The input that arrived during a pause.
+    held_inputs: Vec<Input>,
+    ledger_link: LedgerLink,
     contact_times_us: ContactTimes,
-    /// The simulated time of the earliest scheduled [`Input::ShardTimer`].
-    shard_timer_us: u64,
-    is_building: bool,
-    queued_inputs: VecDeque<Input>,
-    durability: Durability,
-    follower: Follower,
-    catch_up: CatchUp,
+    recovery_sources: Rc<Cell<RecoverySources>>,
 }
 
 impl Process {
+    #[expect(clippy::arc_with_non_send_sync, reason = "the core shares its node through an `Arc` with any driver")]
     pub fn start(environment: &mut Environment, id: ProcessId, clock: Clock, mut disk: Disk) -> Self {
         let index = to_executor_index(id.machine);
-        let replay = durability::replay_log(environment, index, &mut disk);
+        let replay = effects::open_disk(environment, index, &mut disk);
         environment.print_trace(id.machine, format_args!("start: {:?}", replay.progress));
-        let (cluster, settings) = (&environment.clusters[index], &environment.settings);
-        let resources = Rc::new(RefCell::new(Resources {
-            disk,
-            build_inputs: BuildInputs { lifetime_slots: settings.lifetime_slots, ..BuildInputs::default() },
-            outputs: Vec::new(),
-            deferred_lookup_fraction: settings.deferred_lookup_fraction,
+        let (cluster, settings) = (Arc::clone(&environment.clusters[index]), Rc::clone(&environment.settings));
+        let driver = SimulatedDriver::new(Machine {
+            settings: Rc::clone(&settings),
+            conditions: environment.conditions[index],
+            now_us: clock.to_monotonic_us(environment.now_us),
+            wall_offset_us: compute_wall_offset_us(environment, index, clock),
             random: ChaCha8Rng::from_rng(&mut environment.random),
-        }));
-        let create_shard = |_| Shard::new(cluster.clone(), SimulatedHost(resources.clone()));
-        let mut codec = PacketCodec::new(index, cluster.members.len(), usize::MAX);
-        codec.set_incarnations(&replay.progress.incarnations);
-        let mut process = Self {
-            id,
-            codec,
-            coordinator: Coordinator::new(
-                cluster.clone(),
-                replay.progress,
-                replay.initial_outcome_count,
-                environment.random.random(),
-            ),
-            has_exited: false,
-            index,
-            clock,
-            now_us: 0,
-            shards: (0..settings.shard_count).map(create_shard).collect(),
-            resources,
-            contact_times_us: ContactTimes::default(),
-            shard_timer_us: u64::MAX,
-            is_building: false,
-            queued_inputs: VecDeque::new(),
-            durability: Durability::default(),
-            follower: Follower::default(),
-            catch_up: CatchUp::default(),
+            disk,
+            sync_started_us: None,
+            sync_waiters: Vec::new(),
+            build_inputs: BuildInputs { lifetime_slots: settings.lifetime_slots, ..BuildInputs::default() },
+            slot_arrived_us: 0,
+            is_ledger_reachable: false,
+            ledger_delay: LedgerDelay::default(),
+            shard_queues: (0..settings.shard_count).map(|_| Vec::new()).collect(),
+            control_queue: Vec::new(),
+            used_ns: 0,
+            outputs: Vec::new(),
+        });
+        let channel = SimulatedChannel::new(driver.clone(), &cluster);
+        let node_settings = NodeSettings {
+            shard_count: settings.shard_count,
+            checkpoint_interval_us: settings.checkpoint_interval_us,
+            retention_slots: settings.retention_slots,
         };
-        replay.unfinished.iter().for_each(|intent| process.get_shard(intent.key.to_prefix()).restore_intent(intent));
-        process.schedule_input(environment, 0, Input::CoordinatorTimer);
-        process.schedule_checkpoint(environment);
-        process.subscribe_state(environment);
+        let node = Arc::new(Node::new(driver, cluster, node_settings, &replay.unfinished));
+        let process = Self {
+            id,
+            has_exited: false,
+            clock,
+            index,
+            workers: (0..settings.shard_count).map(|index| ShardWorker::new(Arc::clone(&node), index)).collect(),
+            control: Control::new(Arc::clone(&node), channel, replay, environment.random.random()),
+            node,
+            task_pool: LocalPool::new(),
+            idle_times_us: vec![0; settings.shard_count + 2],
+            shard_timeouts_us: vec![u64::MAX; settings.shard_count],
+            wake_us: environment.now_us,
+            packets: Vec::new(),
+            calls: VecDeque::new(),
+            held_inputs: Vec::new(),
+            ledger_link: LedgerLink::connect(environment, id),
+            contact_times_us: ContactTimes::default(),
+            recovery_sources: Rc::default(),
+        };
+        process.spawn(async |node| node.run_checkpoints().await);
+        process.schedule_input(environment, 0, Input::Wake);
         process
     }
 
+    pub fn get_coordinator(&self) -> &Coordinator {
+        self.control.get_coordinator()
+    }
+
     pub fn copy_disk(&self) -> Disk {
-        self.resources.borrow().disk.clone()
+        self.node.get_driver().get_machine().disk.clone()
     }
 
     pub fn is_active(&self) -> bool {
-        self.shards[0].is_active()
+        self.node.is_ready()
     }
 
     /// Returns how far cluster time is behind the true time.
     pub fn compute_clock_lag_us(&self, time_us: u64) -> i64 {
-        let cluster_time_us =
-            self.clock.to_monotonic_us(time_us).cast_signed() + self.coordinator.get_view().clock_offset_us;
+        let cluster_time_us = self.clock.to_monotonic_us(time_us).cast_signed() + self.node.get_view().clock_offset_us;
         (EPOCH_US + time_us).cast_signed() - cluster_time_us
     }
 
     pub fn get_unfinished_count(&self) -> usize {
-        self.shards.iter().map(Shard::get_unfinished_count).sum()
+        self.node.get_unfinished_count() as usize
     }
 
-    /// Returns the peers whose state recovery has copied: those that were active, and all.
-    pub fn get_recovery_sources(&self) -> (ExecutorSet, ExecutorSet) {
-        (self.catch_up.active_sources, self.catch_up.sources)
+    pub fn get_recovery_sources(&self) -> RecoverySources {
+        self.recovery_sources.get()
     }
 
-    fn get_shard(&mut self, prefix: KeyPrefix) -> &mut Shard<SimulatedHost> {
-        let shard_index = prefix.to_shard_index(self.shards.len());
-        &mut self.shards[shard_index]
+    pub fn send_newest_slot(&self, environment: &mut Environment) {
+        self.ledger_link.send_newest_slot(environment, 0);
     }
 
     fn schedule_input(&self, environment: &mut Environment, delay_us: u64, input: Input) {
@@ -196,142 +188,72 @@ impl Process {
 
     /// Schedules the input that arrived during a pause.
     pub fn resume(&mut self, environment: &mut Environment) {
-        for input in std::mem::take(&mut self.queued_inputs) {
+        for input in std::mem::take(&mut self.held_inputs) {
             // Threads wake in any order, but each socket keeps its own.
-            let delay_us =
-                if matches!(input, Input::Packet { .. }) { 50 } else { environment.random.random_range(0..100) };
+            let is_ordered = matches!(input, Input::Packet(_));
+            let delay_us = if is_ordered { 50 } else { environment.random.random_range(0..100) };
             self.schedule_input(environment, delay_us, input);
         }
     }
 
     pub fn handle_input(&mut self, environment: &mut Environment, input: Input) {
+        if matches!(input, Input::Packet(_)) && self.packets.len() + self.held_inputs.len() >= MAX_QUEUED_PACKET_COUNT {
+            return;
+        }
         if environment.conditions[self.index].is_paused {
-            if !matches!(input, Input::Packet { .. }) || self.queued_inputs.len() < MAX_QUEUED_INPUT_COUNT {
-                self.queued_inputs.push_back(input);
-            }
-            return;
+            return match input {
+                // The kernel keeps a stream's order.
+                Input::StreamFrame(frame) => frame.deliver(),
+                input => self.held_inputs.push(input),
+            };
         }
-        self.now_us = self.clock.to_monotonic_us(environment.now_us);
-        self.contact_times_us[self.index] = environment.now_us;
-        self.shards.iter_mut().for_each(|shard| shard.set_time(self.now_us));
+        self.observe_environment(environment);
         match input {
-            Input::Packet { sender, bytes, contact_times_us } => {
-                (self.contact_times_us.iter_mut().zip(contact_times_us))
-                    .for_each(|(own, other)| *own = other.max(*own));
-                if !self.handle_packet(environment, sender, &bytes) {
-                    return;
+            Input::Packet(packet) => self.packets.push(packet),
+            Input::Call(call) => {
+                environment.print_trace(self.id.machine, format_args!("{call:?}"));
+                self.calls.push_back(call);
+            }
+            Input::Receipt { key, slot } => self.push_shard_input(key, ShardInput::Receipt { key, slot }),
+            Input::Ledger(input) => {
+                if self.ledger_link.handle_input(environment, &mut self.node.get_driver().get_machine(), input) {
+                    self.node.broadcast_input(|| ShardInput::NewSlot);
                 }
             }
-            Input::Call(id) => self.handle_call(environment, id),
-            Input::Receipt { key, slot } => self.get_shard(key.to_prefix()).handle_receipt(key, slot),
-            Input::SlotState(slot) => self.handle_slot_state(environment, slot),
-            Input::Block(slot) => self.handle_block(environment, slot),
-            Input::Lookup(key, stored) => self.get_shard(key.to_prefix()).handle_lookup(key, stored),
-            Input::CoordinatorTimer => {
-                self.advance_coordinator(environment);
-                let delay_us = self.coordinator.get_next_timeout_us().saturating_sub(self.now_us) + 1;
-                self.schedule_input(environment, delay_us, Input::CoordinatorTimer);
-            }
-            Input::ShardTimer if environment.now_us < self.shard_timer_us => return,
-            Input::ShardTimer => self.shard_timer_us = u64::MAX,
-            Input::Build => {
-                self.is_building = false;
-                let has_defect = environment.conditions[self.index].has_divergent_build;
-                self.resources.borrow_mut().build_inputs.build_defect = u8::from(has_defect) * (self.index as u8 + 1);
-                self.shards.iter_mut().for_each(|shard| _ = shard.build_next());
-            }
-            Input::Durability(input) => self.handle_durability_input(environment, input),
-            Input::CatchUp(input) => self.handle_catch_up_input(environment, input),
+            Input::Lookup(key, stored) => self.push_shard_input(key, ShardInput::Lookup { key, stored }),
+            Input::LogSynced(ticket) => self.finish_log_sync(environment, ticket),
+            Input::Connection(socket) => self.accept_connection(*socket),
+            Input::StreamFrame(frame) => frame.deliver(),
+            // A stream's timeout is cancelled by its frame.
+            Input::Timer(sender) => _ = sender.send(()),
+            Input::Wake if environment.now_us < self.wake_us => return,
+            Input::Wake => self.wake_us = u64::MAX,
         }
-        if !self.has_exited {
-            self.advance_shards(environment);
+        let was_active = self.is_active();
+        self.run_threads(environment);
+        if !was_active && self.is_active() {
+            self.record_follower_gaps(environment);
         }
     }
 
-    /// Returns whether the shards may have work.
-    fn handle_packet(&mut self, environment: &mut Environment, sender: ExecutorIndex, packet: &[u8]) -> bool {
-        let mut frames = Vec::new();
-        let header = self.codec.decode_packet(sender, packet, &mut frames).expect("the codec wrote the packet");
-        let Some(incarnations) = header else { return false };
-        let is_current = self.coordinator.handle_packet(self.now_us, sender, &incarnations);
-        let mut has_work = self.apply_effects(environment);
-        let is_accepted = is_current && !self.has_exited;
-        for frame in frames.into_iter().filter(|_| is_accepted) {
-            match frame {
-                Frame::Heartbeat(heartbeat) => self.coordinator.handle_heartbeat(self.now_us, sender, &heartbeat),
-                Frame::Message(message) => {
-                    environment.print_trace(self.id.machine, format_args!("from {sender}: {message:?}"));
-                    self.get_shard(message.get_prefix()).handle_message(sender, message);
-                    has_work = true;
-                }
-            }
-        }
-        self.apply_effects(environment) || has_work
+    fn observe_environment(&mut self, environment: &Environment) {
+        let machine = &mut *self.node.get_driver().get_machine();
+        machine.conditions = environment.conditions[self.index];
+        machine.now_us = self.clock.to_monotonic_us(environment.now_us);
+        machine.wall_offset_us = compute_wall_offset_us(environment, self.index, self.clock);
+        machine.is_ledger_reachable = self.ledger_link.is_reachable(environment);
+        machine.build_inputs.build_defect = u8::from(machine.conditions.has_divergent_build) * (self.index as u8 + 1);
+        self.contact_times_us[self.index] = environment.now_us;
     }
 
-    fn handle_call(&mut self, environment: &mut Environment, id: CallId) {
-        if !self.is_active() {
-            return;
-        }
-        let call = &environment.history.intents[&id.key].calls[id.index];
-        environment.print_trace(self.id.machine, format_args!("call is_query={}: {:?}", call.is_query, call.request));
-        let shard = self.get_shard(id.key.to_prefix());
-        if call.is_query {
-            let bound_slot = call.request.flags.is_slot_bound.then_some(call.request.pinned_slot);
-            shard.handle_client_query(id.key, bound_slot, id, CALL_TIMEOUT_US);
-        } else {
-            shard.handle_client_request(call.request.clone(), id, CALL_TIMEOUT_US);
-            send_to_client(environment, id, self.index, ClientEvent::Acknowledgement(id));
-        }
+    fn push_shard_input(&self, key: IntentKey, input: ShardInput<Waiter>) {
+        let queues = &mut self.node.get_driver().get_machine().shard_queues;
+        let shard_index = key.to_prefix().to_shard_index(queues.len());
+        queues[shard_index].push(input);
     }
+}
 
-    fn advance_coordinator(&mut self, environment: &mut Environment) {
-        let conditions = &environment.conditions[self.index];
-        let wall_us = (EPOCH_US + environment.now_us).cast_signed()
-            + self.clock.wall_error_us
-            + self.clock.compute_slew_us(environment.now_us);
-        let build_delay_us = self.shards.iter().map(Shard::get_build_delay_us).max().unwrap_or(0);
-        let status = {
-            let resources = self.resources.borrow();
-            LocalStatus {
-                wall_offset_us: wall_us + conditions.clock_offset_us - self.now_us.cast_signed(),
-                newest_slot: resources.build_inputs.newest_slot,
-                followed_slot: self.shards.iter().map(Shard::get_followed_slot).min().unwrap_or(0),
-                is_activated: self.is_active(),
-                is_ledger_reachable: self.follower.is_ledger_reachable(environment, self.index),
-                backlog_us: self.durability.get_backlog_us(environment.now_us).max(build_delay_us),
-                build_delay_us,
-                outcome_count: resources.disk.store.synced_count as u64,
-                highest_outcome_slot: resources.disk.store.highest_slot,
-            }
-        };
-        let phase = self.coordinator.get_phase();
-        self.coordinator.advance(self.now_us, &status);
-        if phase != self.coordinator.get_phase() {
-            environment.print_trace(self.id.machine, format_args!("phase={:?}", self.coordinator.get_phase()));
-        }
-        let view = self.coordinator.get_view();
-        self.shards.iter_mut().for_each(|shard| shard.set_view(view));
-        self.apply_effects(environment);
-    }
-
-    /// Advances the shards, carries out their output, and schedules their next work.
-    fn advance_shards(&mut self, environment: &mut Environment) {
-        self.shards.iter_mut().for_each(Shard::advance);
-        self.apply_outputs(environment);
-        self.apply_effects(environment);
-        self.start_log_sync(environment);
-        if !self.is_building && self.shards.iter().any(|shard| shard.get_build_queue_length() > 0) {
-            self.is_building = true;
-            let delay_us = BUILD_US + environment.conditions[self.index].build_delay_us;
-            self.schedule_input(environment, delay_us, Input::Build);
-        }
-        if let Some(timeout_us) = self.shards.iter().filter_map(Shard::find_next_timeout_us).min() {
-            let delay_us = timeout_us.saturating_sub(self.now_us).max(1);
-            if environment.now_us + delay_us < self.shard_timer_us {
-                self.shard_timer_us = environment.now_us + delay_us;
-                self.schedule_input(environment, delay_us, Input::ShardTimer);
-            }
-        }
-    }
+fn compute_wall_offset_us(environment: &Environment, index: ExecutorIndex, clock: Clock) -> i64 {
+    let error_us = clock.compute_wall_error_us(environment.now_us) + environment.conditions[index].clock_offset_us;
+    (EPOCH_US + environment.now_us).cast_signed() + error_us - clock.to_monotonic_us(environment.now_us).cast_signed()
 }

@@ -93,6 +93,8 @@ fn draw_settings(seed: u64, random: &mut ChaCha8Rng) -> Settings {
     settings.jitter_us = choose(random, &[0, 200, 3 * MS]);
     settings.checkpoint_interval_us = choose(random, &[30 * MS, 200 * MS, SECOND]);
     settings.deferred_lookup_fraction = choose(random, &[0.0, 0.05, 0.5]);
+    settings.preemption_fraction = choose(random, &[0.0, 0.1, 0.5]);
+    settings.measures_ledger_delay = random.random_bool(0.2);
     settings
 }
 

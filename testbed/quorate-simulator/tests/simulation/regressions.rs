@@ -62,9 +62,12 @@ fn certificate_outlives_the_vote_of_a_restarted_voter() {
     world.apply_fault(FaultKind::Kill.with_targets([E]));
     world
         .apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets([A, B, C]));
-    world.apply_fault(FaultKind::SlowBuild { delay_us: 300 * MS }.with_targets([D]));
-    let call = world.fire_trigger(&Trigger { window_ms: 1000, ..create_trigger(A) });
+    // D's build waits for the pinned slot, which the others get 300 ms earlier.
+    world.apply_fault(FaultKind::FeedLag { delay_us: 300 * MS }.with_targets([D]));
+    let call = world.fire_trigger(&Trigger { window_ms: 1000, pin: Pin::Default(1), ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.get_history().intents[&call.key].sends.is_empty()));
     world.run_for(100 * MS);
+    assert!(world.get_history().intents[&call.key].votes.iter().all(|vote| vote.voter != D), "D has built too early");
     restart_executor(&mut world, A, FaultKind::Kill);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     finish_run(&mut world);

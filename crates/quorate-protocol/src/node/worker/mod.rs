@@ -76,6 +76,11 @@ impl<D: Driver> ShardWorker<D> {
         if has_work { Some(0) } else { self.shard.find_next_timeout_us() }
     }
 
+    /// Returns the slot through which the outcomes of all landings are in the store and appended to the log.
+    pub fn get_followed_slot(&self) -> Slot {
+        self.reported_slot
+    }
+
     /// Drains `inputs`, which are all that the shard's queue held, and then runs a few builds.
     pub fn run_pass(&mut self, inputs: &mut Vec<ShardInput<D::Waiter>>) {
         let view = self.node.get_view();

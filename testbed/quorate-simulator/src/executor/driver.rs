@@ -1,0 +1,269 @@
+//! The simulated [`Driver`]. It changes the machine's own state at once, and leaves the rest to the process as output.
+
+use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
+
+use futures::channel::oneshot;
+use quorate_protocol::node::{ControlInput, Driver, LedgerStatus, Reply, ShardInput, StoreStatus, Ticket};
+use quorate_protocol::wire::LogRecord;
+use quorate_protocol::{
+    BuildResults, CertifiedTransaction, Event, IntentKey, LedgerDelay, Lookup, Outcome, Request, Slot,
+};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::Disk;
+use super::stream::StreamOutput;
+use crate::Settings;
+use crate::environment::Waiter;
+use crate::fault::ExecutorConditions;
+use crate::transaction::{BuildInputs, Transaction};
+
+/// The longest time for which a task reads a page of outcomes.
+const MAX_SCAN_US: u64 = 2_000;
+/// A large import takes far longer than a sync of the log.
+const MAX_IMPORT_US: u64 = 200_000;
+
+pub(super) enum Output {
+    /// Complete the sender after this many microseconds.
+    Timer(u64, oneshot::Sender<()>),
+    Reply(Waiter, Reply),
+    Event(IntentKey, Event),
+    Transaction(Transaction),
+    /// A deferred lookup and the store's present content.
+    Lookup(IntentKey, Option<Outcome>),
+    SyncedOutcome(Outcome),
+    Stream(StreamOutput),
+    /// A write has failed.
+    Exit,
+}
+
+/// The memory and the disk of a process, and what it can observe of its surroundings in the present step.
+pub(super) struct Machine {
+    pub settings: Rc<Settings>,
+    pub conditions: ExecutorConditions,
+    pub now_us: u64,
+    pub wall_offset_us: i64,
+    pub random: ChaCha8Rng,
+    pub disk: Disk,
+    /// The monotonic time at which the log's sync in progress began.
+    pub sync_started_us: Option<u64>,
+    pub sync_waiters: Vec<(Ticket, oneshot::Sender<()>)>,
+    pub build_inputs: BuildInputs,
+    /// The monotonic time at which the newest slot's state arrived.
+    pub slot_arrived_us: u64,
+    pub is_ledger_reachable: bool,
+    pub ledger_delay: LedgerDelay,
+    pub shard_queues: Vec<Vec<ShardInput<Waiter>>>,
+    pub control_queue: Vec<ControlInput<Waiter>>,
+    /// The CPU time that the present pass has used.
+    pub used_ns: u64,
+    pub outputs: Vec<Output>,
+}
+
+impl Machine {
+    pub fn draw_sync_us(&mut self) -> u64 {
+        self.random.random_range(self.settings.sync_us.clone()) + self.conditions.sync_delay_us
+    }
+
+    fn draw_disk_read(&mut self) -> bool {
+        let fraction = self.settings.deferred_lookup_fraction;
+        fraction > 0.0 && self.random.random_bool(fraction)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct SimulatedDriver(Rc<RefCell<Machine>>);
+
+impl SimulatedDriver {
+    pub fn new(machine: Machine) -> Self {
+        Self(Rc::new(RefCell::new(machine)))
+    }
+
+    pub fn get_machine(&self) -> RefMut<'_, Machine> {
+        self.0.borrow_mut()
+    }
+
+    pub fn push_output(&self, output: Output) {
+        self.get_machine().outputs.push(output);
+    }
+
+    async fn sleep_randomly(&self, max_us: u64) {
+        let duration_us = self.get_machine().random.random_range(0..=max_us);
+        self.sleep(duration_us).await;
+    }
+}
+
+impl Driver for SimulatedDriver {
+    type Waiter = Waiter;
+
+    fn get_monotonic_us(&self) -> u64 {
+        self.get_machine().now_us
+    }
+
+    fn measure_wall_offset_us(&self) -> i64 {
+        self.get_machine().wall_offset_us
+    }
+
+    async fn sleep(&self, duration_us: u64) {
+        let (sender, receiver) = oneshot::channel();
+        self.push_output(Output::Timer(duration_us, sender));
+        receiver.await.expect("a timer is dropped only with its process");
+    }
+
+    fn send_to_shard(&self, shard_index: usize, inputs: &mut Vec<ShardInput<Waiter>>) {
+        self.get_machine().shard_queues[shard_index].append(inputs);
+    }
+
+    fn get_shard_queue_length(&self, shard_index: usize) -> usize {
+        self.get_machine().shard_queues[shard_index].len()
+    }
+
+    fn send_to_control(&self, inputs: &mut Vec<ControlInput<Waiter>>) {
+        self.get_machine().control_queue.append(inputs);
+    }
+
+    fn send_reply(&self, waiter: Waiter, reply: Reply) {
+        self.push_output(Output::Reply(waiter, reply));
+    }
+
+    fn record_events(&self, _: usize, _: u64, events: &mut Vec<(IntentKey, Event)>) {
+        let machine = &mut *self.get_machine();
+        let is_kept = |(_, event): &(_, Event)| {
+            machine.settings.is_tracing || matches!(event, Event::Mismatch { .. } | Event::Contradiction)
+        };
+        machine.outputs.extend(events.drain(..).filter(is_kept).map(|(key, event)| Output::Event(key, event)));
+    }
+
+    fn append_log(&self, records: &[LogRecord]) -> Ticket {
+        let machine = &mut *self.get_machine();
+        machine.used_ns += records.len() as u64 * machine.settings.costs.output_ns;
+        records.iter().for_each(|record| machine.disk.log.append_record(record));
+        machine.disk.log.get_end()
+    }
+
+    fn get_log_end(&self) -> Ticket {
+        self.get_machine().disk.log.get_end()
+    }
+
+    fn get_synced_ticket(&self) -> Ticket {
+        self.get_machine().disk.log.get_synced_end()
+    }
+
+    fn get_log_backlog_us(&self) -> u64 {
+        let machine = self.get_machine();
+        machine.sync_started_us.map_or(0, |started_us| machine.now_us - started_us)
+    }
+
+    fn truncate_log(&self, ticket: Ticket) {
+        self.get_machine().disk.log.truncate_before(ticket);
+    }
+
+    async fn sync_log(&self) {
+        let (ticket, (sender, receiver)) = (self.get_log_end(), oneshot::channel());
+        if ticket > self.get_synced_ticket() {
+            self.get_machine().sync_waiters.push((ticket, sender));
+            receiver.await.expect("a waiter is dropped only with its process");
+        }
+    }
+
+    fn find_outcome(&self, key: IntentKey) -> Lookup {
+        let machine = &mut *self.get_machine();
+        let stored = machine.disk.store.find_outcome(key);
+        if machine.draw_disk_read() {
+            machine.outputs.push(Output::Lookup(key, stored));
+            return Lookup::Deferred;
+        }
+        stored.map_or(Lookup::Absent, Lookup::Found)
+    }
+
+    fn insert_outcome(&self, outcome: &Outcome) {
+        self.get_machine().disk.store.insert_outcome(*outcome);
+    }
+
+    fn get_store_status(&self) -> StoreStatus {
+        let store = &self.get_machine().disk.store;
+        StoreStatus {
+            outcome_count: store.outcomes.len() as u64,
+            synced_count: store.synced_count as u64,
+            highest_slot: store.highest_slot,
+        }
+    }
+
+    fn set_retention_floor(&self, slot: Slot) {
+        self.get_machine().disk.store.apply_retention(slot);
+    }
+
+    async fn read_outcome(&self, key: IntentKey) -> Option<Outcome> {
+        let stored = self.get_machine().disk.store.find_outcome(key);
+        if self.get_machine().draw_disk_read() {
+            self.sleep_randomly(MAX_SCAN_US).await;
+        }
+        stored
+    }
+
+    async fn import_outcomes(&self, outcomes: &[Outcome]) -> usize {
+        let count = outcomes.iter().filter(|&&outcome| self.get_machine().disk.store.insert_outcome(outcome)).count();
+        self.sleep_randomly(MAX_IMPORT_US).await;
+        count
+    }
+
+    async fn scan_outcomes(&self, sequence: u64, limit: usize) -> (Vec<Outcome>, u64) {
+        let end = self.get_store_status().outcome_count.min(sequence + limit as u64);
+        let outcomes = self.get_machine().disk.store.read_outcomes(sequence as usize..end as usize);
+        self.sleep_randomly(MAX_SCAN_US).await;
+        (outcomes, end)
+    }
+
+    async fn sync_store(&self) -> u64 {
+        let outcome_count = self.get_store_status().outcome_count;
+        let duration_us = self.get_machine().draw_sync_us();
+        self.sleep(duration_us).await;
+        if self.get_machine().conditions.is_disk_full {
+            self.push_output(Output::Exit);
+            return std::future::pending().await;
+        }
+        let Machine { disk, outputs, .. } = &mut *self.get_machine();
+        outputs.extend(disk.store.sync_through(outcome_count as usize).iter().copied().map(Output::SyncedOutcome));
+        disk.store.synced_count as u64
+    }
+
+    fn is_stopped(&self) -> bool {
+        false
+    }
+
+    fn build_transactions(&self, requests: &[&Request]) -> BuildResults {
+        let machine = &mut *self.get_machine();
+        machine.used_ns +=
+            requests.len() as u64 * (machine.settings.costs.build_ns + 1000 * machine.conditions.build_delay_us);
+        requests.iter().map(|request| machine.build_inputs.build_transaction(request)).collect()
+    }
+
+    fn send_transactions(
+        &self,
+        transactions: &[CertifiedTransaction],
+        clock_offset_us: i64,
+    ) -> Vec<(IntentKey, &'static str)> {
+        let machine = &mut *self.get_machine();
+        machine.used_ns += transactions.len() as u64 * machine.settings.costs.output_ns;
+        let time_us = machine.now_us.saturating_add_signed(clock_offset_us);
+        let (sent, late): (Vec<_>, Vec<_>) = transactions.iter().partition(|sent| time_us <= sent.get_last_send_us());
+        machine.outputs.extend(sent.iter().map(|sent| Output::Transaction(Transaction::from_bytes(sent.get_bytes()))));
+        late.iter().map(|transaction| (transaction.get_key(), "expired")).collect()
+    }
+
+    fn get_ledger_status(&self) -> LedgerStatus {
+        let machine = self.get_machine();
+        LedgerStatus { newest_slot: machine.build_inputs.newest_slot, is_reachable: machine.is_ledger_reachable }
+    }
+
+    fn get_ledger_delay(&self) -> LedgerDelay {
+        self.get_machine().ledger_delay
+    }
+
+    fn get_slot_age_us(&self, slot: Slot) -> u64 {
+        let machine = self.get_machine();
+        let age_slots = machine.build_inputs.newest_slot.and_then(|newest_slot| newest_slot.checked_sub(slot));
+        age_slots.map_or(0, |count| machine.now_us - machine.slot_arrived_us + count * machine.settings.slot_us)
+    }
+}

@@ -1,0 +1,113 @@
+//! Carries out what a process does to its disk, its clients and the ledger, and records it in the history.
+
+use quorate_protocol::node::{Replay, ShardInput, Ticket, replay_log};
+use quorate_protocol::wire::LogRecord;
+use quorate_protocol::{Event, ExecutorIndex};
+use rand::Rng;
+
+use super::driver::Output;
+use super::{Disk, Input, Process};
+use crate::environment::Environment;
+use crate::history::SyncedVote;
+use crate::transaction::Transaction;
+
+/// Opens `disk`, which syncs whatever survived the crash.
+pub(super) fn open_disk(environment: &mut Environment, index: ExecutorIndex, disk: &mut Disk) -> Replay {
+    let (log_end, outcome_count) = (disk.log.get_end(), disk.store.outcomes.len());
+    sync_log(environment, index, disk, log_end);
+    disk.store
+        .sync_through(outcome_count)
+        .iter()
+        .for_each(|outcome| environment.history.record_outcome(index, outcome));
+    let replay = replay_log(disk.log.read_records(), disk.is_formatted, outcome_count as u64);
+    if replay.expected_outcome_count.is_some() {
+        disk.discard_log();
+    }
+    replay.outcomes.iter().for_each(|&outcome| _ = disk.store.insert_outcome(outcome));
+    replay
+}
+
+fn sync_log(environment: &mut Environment, index: ExecutorIndex, disk: &mut Disk, ticket: Ticket) {
+    for record in disk.log.sync_through(ticket) {
+        match record {
+            LogRecord::Intent { key, record, .. } => {
+                let time_us = environment.now_us;
+                let votes = record.ballots.iter().enumerate().filter_map(|(round, ballot)| {
+                    Some(SyncedVote { voter: index, round, digest: ballot.as_ref()?.version.digest, time_us })
+                });
+                environment.history.get_intent_mut(key).votes.extend(votes);
+            }
+            LogRecord::Outcome(outcome) => environment.history.record_outcome(index, &outcome),
+            LogRecord::Progress(_) => {}
+        }
+    }
+}
+
+impl Process {
+    /// Starts a group commit of the appended records, unless one is in progress.
+    pub(super) fn start_log_sync(&self, environment: &mut Environment) {
+        let machine = &mut *self.node.get_driver().get_machine();
+        let ticket = machine.disk.log.get_end();
+        if machine.sync_started_us.is_none() && machine.disk.log.get_synced_end() < ticket {
+            machine.sync_started_us = Some(machine.now_us);
+            self.schedule_input(environment, machine.draw_sync_us(), Input::LogSynced(ticket));
+        }
+    }
+
+    pub(super) fn finish_log_sync(&mut self, environment: &mut Environment, ticket: Ticket) {
+        if environment.conditions[self.index].is_disk_full {
+            self.has_exited = true;
+            return;
+        }
+        self.node.broadcast_input(|| ShardInput::Synced(ticket));
+        let machine = &mut *self.node.get_driver().get_machine();
+        machine.sync_started_us = None;
+        sync_log(environment, self.index, &mut machine.disk, ticket);
+        machine.sync_waiters.extract_if(.., |waiter| waiter.0 <= ticket).for_each(|waiter| _ = waiter.1.send(()));
+    }
+
+    pub(super) fn apply_outputs(&mut self, environment: &mut Environment) {
+        let machine = &mut *self.node.get_driver().get_machine();
+        for output in std::mem::take(&mut machine.outputs) {
+            match output {
+                Output::Timer(delay_us, sender) => self.schedule_input(environment, delay_us, Input::Timer(sender)),
+                Output::Reply(waiter, reply) => {
+                    environment.print_trace(self.id.machine, format_args!("{waiter:?}: {reply:?}"));
+                    crate::client::send_reply(environment, self.index, waiter, reply);
+                }
+                Output::Event(key, event) => {
+                    environment.print_trace(self.id.machine, format_args!("key={key}: {event:?}"));
+                    if matches!(event, Event::Mismatch { .. } | Event::Contradiction) {
+                        environment.history.get_intent_mut(key).reports.push((self.index, event));
+                    }
+                }
+                Output::Transaction(transaction) => {
+                    environment.send_transaction(self.id, transaction, self.contact_times_us)
+                }
+                Output::Lookup(key, stored) => {
+                    let max_delay_us = 10 * machine.draw_sync_us();
+                    let delay_us = machine.random.random_range(0..=max_delay_us);
+                    self.schedule_input(environment, delay_us, Input::Lookup(key, stored.map(Box::new)));
+                }
+                Output::SyncedOutcome(outcome) => environment.history.record_outcome(self.index, &outcome),
+                Output::Stream(output) => output.send(environment),
+                Output::Exit => self.has_exited = true,
+            }
+        }
+    }
+
+    /// Records the retained landings through the followed slot that the store lacks.
+    pub(super) fn record_follower_gaps(&self, environment: &mut Environment) {
+        let (history, store) = (&mut environment.history, &self.node.get_driver().get_machine().disk.store);
+        let floor = self.get_coordinator().get_progress().retention_floor;
+        let is_retained = |transaction: &Transaction| {
+            !history.intents[&transaction.key].calls[0].request.flags.is_slot_bound || transaction.pinned_slot >= floor
+        };
+        let followed_slot = self.workers.iter().map(|worker| worker.get_followed_slot()).min().unwrap_or(0);
+        let followed = history.ledger.landings.iter().filter(|landing| landing.slot <= followed_slot);
+        let keys = followed.map(|landing| landing.transaction).filter(is_retained).map(|transaction| transaction.key);
+        history
+            .follower_gaps
+            .extend(keys.filter(|&key| store.find_outcome(key).is_none()).map(|key| (self.index, key)));
+    }
+}

@@ -1,0 +1,122 @@
+//! A process's connection to the ledger: the subscriptions to slot state and to blocks, and the link's delay.
+
+use futures::channel::mpsc::UnboundedSender;
+use quorate_ledger::DelayEstimator;
+use quorate_protocol::{ExecutorIndex, Landing, Slot};
+
+use super::Input;
+use super::driver::Machine;
+use crate::MS;
+use crate::environment::{Environment, Event, ProcessId, to_executor_index};
+
+/// The ledger counts as unreachable after this long without a pong.
+const PONG_TIMEOUT_US: u64 = 100 * MS;
+const PING_INTERVAL_US: u64 = 4 * MS;
+
+type BlockSender = UnboundedSender<(Slot, Vec<Landing>)>;
+
+pub(crate) enum LedgerInput {
+    SlotState(Slot),
+    /// The blocks through this slot are available.
+    Blocks(Slot),
+    PingTimer,
+    /// The reply to the ping of this monotonic time.
+    Pong(u64),
+}
+
+pub(super) struct LedgerLink {
+    process: ProcessId,
+    index: ExecutorIndex,
+    /// The last block that the scanner has got, and its queue.
+    scanner: Option<(Slot, BlockSender)>,
+    available_slot: Slot,
+    connected_us: u64,
+    estimator: DelayEstimator,
+}
+
+impl LedgerLink {
+    pub fn connect(environment: &mut Environment, process: ProcessId) -> Self {
+        let index = to_executor_index(process.machine);
+        let round_trip_us = 2 * environment.get_ledger_delay_us(index);
+        let estimator = DelayEstimator::new(round_trip_us);
+        let link = Self { process, index, scanner: None, available_slot: 0, connected_us: 0, estimator };
+        link.send_newest_slot(environment, round_trip_us);
+        if environment.settings.measures_ledger_delay {
+            link.schedule_input(environment, 0, LedgerInput::PingTimer);
+        }
+        link
+    }
+
+    fn schedule_input(&self, environment: &mut Environment, delay_us: u64, input: LedgerInput) {
+        environment.schedule_event(delay_us, Event::Process(self.process, Input::Ledger(input)));
+    }
+
+    pub fn is_reachable(&mut self, environment: &Environment) -> bool {
+        if !environment.conditions[self.index].is_ledger_cut {
+            self.connected_us = environment.now_us;
+        }
+        environment.now_us - self.connected_us < PONG_TIMEOUT_US
+    }
+
+    /// Puts the ledger's newest slot on both subscriptions, `extra_delay_us` from now.
+    pub fn send_newest_slot(&self, environment: &mut Environment, extra_delay_us: u64) {
+        let conditions = environment.conditions[self.index];
+        if conditions.is_ledger_cut {
+            return;
+        }
+        let slot = environment.history.ledger.get_newest_slot(environment.now_us);
+        let delay_us = extra_delay_us + environment.get_ledger_delay_us(self.index) + conditions.feed_lag_us;
+        self.schedule_input(environment, delay_us, LedgerInput::SlotState(slot));
+        self.schedule_input(environment, delay_us + conditions.block_lag_us, LedgerInput::Blocks(slot));
+    }
+
+    pub fn subscribe_blocks(&mut self, environment: &mut Environment, followed_slot: Slot, sender: BlockSender) {
+        // The ledger's history before the run is empty.
+        self.scanner = Some((followed_slot.max(environment.history.ledger.get_newest_slot(0) - 1), sender));
+        let delay_us =
+            2 * environment.get_ledger_delay_us(self.index) + environment.conditions[self.index].block_lag_us;
+        self.schedule_input(environment, delay_us, LedgerInput::Blocks(0));
+    }
+
+    /// Returns whether the state of a new slot has become available.
+    pub fn handle_input(&mut self, environment: &mut Environment, machine: &mut Machine, input: LedgerInput) -> bool {
+        match input {
+            LedgerInput::SlotState(slot) if machine.build_inputs.newest_slot < Some(slot) => {
+                if machine.conditions.has_corrupt_input {
+                    environment.history.misinformed.insert(self.index);
+                    machine.build_inputs.corrupt_slots.push(slot);
+                }
+                (machine.build_inputs.newest_slot, machine.slot_arrived_us) = (Some(slot), machine.now_us);
+                return true;
+            }
+            LedgerInput::SlotState(_) => {}
+            LedgerInput::Blocks(slot) => self.pass_blocks(environment, slot),
+            LedgerInput::PingTimer => {
+                self.estimator.record_ping(machine.now_us);
+                machine.ledger_delay = self.estimator.update_estimate(machine.now_us);
+                if !machine.conditions.is_ledger_cut {
+                    let delay_us = 2 * environment.get_ledger_delay_us(self.index) + environment.get_ledger_queue_us();
+                    self.schedule_input(environment, delay_us, LedgerInput::Pong(machine.now_us));
+                }
+                self.schedule_input(environment, PING_INTERVAL_US, LedgerInput::PingTimer);
+            }
+            LedgerInput::Pong(sent_us) => {
+                self.estimator.record_pong(sent_us, machine.now_us - sent_us);
+                machine.ledger_delay = self.estimator.update_estimate(machine.now_us);
+            }
+        }
+        false
+    }
+
+    fn pass_blocks(&mut self, environment: &Environment, available_slot: Slot) {
+        self.available_slot = self.available_slot.max(available_slot);
+        let Some((passed_slot, sender)) = &mut self.scanner else { return };
+        let is_foreign =
+            !environment.settings.checks_ledger_identity && environment.conditions[self.index].has_foreign_ledger;
+        while *passed_slot < self.available_slot {
+            *passed_slot += 1;
+            let landings = environment.history.ledger.read_block(*passed_slot).filter(|_| !is_foreign).collect();
+            sender.unbounded_send((*passed_slot, landings)).expect("the scanner runs as long as its process");
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A simulated TCP connection for a catch-up.
+
+use std::cell::Cell;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures::future::{Either, select};
+use quorate_protocol::node::{CatchUpStream, Driver};
+use quorate_protocol::wire::CatchUpFrame;
+
+use super::Input;
+use super::driver::{Output, SimulatedDriver};
+use crate::SECOND;
+use crate::environment::{Environment, Event, MachineIndex, to_executor_index};
+
+const RECEIVE_TIMEOUT_US: u64 = 2 * SECOND;
+
+/// One direction of a connection. A frame of `None` closes it.
+#[derive(Clone)]
+pub(crate) struct Pipe {
+    source: MachineIndex,
+    destination: MachineIndex,
+    sender: UnboundedSender<Option<CatchUpFrame>>,
+    /// The simulated time at which the last frame arrives, or `None` once a frame is lost.
+    arrival_us: Rc<Cell<Option<u64>>>,
+}
+
+pub(crate) struct StreamOutput(Pipe, Option<CatchUpFrame>);
+
+impl StreamOutput {
+    /// Schedules the frame's arrival after that of the earlier ones, unless the link is or was cut.
+    pub fn send(self, environment: &mut Environment) {
+        let pipe = &self.0;
+        let (sender, receiver) = (to_executor_index(pipe.source), to_executor_index(pipe.destination));
+        let is_routed = environment.find_route(pipe.source, receiver) == Some(pipe.destination);
+        let earliest_us = environment.now_us + environment.draw_link_delay_us(sender, receiver);
+        pipe.arrival_us.set(pipe.arrival_us.get().filter(|_| is_routed).map(|last_us| last_us.max(earliest_us)));
+        if let Some(arrival_us) = pipe.arrival_us.get() {
+            let destination = pipe.destination;
+            let event = Event::Machine(destination, Input::StreamFrame(Box::new(self)));
+            environment.schedule_event(arrival_us - environment.now_us, event);
+        }
+    }
+
+    pub fn deliver(self) {
+        // The other end may have ended.
+        let _ = self.0.sender.unbounded_send(self.1);
+    }
+}
+
+/// One end of a connection, before a process uses it.
+pub(crate) struct Socket {
+    pipe: Pipe,
+    receiver: UnboundedReceiver<Option<CatchUpFrame>>,
+}
+
+impl Socket {
+    /// Returns the ends of `client` and `server`. No frame arrives before the simulated time `opened_us`.
+    pub fn create_pair(client: MachineIndex, server: MachineIndex, opened_us: u64) -> (Self, Self) {
+        let ((to_server, from_client), (to_client, from_server)) = (unbounded(), unbounded());
+        let create_pipe = |source, destination, sender| Pipe {
+            source,
+            destination,
+            sender,
+            arrival_us: Rc::new(Some(opened_us).into()),
+        };
+        (
+            Self { pipe: create_pipe(client, server, to_server), receiver: from_server },
+            Self { pipe: create_pipe(server, client, to_client), receiver: from_client },
+        )
+    }
+
+    pub fn get_peer_machine(&self) -> MachineIndex {
+        self.pipe.destination
+    }
+}
+
+pub(super) struct SimulatedStream(pub Socket, pub SimulatedDriver);
+
+impl SimulatedStream {
+    pub fn close(self) {
+        self.1.push_output(Output::Stream(StreamOutput(self.0.pipe, None)));
+    }
+}
+
+impl CatchUpStream for SimulatedStream {
+    async fn send_frame(&mut self, frame: CatchUpFrame) -> io::Result<()> {
+        self.1.push_output(Output::Stream(StreamOutput(self.0.pipe.clone(), Some(frame))));
+        Ok(())
+    }
+
+    async fn receive_frame(&mut self) -> io::Result<CatchUpFrame> {
+        match select(self.0.receiver.next(), pin!(self.1.sleep(RECEIVE_TIMEOUT_US))).await {
+            Either::Left((frame, _)) => frame.flatten().ok_or(io::ErrorKind::UnexpectedEof.into()),
+            Either::Right(_) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+}

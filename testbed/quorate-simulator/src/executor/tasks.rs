@@ -1,0 +1,82 @@
+//! Runs the node core's tasks on a single-threaded executor, where the process has a thread for each.
+
+use std::cell::Cell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::channel::mpsc::unbounded;
+use futures::task::LocalSpawnExt;
+use quorate_protocol::node::Task;
+use quorate_protocol::{CatchUpRequest, ExecutorIndex, ExecutorSet, Phase, Slot};
+
+use super::stream::{SimulatedStream, Socket};
+use super::{Input, Process, SimulatedNode};
+use crate::environment::{Environment, Event, to_executor_index};
+
+/// The peers whose state recovery has copied.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RecoverySources {
+    pub all: ExecutorSet,
+    pub active: ExecutorSet,
+}
+
+impl Process {
+    pub(super) fn spawn(&self, task: impl AsyncFnOnce(Arc<SimulatedNode>) + 'static) {
+        let node = Arc::clone(&self.node);
+        self.task_pool.spawner().spawn_local(async move { task(node).await }).expect("the process holds the pool");
+    }
+
+    pub(super) fn start_task(&mut self, environment: &mut Environment, task: Task) {
+        environment.print_trace(self.id.machine, format_args!("{task:?}"));
+        match task {
+            Task::FetchState { peer, request } => self.fetch_state(environment, peer, *request),
+            Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
+            Task::Activate => self.spawn(async |node| node.activate().await),
+        }
+    }
+
+    fn fetch_state(&self, environment: &mut Environment, peer: ExecutorIndex, request: CatchUpRequest) {
+        // TCP and TLS take a round trip each before the request.
+        let delay_us = 5 * environment.clusters[self.index].get_delay_us(self.index, peer);
+        let socket = environment.find_route(self.id.machine, peer).map(|machine| {
+            let (client, server) = Socket::create_pair(self.id.machine, machine, environment.now_us + delay_us);
+            environment.schedule_event(delay_us, Event::Machine(machine, Input::Connection(Box::new(server))));
+            client
+        });
+        let sources: Rc<Cell<RecoverySources>> = Rc::clone(&self.recovery_sources);
+        self.spawn(async move |node| {
+            let stream = socket.map(|socket| SimulatedStream(socket, node.get_driver().clone()));
+            let stream = stream.ok_or(io::ErrorKind::HostUnreachable.into());
+            if let Ok((reply, _)) = node.fetch_state(peer, request, stream).await {
+                let RecoverySources { mut all, mut active } = sources.get();
+                all.insert(peer);
+                if reply.phase == Phase::Active {
+                    active.insert(peer);
+                }
+                sources.set(RecoverySources { all, active });
+            }
+        });
+    }
+
+    pub(super) fn accept_connection(&self, socket: Socket) {
+        self.spawn(async |node| {
+            let peer = to_executor_index(socket.get_peer_machine());
+            let mut stream = SimulatedStream(socket, node.get_driver().clone());
+            // The client sees an error as the end of the stream.
+            let _ = node.serve_catch_up(peer, &mut stream).await;
+            stream.close();
+        });
+    }
+
+    fn scan_blocks(&mut self, environment: &mut Environment, followed_slot: Slot) {
+        let (sender, mut blocks) = unbounded();
+        self.ledger_link.subscribe_blocks(environment, followed_slot, sender);
+        self.spawn(async move |node| {
+            while let Some((slot, landings)) = blocks.next().await {
+                node.scan_block(slot, Vec::into_iter(landings)).await;
+            }
+        });
+    }
+}

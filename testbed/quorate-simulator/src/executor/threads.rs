@@ -1,0 +1,139 @@
+//! Runs the passes of a process's threads, each of which is busy for as long as its pass has cost.
+
+use quorate_protocol::node::{ControlInput, Driver};
+use quorate_protocol::wire::Frame;
+use rand::Rng;
+
+use super::driver::Output;
+use super::{Input, Process};
+use crate::environment::Environment;
+
+/// The longest time for which a thread is preempted after a pass.
+const MAX_PREEMPTION_US: u64 = 500;
+
+impl Process {
+    /// Runs every thread and task until none can go on at the present time, and schedules the next wake-up.
+    pub(super) fn run_threads(&mut self, environment: &mut Environment) {
+        let now_us = self.node.get_driver().get_monotonic_us();
+        let next_us = loop {
+            self.task_pool.run_until_stalled();
+            self.apply_outputs(environment);
+            let start_times_us = (0..self.idle_times_us.len()).map(|index| (self.find_start_us(index), index));
+            let (start_us, thread_index) = start_times_us.min().expect("a process has threads");
+            if self.has_exited || start_us > now_us {
+                break start_us;
+            }
+            match thread_index.checked_sub(self.workers.len()) {
+                None => self.run_shard(thread_index),
+                Some(0) => self.run_control(environment, now_us),
+                Some(_) => self.run_gateway(),
+            }
+            let machine = &mut *self.node.get_driver().get_machine();
+            let busy_us = std::mem::take(&mut machine.used_ns).max(machine.settings.costs.pass_ns) / 1000;
+            let is_preempted = environment.draw_chance(machine.settings.preemption_fraction);
+            let preemption_us = if is_preempted { machine.random.random_range(0..MAX_PREEMPTION_US) } else { 0 };
+            self.idle_times_us[thread_index] = now_us + busy_us + preemption_us;
+        };
+        self.start_log_sync(environment);
+        // One microsecond more covers the drift of the monotonic clock.
+        let delay_us = next_us.saturating_sub(now_us) + 1;
+        if environment.now_us + delay_us < self.wake_us {
+            self.wake_us = environment.now_us + delay_us;
+            self.schedule_input(environment, delay_us, Input::Wake);
+        }
+    }
+
+    /// Returns the monotonic time of the thread's next pass. The threads are the shards, the control and the gateway.
+    fn find_start_us(&self, thread_index: usize) -> u64 {
+        let machine = self.node.get_driver().get_machine();
+        let due_us = match thread_index.checked_sub(self.workers.len()) {
+            None if machine.shard_queues[thread_index].is_empty() => self.shard_timeouts_us[thread_index],
+            Some(0) if machine.control_queue.is_empty() && self.packets.is_empty() => {
+                self.control.get_next_timeout_us()
+            }
+            Some(1) if self.calls.is_empty() => u64::MAX,
+            _ => 0,
+        };
+        due_us.max(self.idle_times_us[thread_index])
+    }
+
+    fn run_shard(&mut self, shard_index: usize) {
+        let mut inputs = {
+            let machine = &mut *self.node.get_driver().get_machine();
+            machine.used_ns += machine.shard_queues[shard_index].len() as u64 * machine.settings.costs.input_ns;
+            std::mem::take(&mut machine.shard_queues[shard_index])
+        };
+        self.workers[shard_index].run_pass(&mut inputs);
+        self.shard_timeouts_us[shard_index] = self.workers[shard_index].find_next_timeout_us().unwrap_or(u64::MAX);
+    }
+
+    fn run_control(&mut self, environment: &mut Environment, now_us: u64) {
+        let driver = self.node.get_driver().clone();
+        if self.control.has_stalled(now_us) {
+            self.packets.clear();
+        }
+        let (mut frames, mut frame_count, received_count) = (Vec::new(), 0, self.packets.len());
+        for packet in self.packets.drain(..) {
+            self.contact_times_us
+                .iter_mut()
+                .zip(packet.contact_times_us)
+                .for_each(|(own, other)| *own = other.max(*own));
+            let header = self.control.channel.codec.decode_packet(packet.sender, &packet.bytes, &mut frames);
+            let Some(incarnations) = header.expect("the codec wrote the packet") else { continue };
+            frame_count += frames.len();
+            for frame in frames.iter().filter(|frame| matches!(frame, Frame::Message(_))) {
+                environment.print_trace(self.id.machine, format_args!("from {}: {frame:?}", packet.sender));
+            }
+            self.control.handle_packet(now_us, packet.sender, &incarnations, frames.drain(..));
+        }
+        let mut inputs = std::mem::take(&mut driver.get_machine().control_queue);
+        for input in &inputs {
+            match *input {
+                ControlInput::Message { receivers, .. } => frame_count += receivers.len(),
+                ControlInput::Event(key, event) => driver.push_output(Output::Event(key, event)),
+                _ => {}
+            }
+        }
+        let phase = self.get_coordinator().get_phase();
+        self.control.finish_pass(now_us, &mut inputs);
+        if phase != self.get_coordinator().get_phase() {
+            environment.print_trace(self.id.machine, format_args!("phase={:?}", self.get_coordinator().get_phase()));
+        }
+        self.has_exited |= self.control.is_superseded();
+        if self.has_exited {
+            return;
+        }
+        self.control.channel.flush();
+        let (costs, datagram_count) = (environment.settings.costs, received_count + self.control.channel.packets.len());
+        driver.get_machine().used_ns += frame_count as u64 * costs.frame_ns + datagram_count as u64 * costs.datagram_ns;
+        for packet in self.control.channel.packets.drain(..) {
+            environment.send_packet(
+                self.id.machine,
+                packet.receiver,
+                packet.bytes,
+                self.contact_times_us,
+                packet.hold_us,
+            );
+        }
+        while let Some(task) = self.control.poll_task() {
+            self.start_task(environment, task);
+        }
+    }
+
+    fn run_gateway(&mut self) {
+        /// The most calls in one pass.
+        const BATCH_COUNT: usize = 16;
+        let count = self.calls.len().min(BATCH_COUNT);
+        for call in self.calls.drain(..count) {
+            let bound_slot = call.request.flags.is_slot_bound.then_some(call.request.pinned_slot);
+            if call.is_query {
+                self.node.query(call.request.key, bound_slot, call.waiter, call.timeout_us);
+            } else {
+                self.node.submit([(call.request, call.waiter, call.timeout_us)].into_iter());
+            }
+        }
+        let machine = &mut *self.node.get_driver().get_machine();
+        machine.used_ns +=
+            count as u64 * machine.settings.costs.call_ns / machine.settings.shard_count.div_ceil(3) as u64;
+    }
+}
