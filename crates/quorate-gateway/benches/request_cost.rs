@@ -1,16 +1,25 @@
-//! Measures the CPU time and the latency that the gateway and the Rust SDK add to a request, on loopback.
+//! Measures the gateway's CPU time per request, on loopback without TLS.
 //!
-//! `cargo bench -p quorate-gateway --bench request_cost`. The engine is one thread that acknowledges at once and
-//! answers in a batch each millisecond, as a log sync would.
+//! `cargo bench -p quorate-gateway --bench request_cost [CASE_INDEX]`. The engine is one thread that acknowledges at
+//! once and answers 100 ms later, in a batch each millisecond as a log sync would.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use parking_lot::Mutex;
-use quorate_client::{Client, ClientError, ClientOptions, Endpoint, FinalAnswer, FireOptions, Intent, Observer};
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use prost::Message;
+use quorate_api::proto::executor_client::ExecutorClient;
+use quorate_api::proto::{CallBatch, reply};
+use quorate_api::{Call, Intent, Operation};
 use quorate_config::{Scope, TokenGrant, TokenSet};
-use quorate_gateway::{Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Reply, Waiter, serve};
+use quorate_gateway::{
+    Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Rejection, Reply, Waiter, serve,
+};
 use quorate_protocol::{Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, Request, Signature, Slot};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
 use quorate_storage::{DataDirectory, OutcomeStore};
@@ -23,19 +32,30 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DURATION: Duration = Duration::from_secs(3);
 const ANSWER_INTERVAL: Duration = Duration::from_millis(1);
 const SLOT: Duration = Duration::from_millis(400);
-/// Client count, requests per second, and requests that are fired together.
-const CASES: [(usize, u32, u32); 7] =
-    [(1, 1_000, 1), (1, 30_000, 3), (4, 10_000, 1), (4, 30_000, 3), (1, 30_000, 300), (900, 10_000, 1), (900, 100, 1)];
+const ANSWER_DELAY: Duration = Duration::from_millis(100);
+/// Client count, requests per second, requests per message, and whether the engine is overloaded.
+const CASES: [(usize, u32, usize, bool); 6] = [
+    (4, 100_000, 250, false),
+    (4, 100_000, 250, true),
+    (4, 40_000, 8, false),
+    (4, 10_000, 1, false),
+    (1_000, 20_000, 1, false),
+    (1_000, 100, 1, false),
+];
 
 struct EchoEngine {
     batches: mpsc::SyncSender<Vec<(Request, Waiter)>>,
     state: watch::Sender<EngineState>,
     store: OutcomeStore,
+    is_overloaded: AtomicBool,
 }
 
 impl Engine for EchoEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
-        self.batches.send(std::mem::take(batch)).unwrap();
+        if self.is_overloaded.load(Relaxed) {
+            return batch.drain(..).for_each(|(_, waiter)| waiter.send_reply(Reply::Rejected(Rejection::Overloaded)));
+        }
+        self.batches.send(batch.split_off(0)).unwrap();
     }
     fn query(&self, _: IntentKey, _: Option<Slot>, waiter: Waiter) {
         waiter.send_reply(Reply::Answer(Answer::Unknown));
@@ -72,37 +92,19 @@ impl Engine for EchoEngine {
     }
 }
 
-/// When each request of a case was fired and when it reached the engine. A request's pin is its index.
-#[derive(Default)]
-struct Timings {
-    fired_at: Mutex<Vec<Instant>>,
-    arrivals: Mutex<Vec<(usize, Instant)>>,
-    /// From the request to its answer.
-    answer_delays: Mutex<Vec<Duration>>,
-}
-
-impl Observer for Timings {
-    fn on_finish(&self, index: u64, result: &Result<FinalAnswer, ClientError>) {
-        assert!(result.is_ok(), "{result:?}");
-        let delay = self.fired_at.lock()[index as usize].elapsed();
-        self.answer_delays.lock().push(delay);
-    }
-}
-
-fn run_engine(batches: mpsc::Receiver<Vec<(Request, Waiter)>>, state: watch::Sender<EngineState>, timings: &Timings) {
-    let (mut waiting, mut answer_at, mut slot_ends_at) = (Vec::new(), Instant::now(), Instant::now());
+fn run_engine(batches: mpsc::Receiver<Vec<(Request, Waiter)>>, state: watch::Sender<EngineState>) {
+    let (mut waiting, mut answer_at, mut slot_ends_at) = (VecDeque::new(), Instant::now(), Instant::now());
     loop {
         let wake_at = if waiting.is_empty() { slot_ends_at } else { answer_at };
         let batch = batches.recv_timeout(wake_at.saturating_duration_since(Instant::now())).unwrap_or_default();
         let now = Instant::now();
         for (request, waiter) in batch {
-            timings.arrivals.lock().push((request.pinned_slot as usize, now));
             waiter.send_reply(Reply::Accepted);
-            waiting.push((request.key, waiter));
+            waiting.push_back((now + ANSWER_DELAY, request.key, waiter));
         }
         if now >= answer_at {
             answer_at = now + ANSWER_INTERVAL;
-            for (key, waiter) in waiting.drain(..) {
+            while let Some((_, key, waiter)) = waiting.pop_front_if(|entry| entry.0 <= now) {
                 let status = OutcomeStatus::Submitted { signature: Signature([1; 64]), slot: 1 };
                 let (voters, pinned_slot) = (ExecutorSet(0b111), Some(1));
                 let outcome = Outcome {
@@ -134,51 +136,56 @@ fn measure_cpu_us(prefix: &str) -> f64 {
     std::fs::read_dir("/proc/self/task").unwrap().filter_map(read_thread_us).sum()
 }
 
-fn run_case(clients: &[Client], rate: u32, group_size: u32, timings: &Timings) {
+/// Opens a stream whose replies, all errors or all answers, are counted in `reply_count`.
+async fn open_stream(
+    url: String,
+    token: &str,
+    expects_errors: bool,
+    reply_count: Arc<AtomicUsize>,
+) -> UnboundedSender<CallBatch> {
+    let (sender, receiver) = unbounded();
+    let mut request = tonic::Request::new(receiver);
+    request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+    let mut client = ExecutorClient::connect(url).await.unwrap();
+    let mut batches = client.stream_intents(request).await.unwrap().into_inner();
+    tokio::spawn(async move {
+        while let Some(batch) = batches.next().await {
+            let replies = batch.unwrap().replies;
+            let is_expected = |result| matches!(result, &Some(reply::Result::Error(_))) == expects_errors;
+            assert!(replies.iter().all(|reply| is_expected(&reply.result)), "{replies:?}");
+            reply_count.fetch_add(replies.len(), Relaxed);
+        }
+    });
+    sender
+}
+
+/// Returns the gateway's CPU time per request, and its share of a core.
+fn send_requests(
+    streams: &[UnboundedSender<CallBatch>],
+    rate: u32,
+    batch_size: usize,
+    reply_count: &AtomicUsize,
+) -> (f64, f64) {
     let (market, request_count) = (Market::new(1, 1_000), (rate * DURATION.as_secs() as u32) as usize);
     let kinds =
         [[ActionKind::Liquidation; 6].as_slice(), &[ActionKind::Rebalance; 3], &[ActionKind::Instructions]].concat();
-    let create_intent = |index: usize| Intent {
-        pinned_slot: Some(index as Slot),
-        ..Intent::new(format!("bench/{index}"), market.generate_action(kinds[index % 10], index % 1_000, 1))
+    let create_call = |index: usize| {
+        let intent = Intent::new(format!("bench/{index}"), market.generate_action(kinds[index % 10], index % 1_000, 1));
+        let operation = Some(Operation::Submit(intent.to_proto().encode_to_vec().into()));
+        Call { tag: index as u64, operation, ..Call::default() }
     };
-    let (gateway_start_us, sdk_start_us) = (measure_cpu_us("gateway"), measure_cpu_us("sdk"));
-    let (started_at, mut fire_time) = (Instant::now(), Duration::ZERO);
-    for index in 0..request_count {
-        let (intent, due_at) = (create_intent(index), started_at + Duration::from_secs(1) * (index as u32 + 1) / rate);
-        if (index as u32).is_multiple_of(group_size) {
-            std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
-        }
-        let fired_at = Instant::now();
-        timings.fired_at.lock().push(fired_at);
-        clients[index % clients.len()]
-            .fire(&intent, FireOptions { context: index as u64, first_endpoint: None })
-            .unwrap();
-        fire_time += fired_at.elapsed();
+    let calls: Vec<_> = (0..request_count).map(create_call).collect();
+    let (start_us, started_at) = (measure_cpu_us("gateway"), Instant::now());
+    for (index, (calls, stream)) in calls.chunks(batch_size).zip(streams.iter().cycle()).enumerate() {
+        let due_at = started_at + Duration::from_secs(1) * (index * batch_size) as u32 / rate;
+        std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
+        stream.unbounded_send(CallBatch { calls: calls.to_vec() }).unwrap();
     }
-    while timings.answer_delays.lock().len() < request_count {
+    while reply_count.load(Relaxed) < request_count {
         std::thread::sleep(ANSWER_INTERVAL);
     }
-    let (gateway_us, sdk_us) = (measure_cpu_us("gateway") - gateway_start_us, measure_cpu_us("sdk") - sdk_start_us);
-    let fired_at = std::mem::take(&mut *timings.fired_at.lock());
-    let mut delays: Vec<_> = timings.arrivals.lock().drain(..).map(|(index, time)| time - fired_at[index]).collect();
-    delays.sort_unstable();
-    let mut answer_delays = std::mem::take(&mut *timings.answer_delays.lock());
-    answer_delays.sort_unstable();
-    let count = request_count as f64;
-    println!(
-        "{:3} clients {rate:6}/s in groups of {group_size:2}: gateway {:7.1} us ({:4.1}% of a core), SDK {:7.1} us + \
-         fire {:3.1} us; to the engine p50 {:.0?}, p99 {:.0?}; answer p50 {:.1?}, p99 {:.1?}",
-        clients.len(),
-        gateway_us / count,
-        gateway_us / started_at.elapsed().as_micros() as f64 * 100.0,
-        sdk_us / count,
-        fire_time.as_secs_f64() * 1e6 / count,
-        delays[delays.len() / 2],
-        delays[delays.len() * 99 / 100],
-        answer_delays[request_count / 2],
-        answer_delays[request_count * 99 / 100],
-    );
+    let cpu_us = measure_cpu_us("gateway") - start_us;
+    (cpu_us / request_count as f64, cpu_us / started_at.elapsed().as_micros() as f64)
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -196,9 +203,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         certificate_delay_us: 0,
     };
     let (state, (batches, receiver)) = (watch::Sender::new(state), mpsc::sync_channel(1 << 16));
-    let timings = Arc::new(Timings::default());
-    let (engine_state, engine_timings) = (state.clone(), timings.clone());
-    std::thread::spawn(move || run_engine(receiver, engine_state, &engine_timings));
+    let engine_state = state.clone();
+    std::thread::spawn(move || run_engine(receiver, engine_state));
 
     let settings = GatewaySettings {
         listen_address: ([127, 0, 0, 1], 0).into(),
@@ -214,17 +220,25 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let builder =
         TransactionBuilder::new(vec![FeePayer::generate()], 8, 150, get_testbed_limits(), StrategyRegistry::default())?;
     let store = OutcomeStore::open(&DataDirectory::open(&directory.path().join("data"), [0; 16], 0)?)?;
-    let gateway =
-        serve(settings, Arc::new(EchoEngine { batches, state, store }), Arc::new(ActiveBuilder::new(builder)))?;
+    let engine = Arc::new(EchoEngine { batches, state, store, is_overloaded: false.into() });
+    let gateway = serve(settings, engine.clone(), Arc::new(ActiveBuilder::new(builder)))?;
     let url = format!("http://{}", gateway.get_local_address());
-    let endpoints = vec![Endpoint { name: "local-1".into(), region: "local".into(), url }];
-    let options = ClientOptions { observer: Some(timings.clone()), ..ClientOptions::new(endpoints, token) };
-
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("sdk").enable_all().build()?;
-    for (client_count, rate, group_size) in CASES {
-        let connections = (0..client_count).map(|_| Client::connect(options.clone()));
-        run_case(&runtime.block_on(futures::future::try_join_all(connections))?, rate, group_size, &timings);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let selected_index = std::env::args().find_map(|argument| argument.parse::<usize>().ok());
+    for (index, (client_count, rate, batch_size, is_overloaded)) in CASES.into_iter().enumerate() {
+        if selected_index.is_some_and(|selected_index| selected_index != index) {
+            continue;
+        }
+        engine.is_overloaded.store(is_overloaded, Relaxed);
+        let reply_count = Arc::<AtomicUsize>::default();
+        let open = |_| open_stream(url.clone(), token.expose_secret(), is_overloaded, reply_count.clone());
+        let streams = runtime.block_on(futures::future::join_all((0..client_count).map(open)));
+        let (cpu_us, core_share) = send_requests(&streams, rate, batch_size, &reply_count);
+        let verb = if is_overloaded { "rejected" } else { "admitted" };
+        println!(
+            "{client_count:4} clients, {rate:6}/s in batches of {batch_size:3}, {verb}: {cpu_us:6.2} us, {:4.1}% of a core",
+            100.0 * core_share
+        );
     }
     Ok(())
 }
