@@ -1,11 +1,15 @@
 //! The JSON form of a trigger: the body of `POST /v1/intents`.
 
+use std::fmt;
+use std::marker::PhantomData;
+
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use quorate_types::{
     AccountMeta, Action, Address, DEFAULT_STRATEGY_VERSION, Instruction, TargetWeight, TransactionOptions,
 };
-use serde::de::{DeserializeOwned, Error as _};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{DeserializeOwned, Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
@@ -16,10 +20,10 @@ use crate::limits::DEFAULT_WINDOW_MS;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with intent_id and action")]
+#[serde(deny_unknown_fields)]
 struct IntentJson {
     intent_id: String,
-    action: ActionJson,
+    action: Object<ActionJson>,
     triggered_at_ms: Option<u64>,
     window_ms: Option<u32>,
     pinned_slot: Option<u64>,
@@ -31,14 +35,14 @@ struct IntentJson {
 
 /// The keys of all kinds. Serde's tagged enums buffer their input, which loses the path of an error.
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with kind")]
+#[serde(deny_unknown_fields)]
 struct ActionJson {
     kind: String,
     version: Option<u16>,
     position: Option<Base58>,
     portfolio: Option<Base58>,
-    target_weights: Option<Vec<TargetWeightJson>>,
-    instructions: Option<Vec<InstructionJson>>,
+    target_weights: Option<Vec<Object<TargetWeightJson>>>,
+    instructions: Option<Vec<Object<InstructionJson>>>,
     lookup_tables: Option<Vec<Base58>>,
     strategy: Option<String>,
     addresses: Option<Vec<Base58>>,
@@ -46,26 +50,49 @@ struct ActionJson {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with mint and weight_bps")]
+#[serde(deny_unknown_fields)]
 struct TargetWeightJson {
     mint: Base58,
     weight_bps: u16,
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with program_id, accounts and data")]
+#[serde(deny_unknown_fields)]
 struct InstructionJson {
     program_id: Base58,
-    accounts: Vec<AccountMetaJson>,
+    accounts: Vec<Object<AccountMetaJson>>,
     data: Base64,
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with pubkey, is_signer and is_writable")]
+#[serde(deny_unknown_fields)]
 struct AccountMetaJson {
     pubkey: Base58,
     is_signer: bool,
     is_writable: bool,
+}
+
+/// A `T` that must be a JSON object. A derived struct also accepts an array, whose values it assigns by position.
+struct Object<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct ObjectVisitor<T>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
+            type Value = T;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("an object")
+            }
+
+            fn visit_map<Map: MapAccess<'de>>(self, map: Map) -> Result<T, Map::Error> {
+                T::deserialize(MapAccessDeserializer::new(map))
+            }
+        }
+
+        deserializer.deserialize_map(ObjectVisitor(PhantomData)).map(Self)
+    }
 }
 
 struct Base58(Address);
@@ -89,8 +116,8 @@ impl<'de> Deserialize<'de> for Base64 {
 fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
     // Tracking the path allocates for every key, so only a failed parse is repeated with it.
-    serde_json::from_slice(bytes).map_err(|error| {
-        match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes)) {
+    serde_json::from_slice(bytes).map(|Object(value)| value).map_err(|error| {
+        match serde_path_to_error::deserialize::<_, Object<T>>(&mut serde_json::Deserializer::from_slice(bytes)) {
             Err(error_with_path) => ErrorCode::MalformedRequest.with_message(error_with_path),
             Ok(_) => ErrorCode::MalformedRequest.with_message(error),
         }
@@ -102,7 +129,7 @@ pub fn parse_intent_json(bytes: &[u8]) -> Result<Intent, ApiError> {
     let json: IntentJson = parse_json(bytes)?;
     Ok(Intent {
         intent_id: json.intent_id,
-        action: json.action.into_action()?,
+        action: json.action.0.into_action()?,
         options: TransactionOptions {
             compute_unit_limit: json.compute_unit_limit,
             compute_unit_price: json.compute_unit_price,
@@ -137,12 +164,12 @@ impl ActionJson {
                 version: take_version(),
                 portfolio: self.portfolio.take().ok_or_else(|| report_missing("portfolio"))?.0,
                 target_weights: (self.target_weights.take().ok_or_else(|| report_missing("target_weights"))?.iter())
-                    .map(|weight| TargetWeight { mint: weight.mint.0, weight_bps: weight.weight_bps })
+                    .map(|Object(weight)| TargetWeight { mint: weight.mint.0, weight_bps: weight.weight_bps })
                     .collect(),
             },
             "instructions" => Action::Instructions {
                 instructions: (self.instructions.take().ok_or_else(|| report_missing("instructions"))?.into_iter())
-                    .map(InstructionJson::into_instruction)
+                    .map(|Object(instruction)| instruction.into_instruction())
                     .collect(),
                 lookup_tables: to_addresses(self.lookup_tables.take()),
             },
@@ -183,7 +210,7 @@ impl ActionJson {
 
 impl InstructionJson {
     fn into_instruction(self) -> Instruction {
-        let accounts = self.accounts.into_iter().map(|AccountMetaJson { pubkey, is_signer, is_writable }| {
+        let accounts = self.accounts.into_iter().map(|Object(AccountMetaJson { pubkey, is_signer, is_writable })| {
             AccountMeta { pubkey: pubkey.0, is_signer, is_writable }
         });
         Instruction { program_id: self.program_id.0, accounts: accounts.collect(), data: self.data.0 }

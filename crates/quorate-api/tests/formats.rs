@@ -171,6 +171,19 @@ fn json_errors_name_the_field_and_the_value() {
             with_instruction(r#""accounts":[{"signer":true}]"#),
             "action.instructions[0].accounts[0].signer: unknown field",
         ),
+        (with_instruction(r#""keys":[]"#), "action.instructions[0].keys: unknown field"),
+        (with_instruction(r#""accounts":[{"isSigner":true}]"#), "accounts[0].isSigner: unknown field"),
+        (with_instruction(&format!(r#""accounts":[{{"pubkey":"{ADDRESS}"}}]"#)), "missing field `is_signer`"),
+        (with_instruction(r#""accounts":[{"is_signer":1}]"#), "accounts[0].is_signer: invalid type: integer `1`"),
+        (with_instruction(&format!(r#""accounts":[["{ADDRESS}",true,false]]"#)), "accounts[0]: invalid type: sequence"),
+        (
+            with_action(&format!(r#"{{"instructions":[["{ADDRESS}",[],""]]}}"#)),
+            "instructions[0]: invalid type: sequence",
+        ),
+        (with_action(r#"{"target_weights":[{"weight":1}]}"#), "target_weights[0].weight: unknown field"),
+        (with_action(r#"{"lookupTables":[]}"#), "action.lookupTables: unknown field"),
+        (with_action(r#"["liquidation"]"#), "action: invalid type: sequence, expected an object"),
+        (r#"["a"]"#.to_owned(), "invalid type: sequence, expected an object"),
         (with_action(r#"{"kind":"custom","strategy":"s"}"#) + "x", "trailing characters"),
     ];
     for (body, expected) in cases {
