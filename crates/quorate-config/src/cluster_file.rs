@@ -9,9 +9,10 @@ use rustls::pki_types::DnsName;
 use serde::Deserialize;
 
 use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
-use crate::executor_config::{ExecutorAddresses, LedgerAddresses};
+use crate::executor_config::ExecutorAddresses;
 use crate::files::{parse_toml, read_text};
 use crate::initialize::{ClusterPlan, ExecutorPlan};
+use crate::ledger::{LedgerConfig, SolanaConfig};
 use crate::settings::Settings;
 use crate::tokens::{Scope, TokenGrant};
 use crate::topology::{Link, Region, Topology, TopologyFile};
@@ -38,6 +39,8 @@ pub struct Machine {
     pub api_port: Option<u16>,
     pub peer_port: Option<u16>,
     pub catch_up_port: Option<u16>,
+    /// Replaces `ledger.rpc_url` for this machine.
+    pub solana_rpc_url: Option<String>,
 }
 
 impl Machine {
@@ -49,7 +52,7 @@ impl Machine {
             loopback_tls: false,
             api_port: None,
             peer_port: None,
-            catch_up_port: None,
+            catch_up_port: None, solana_rpc_url: None,
         }
     }
 
@@ -62,6 +65,16 @@ impl Machine {
         let ExecutorAddresses { peer, catch_up, api } = self.get_public_addresses();
         for (key, address) in [("api_port", api), ("peer_port", peer), ("catch_up_port", catch_up)] {
             check_range(format_args!("machine {}: {key}", self.address), address.port(), 1..=u16::MAX)?;
+        }
+        Ok(())
+    }
+
+    /// Points `ledger` at this machine's own node, if it names one.
+    pub(crate) fn update_ledger(&self, ledger: &mut LedgerConfig) -> Result<(), ConfigError> {
+        match (&self.solana_rpc_url, ledger) {
+            (None, _) => {}
+            (Some(url), LedgerConfig::Solana(solana)) => solana.rpc_url.clone_from(url),
+            (Some(_), _) => return Err(ConfigError::from_message("solana_rpc_url needs ledger.kind = \"solana\"")),
         }
         Ok(())
     }
@@ -99,7 +112,7 @@ impl Machine {
 #[serde(deny_unknown_fields)]
 struct RegionEntry {
     ledger_rtt_ms: f64,
-    ledger: Option<LedgerAddresses>,
+    ledger: Option<LedgerConfig>,
     machines: Vec<Machine>,
 }
 
@@ -109,7 +122,7 @@ struct ClusterFile {
     name: Option<String>,
     local_rtt_ms: Option<f64>,
     data_root: Option<PathBuf>,
-    ledger: Option<LedgerAddresses>,
+    ledger: Option<LedgerConfig>,
     regions: IndexMap<String, RegionEntry>,
     #[serde(default, rename = "link")]
     links: Vec<Link>,
@@ -128,7 +141,18 @@ impl ClusterPlan {
     }
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let file: ClusterFile = parse_toml(text)?;
+        let mut file: ClusterFile = parse_toml(text)?;
+        let mut ledgers = file.regions.values().filter_map(|region| region.ledger.as_ref()).chain(&file.ledger);
+        if ledgers.any(|ledger| matches!(ledger, LedgerConfig::Solana(_))) {
+            let (table, defaults) = (parse_toml::<toml::Table>(text)?, SolanaConfig::create_default_settings());
+            let is_absent = |key| table.get("settings").and_then(|settings| settings.get(key)).is_none();
+            if is_absent("lifetime_slots") {
+                file.settings.lifetime_slots = defaults.lifetime_slots;
+            }
+            if is_absent("max_blockhash_age") {
+                file.settings.max_blockhash_age = defaults.max_blockhash_age;
+            }
+        }
         file.settings.validate()?;
         let topology = file.build_topology()?;
         let executors = file.build_executor_plans(&topology)?;
@@ -174,9 +198,10 @@ impl ClusterFile {
             let requirement = "expected loopback addresses for all machines or for none";
             check_value(machine.address.is_loopback() == is_local, "address", machine.address, requirement)?;
             let region_name = topology.get_region_name(topology.get_region_index(index));
-            let ledger = self.regions[region_name].ledger.or(self.ledger).ok_or_else(|| {
+            let mut ledger = self.regions[region_name].ledger.clone().or(self.ledger.clone()).ok_or_else(|| {
                 ConfigError::from_message(format_args!("missing table [ledger] or [regions.{region_name}.ledger]"))
             })?;
+            machine.update_ledger(&mut ledger)?;
             Ok(ExecutorPlan {
                 listen: machine.get_listen_addresses(),
                 routes: routes.clone(),

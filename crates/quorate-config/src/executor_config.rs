@@ -15,6 +15,7 @@ use crate::error::{ConfigError, WithPath, check_unique, check_value};
 use crate::fee_payers::{FeePayerEntry, validate_fee_payers};
 use crate::files::{check_version, get_directory, parse_toml, read_text, write_toml};
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey};
+use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
 use crate::tokens::TokenSet;
 use crate::topology::Topology;
@@ -39,15 +40,6 @@ pub struct ExecutorAddresses {
     pub catch_up: SocketAddr,
     /// TCP: gRPC and HTTP.
     pub api: SocketAddr,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LedgerAddresses {
-    /// UDP.
-    pub submission_address: SocketAddr,
-    /// TCP.
-    pub feed_address: SocketAddr,
 }
 
 /// An executor as the owner of the configuration reaches it.
@@ -97,7 +89,7 @@ pub struct ExecutorConfig {
     pub data_dir: PathBuf,
     pub tokens_file: PathBuf,
     pub listen: ExecutorAddresses,
-    pub ledger: LedgerAddresses,
+    pub ledger: LedgerConfig,
     pub identity: IdentityFiles,
     /// Required unless `listen.api` is a loopback address.
     pub api_tls: Option<TlsFiles>,
@@ -139,9 +131,8 @@ impl ExecutorConfig {
         check_value(self.data_dir.is_absolute(), "data_dir", &self.data_dir, "expected an absolute path")?;
         let is_protected = self.api_tls.is_some() || self.listen.api.ip().is_loopback();
         check_value(is_protected, "listen.api", self.listen.api, "an address other than loopback needs [api_tls]")?;
-        check_destination("ledger.submission_address", self.ledger.submission_address)?;
-        check_destination("ledger.feed_address", self.ledger.feed_address)?;
         self.settings.validate()?;
+        self.ledger.validate(&self.settings)?;
         validate_fee_payers(&self.fee_payers)?;
         self.validate_members()
     }
@@ -235,7 +226,7 @@ impl ExecutorConfig {
     }
 }
 
-fn check_destination(key: impl fmt::Display, address: SocketAddr) -> Result<(), ConfigError> {
+pub(crate) fn check_destination(key: impl fmt::Display, address: SocketAddr) -> Result<(), ConfigError> {
     let is_reachable = !address.ip().is_unspecified() && address.port() != 0;
     check_value(is_reachable, key, address, "expected a specific IP address and port")
 }

@@ -8,11 +8,12 @@ use quorate_transaction::Limits;
 use crate::certificates::{CertificateAuthority, IssuedCertificate};
 use crate::client_config::{ClientConfig, Endpoint, parse_api_host};
 use crate::error::{ConfigError, check_value};
-use crate::executor_config::{ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, LedgerAddresses, Member};
+use crate::executor_config::{ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, Member};
 use crate::fee_payers::FeePayerEntry;
 use crate::files::{FORMAT_VERSION, get_directory, write_text, write_toml};
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey, generate_secret_bytes};
 use crate::layout::{CA_FILE, ClusterLayout};
+use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
 use crate::tokens::{Token, TokenGrant, TokenSet};
 use crate::topology::Topology;
@@ -23,7 +24,7 @@ pub struct ExecutorPlan {
     pub listen: ExecutorAddresses,
     /// The addresses at which this executor reaches each executor, itself included, by executor index.
     pub routes: Vec<ExecutorAddresses>,
-    pub ledger: LedgerAddresses,
+    pub ledger: LedgerConfig,
     /// The URL that bots use. `https` turns on API TLS.
     pub api_url: String,
     /// The path on the executor's machine to which the operator moves the formatted data directory. `None`: the
@@ -160,7 +161,7 @@ fn build_config(
         data_dir: own.remote_data_dir.clone().unwrap_or_else(|| layout.get_data_directory(&name)),
         tokens_file: "tokens.toml".into(),
         listen: own.listen,
-        ledger: own.ledger,
+        ledger: own.ledger.clone(),
         api_tls: own.api_url.starts_with("https:").then(|| identity.to_tls_files()),
         identity,
         settings: plan.settings.clone(),

@@ -11,6 +11,7 @@ mod files;
 mod initialize;
 mod keys;
 mod layout;
+mod ledger;
 mod settings;
 mod summary;
 mod tokens;
@@ -23,7 +24,7 @@ pub use client_config::{ClientConfig, Endpoint};
 pub use cluster_file::Machine;
 pub use error::{ConfigError, check_range};
 pub use executor_config::{
-    ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, LedgerAddresses, Member, TlsFiles,
+    ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, Member, TlsFiles,
 };
 pub use fee_payers::FeePayerEntry;
 pub use files::{parse_toml, read_secret_text, read_text, write_toml};
@@ -32,6 +33,7 @@ pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
 use quorate_api::config::{client_config, error};
 pub use quorate_protocol::CollisionPolicy;
+pub use ledger::{LedgerAddresses, LedgerConfig, SolanaConfig};
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use summary::ConfigurationSummary;
 pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet};

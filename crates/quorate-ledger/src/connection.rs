@@ -3,8 +3,8 @@
 use std::io;
 
 use quorate_protocol::LedgerDelay;
-use quorate_transaction::{Address, Hash, SlotUpdate, Snapshot};
-use quorate_types::{IntentKey, Signature, Slot};
+use quorate_transaction::{Address, Hash, SlotWindow};
+use quorate_types::{Execution, ExecutionError, IntentKey, Signature, Slot};
 
 use crate::Receipt;
 
@@ -83,6 +83,8 @@ pub struct LinkStatus {
     pub newest_slot: Option<Slot>,
     /// The newest final slot. It equals `newest_slot` on a ledger whose blocks are final at once.
     pub final_slot: Slot,
+    /// Copies that failed after their hand-over to the transport, since the connection was created.
+    pub lost_count: u64,
     /// The identity of the ledger that receives the submissions.
     pub identity: Option<LedgerIdentity>,
 }
@@ -100,12 +102,17 @@ pub struct BlockEntry {
     pub fee_payer: Address,
     /// `None` if the transaction has no intent address.
     pub intent_key: Option<IntentKey>,
+    pub execution: Execution,
 }
 
+/// What a transaction would do if it ran now.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StateMessage {
-    Snapshot(Snapshot),
-    Update(SlotUpdate),
+pub struct Simulation {
+    pub error: Option<ExecutionError>,
+    pub compute_units: u64,
+    pub logs: Vec<String>,
+    /// The block on whose state it ran.
+    pub solana_slot: Slot,
 }
 
 /// A blocking stream of messages. It yields one error and then ends; the caller subscribes again.
@@ -129,10 +136,26 @@ pub trait LedgerConnection: Send + Sync {
     /// receipt that names a slot is final. An unreachable ledger is not an error.
     fn poll_link(&self, handle_receipt: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError>;
 
-    /// Yields a snapshot of a recent slot, then the update of every later one. These blocks need not be final yet.
-    fn subscribe_state(&self) -> Result<Subscription<StateMessage>, LedgerError>;
+    /// Yields the recent slots' state whenever a later slot has one. Its blocks need not be final yet.
+    fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError>;
 
     /// Yields the final blocks from `from_slot` on, without a gap. If the blocks before some later slot cannot hold a
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
+
+    /// Yields each block after the newest final one once it is confirmed, which proves nothing. Returns `None` if the
+    /// ledger has no such stage.
+    fn subscribe_confirmed_blocks(&self) -> Result<Option<Subscription<Block>>, LedgerError> {
+        Ok(None)
+    }
+
+    /// Returns the lamports of each address, or `None` if the ledger charges no fees.
+    fn read_balances(&self, _addresses: &[Address]) -> Result<Option<Vec<u64>>, LedgerError> {
+        Ok(None)
+    }
+
+    /// Runs a transaction whose signatures are zeros on the newest state. Returns `None` if the ledger runs no programs.
+    fn simulate_transaction(&self, _unsigned_bytes: &[u8]) -> Result<Option<Simulation>, LedgerError> {
+        Ok(None)
+    }
 }

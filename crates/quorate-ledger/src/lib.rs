@@ -4,13 +4,15 @@
 
 mod connection;
 mod simulated;
+mod solana;
 
 pub use connection::{
     Block, BlockEntry, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure, SendReport,
-    StateMessage, Submission, Subscription,
+    Simulation, Submission, Subscription,
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{
     DatagramSocket, DelayEstimator, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection,
-    get_unix_time_ns,
+    StateMessage, get_unix_time_ns,
 };
+pub use solana::{SolanaConnection, SolanaSettings};

@@ -39,7 +39,7 @@ pub use solana_address::Address;
 pub use solana_hash::Hash;
 pub use solana_instruction::{AccountMeta, Instruction};
 pub use state::{
-    Account, BLOCKHASH_HISTORY_SLOTS, MAX_PIN_AGE_SLOTS, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
+    Account, BLOCKHASH_HISTORY_SLOTS, MAX_PIN_AGE_SLOTS, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot, WatchedState,
     encode_lookup_table,
 };
 pub use strategy::{

@@ -12,7 +12,7 @@ mod timeline;
 pub use crate::emulator::{DroppedSubmission, Lateness, SubmissionStall, TrafficClass};
 pub use active_fault::{FaultId, check_fault};
 pub use cluster::{
-    ClusterDescription, ClusterOptions, CpuPlan, ExecutorDescription, LedgerDescription, LocalCluster, ProcessRole,
+    ClusterDescription, ClusterOptions, ValidatorOptions, CpuPlan, ExecutorDescription, LedgerDescription, LocalCluster, ProcessRole,
     ProcessUsage,
 };
 pub use fault::{Fault, FaultKind, ScheduledFault};

@@ -42,7 +42,7 @@ impl ClusterDirectory {
             peer_public_key: secrets.peer_key.get_public_key(),
             certificate_sha256: secrets.certificate.hash,
         };
-        let configs = self.prepare_configs(|config| {
+        let mut configs = self.prepare_configs(|config| {
             config.executors[index] = member.clone();
             if config.name == name {
                 config.listen = machine.get_listen_addresses();
@@ -50,6 +50,7 @@ impl ClusterDirectory {
                 config.api_tls = member.api_url.starts_with("https:").then_some(tls_files);
             }
         })?;
+        machine.update_ledger(&mut configs[index].ledger)?;
         secrets.save(&configs[index])?;
         self.save_configs(configs)?;
         self.update_client_configs(&member)

@@ -92,7 +92,10 @@ impl LedgerState {
             landings.clear();
             self.publish_link(&link);
             let mut report = self.report.lock();
-            report.link = link;
+            let lost_count = link.lost_count - std::mem::replace(&mut report.link, link).lost_count;
+            if lost_count > 0 {
+                *report.send_failure_counts.entry(SendFailure::TransportError).or_default() += lost_count;
+            }
             rejections.drain(..).for_each(|cause| *report.rejection_counts.entry(cause).or_default() += 1);
             if Instant::now() >= next_log_at {
                 let current = report.clone();

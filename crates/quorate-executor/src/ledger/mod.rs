@@ -2,6 +2,7 @@
 //!
 //! [`LedgerState`] passes on nothing from a ledger that fails the identity check; the executor exits instead.
 
+mod connect;
 mod identity;
 mod link;
 mod state_feed;
@@ -12,26 +13,16 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
-use quorate_config::ExecutorConfig;
-use quorate_ledger::{Block, LedgerAddresses, LedgerConnection, LedgerError, SimulatedConnection, Subscription};
+use quorate_ledger::{Block, LedgerConnection, LedgerError, Subscription};
 use quorate_protocol::{LedgerDelay, Slot};
 use quorate_storage::{DataDirectory, OutcomeStore};
 
+pub use self::connect::connect_ledger;
 use self::identity::IdentityCheck;
 use self::link::LedgerReport;
 use self::state_feed::Feed;
 
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
-
-/// Returns the connection that `config` names. The ledger need not be running.
-pub fn connect_ledger(config: &ExecutorConfig) -> anyhow::Result<Box<dyn LedgerConnection>> {
-    let addresses = LedgerAddresses { submission: config.ledger.submission_address, feed: config.ledger.feed_address };
-    let own_index = config.get_own_index();
-    let round_trip_us = 2 * (config.topology.get_ledger_delay_ms(own_index) * 1000.0) as u64;
-    let slot_duration = Duration::from_millis(config.settings.slot_ms);
-    let connection = SimulatedConnection::connect(addresses, own_index as u8, round_trip_us, slot_duration);
-    Ok(Box::new(connection.context("cannot open the ledger socket")?))
-}
 
 pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,

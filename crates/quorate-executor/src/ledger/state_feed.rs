@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::Context;
-use quorate_ledger::StateMessage;
 use quorate_protocol::Slot;
 use quorate_transaction::SlotWindow;
 
@@ -27,19 +25,10 @@ impl LedgerState {
 
     /// Publishes each new slot in [`LedgerState::feed`], and then calls `handle_new_slot`. Returns only a failure.
     pub fn run_state_feed(&self, mut handle_new_slot: impl FnMut()) -> anyhow::Result<()> {
-        let mut subscribed_window: Option<SlotWindow> = None;
-        let handle_message = |message| {
-            let window = match message {
-                StateMessage::Snapshot(snapshot) => subscribed_window.insert(SlotWindow::from_snapshot(&snapshot)),
-                StateMessage::Update(update) => {
-                    let window = subscribed_window.as_mut().context("the state feed began without a snapshot")?;
-                    window.apply_update(&update)?;
-                    window
-                }
-            };
+        let handle_message = |window: SlotWindow| {
             // A new subscription starts some slots back. The published state never does.
             if self.feed.load().as_ref().is_none_or(|feed| feed.window.get_newest_slot() < window.get_newest_slot()) {
-                self.feed.store(Some(Arc::new(Feed { window: window.clone(), updated_us: get_monotonic_us() })));
+                self.feed.store(Some(Arc::new(Feed { window, updated_us: get_monotonic_us() })));
                 handle_new_slot();
             }
             Ok(None)

@@ -91,7 +91,7 @@ impl Tasks {
                     key: entry.intent_key?,
                     signature: entry.signature,
                     fee_payer: FeePayerId::from_address(entry.fee_payer.as_array()),
-                    execution: Default::default(),
+                    execution: entry.execution,
                 })
             });
             block_on(self.node.scan_block(block.slot, landings));

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use quorate_transaction::SlotWindow;
 use quorate_types::Slot;
 
 use super::deadline_send::is_send_atomic;
@@ -135,12 +136,23 @@ impl LedgerConnection for SimulatedConnection {
             accepts_submissions: link.probe_reply.is_some_and(|reply| now <= reply.0 + PROBE_TIMEOUT),
             newest_slot,
             final_slot: newest_slot.unwrap_or(0).saturating_sub(hello.map_or(0, |hello| hello.finality_slots.into())),
+            lost_count: 0,
             identity: hello.map(|hello| hello.identity),
         })
     }
 
-    fn subscribe_state(&self) -> Result<Subscription<StateMessage>, LedgerError> {
-        Ok(convert_stream(self.ledger.subscribe_state(self.feed_timeout)?))
+    fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
+        let Subscription { identity, messages } = convert_stream(self.ledger.subscribe_state(self.feed_timeout)?);
+        let mut window: Option<SlotWindow> = None;
+        let apply_message = move |message: Result<_, LedgerError>| match message? {
+            StateMessage::Snapshot(snapshot) => Ok(window.insert(SlotWindow::from_snapshot(&snapshot)).clone()),
+            StateMessage::Update(update) => {
+                let window = window.as_mut().expect("the stream starts with a snapshot");
+                window.apply_update(&update).expect("the stream has no gap");
+                Ok(window.clone())
+            }
+        };
+        Ok(Subscription { identity, messages: Box::new(messages.map(apply_message)) })
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {

@@ -4,14 +4,21 @@ use std::io::{self, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
+use quorate_transaction::{SlotUpdate, Snapshot};
 use quorate_types::Slot;
 
 use super::wire::{FeedFrame, Hello, MAX_FRAME_BYTES, read_frame};
-use crate::{Block, StateMessage};
+use crate::Block;
 
 /// How long an established connection may take to deliver its first frame. A timeout below the feed's delay would end
 /// every subscription before that frame.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StateMessage {
+    Snapshot(Snapshot),
+    Update(SlotUpdate),
+}
 
 /// A blocking stream of feed messages. It yields one error (a read timeout, a closed connection, a malformed frame or
 /// a gap in the slots) and then ends.

@@ -143,12 +143,18 @@ impl MessageBuilder {
         })?;
 
         let pinned = PinnedState::new(state, fee_payer);
+        // An executor that has missed the block's accounts abstains, whatever the strategy made of the failed read.
+        let check_inputs = || if pinned.has_missed_input() { Err(BuildError::SlotUnavailable) } else { Ok(()) };
         let explain_refusal = |reason| pinned.explain_refusal(strategy, reason);
-        let plan = call_strategy(strategy, || strategy.build_plan(body.input, &pinned))?.map_err(explain_refusal)?;
+        let plan = call_strategy(strategy, || strategy.build_plan(body.input, &pinned));
+        check_inputs()?;
+        let plan = plan?.map_err(explain_refusal)?;
         let (compiler, budget) = self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
         let spending = self.check_limits(&resolved, &plan.instructions, &budget, compiler.count_signers())?;
         let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
-        let tables: SmallVec<[_; 2]> = tables.collect::<Result<_, _>>().map_err(explain_refusal)?;
+        let tables: Result<SmallVec<[_; 2]>, _> = tables.collect();
+        check_inputs()?;
+        let tables = tables.map_err(explain_refusal)?;
         let compiled = compiler.compile(blockhash, request.key, &tables)?;
 
         let inputs = pinned.get_input_hashes();

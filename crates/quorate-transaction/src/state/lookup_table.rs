@@ -1,5 +1,6 @@
 //! The account layout of Solana's address lookup tables.
 
+use quorate_types::Slot;
 use solana_address::Address;
 
 use super::Account;
@@ -15,6 +16,7 @@ pub(crate) struct LookupTable<'a> {
     pub address: Address,
     /// At most 256 entries.
     pub entries: &'a [Address],
+    pub last_extended_slot: Slot,
 }
 
 /// Returns the data of an active table without an authority.
@@ -32,5 +34,6 @@ pub(crate) fn parse_lookup_table(address: Address, account: &Account) -> Option<
     let is_valid = account.owner == LOOKUP_TABLE_PROGRAM
         && account.data.starts_with(&ACTIVE_TABLE_PREFIX)
         && entries.len() <= MAX_ADDRESS_COUNT;
-    is_valid.then_some(LookupTable { address, entries })
+    let last_extended_slot = Slot::from_le_bytes(*account.data[ACTIVE_TABLE_PREFIX.len()..].first_chunk()?);
+    is_valid.then_some(LookupTable { address, entries, last_extended_slot })
 }

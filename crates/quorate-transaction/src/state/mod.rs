@@ -10,5 +10,5 @@ pub use feed::{Account, SlotUpdate, Snapshot};
 pub use lookup_table::encode_lookup_table;
 pub(crate) use lookup_table::{LookupTable, parse_lookup_table};
 pub use quorate_types::MAX_PIN_AGE_SLOTS;
-pub use slot_state::{BLOCKHASH_HISTORY_SLOTS, SlotGapError, SlotState};
+pub use slot_state::{BLOCKHASH_HISTORY_SLOTS, SlotGapError, SlotState, WatchedState};
 pub use slot_window::SlotWindow;

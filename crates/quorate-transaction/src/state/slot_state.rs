@@ -20,6 +20,17 @@ pub struct SlotState {
     fee_estimate: u64,
     blockhashes: Arc<[Hash]>,
     accounts: AccountMap,
+    /// `None` if the state holds every account of the ledger.
+    watched: Option<WatchedState>,
+}
+
+/// The limits of a state that was read from a Solana node.
+#[derive(Clone, Debug)]
+pub struct WatchedState {
+    /// The only accounts that the state can hold.
+    pub addresses: Arc<[Address]>,
+    /// `None` if the executor missed the block, and so knows only its blockhashes.
+    pub solana_slot: Option<Slot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,9 +47,18 @@ impl SlotState {
             fee_estimate: snapshot.fee_estimate,
             blockhashes: get_suffix(&snapshot.blockhashes, BLOCKHASH_HISTORY_SLOTS).into(),
             accounts: AccountMap::new(),
+            watched: None,
         };
         state.accounts.apply_changes(&snapshot.accounts);
         state
+    }
+
+    pub fn from_watched_snapshot(snapshot: &Snapshot, watched: WatchedState) -> Self {
+        Self { watched: Some(watched), ..Self::from_snapshot(snapshot) }
+    }
+
+    pub(crate) fn get_watched_state(&self) -> Option<&WatchedState> {
+        self.watched.as_ref()
     }
 
     /// Returns the state of the next slot, in time proportional to the number of changed accounts.
@@ -52,6 +72,7 @@ impl SlotState {
             fee_estimate: update.fee_estimate,
             blockhashes: older_blockhashes.iter().copied().chain([update.blockhash]).collect(),
             accounts: self.accounts.clone(),
+            watched: None,
         };
         state.accounts.apply_changes(&update.accounts);
         Ok(state)

@@ -18,11 +18,16 @@ impl SlotWindow {
         Self { states: Arc::new([SlotState::from_snapshot(snapshot)]) }
     }
 
+    /// Returns the window that ends with `state`. It keeps the states of `previous` if that ends one slot earlier.
+    pub fn from_state(state: SlotState, previous: Option<&Self>) -> Self {
+        let previous = previous.filter(|window| window.get_newest_slot() + 1 == state.get_slot());
+        let older_states = previous.into_iter().flat_map(|window| window.states.iter().take(MAX_PIN_AGE_SLOTS as usize));
+        Self { states: [state].into_iter().chain(older_states.cloned()).collect() }
+    }
+
     /// Advances this window by one slot. Its clones do not change.
     pub fn apply_update(&mut self, update: &SlotUpdate) -> Result<(), SlotGapError> {
-        let newest_state = self.get_newest_state().derive_next(update)?;
-        let older_states = self.states.iter().take(MAX_PIN_AGE_SLOTS as usize).cloned();
-        self.states = [newest_state].into_iter().chain(older_states).collect();
+        *self = Self::from_state(self.get_newest_state().derive_next(update)?, Some(self));
         Ok(())
     }
 

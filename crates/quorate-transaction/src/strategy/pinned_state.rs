@@ -9,6 +9,9 @@ use solana_address::Address;
 use crate::state::{LookupTable, parse_lookup_table};
 use crate::{Account, SlotState, Strategy, ValidationError};
 
+/// A leader resolves lookup tables in its root block, and silently drops a transaction with entries that are not there.
+const MIN_TABLE_AGE_SLOTS: Slot = 64;
+
 /// A hash per class of input that a build has read. Zero means that it read none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct InputHashes {
@@ -26,6 +29,8 @@ pub struct PinnedState<'a> {
     fee_payer: Address,
     hashes: Cell<InputHashes>,
     last_read_address: Cell<Option<Address>>,
+    /// A read needed a part of the block that this executor has missed, so the build's result counts for nothing.
+    has_missed_input: Cell<bool>,
     /// The most recent refusal that has a description.
     described_refusal: RefCell<Option<(RefusalReason, String)>>,
 }
@@ -37,12 +42,27 @@ impl<'a> PinnedState<'a> {
             fee_payer,
             hashes: Cell::default(),
             last_read_address: Cell::default(),
+            has_missed_input: Cell::default(),
             described_refusal: RefCell::default(),
         }
     }
 
+    /// Returns the pinned slot, which on Solana is a block height.
     pub fn get_slot(&self) -> Slot {
         self.state.get_slot()
+    }
+
+    /// Returns the pinned block's slot as Solana's programs see it.
+    pub fn read_solana_slot(&self) -> Result<Slot, RefusalReason> {
+        let slot = self.state.get_watched_state().map_or(Some(self.get_slot()), |watched| watched.solana_slot);
+        slot.ok_or_else(|| {
+            self.has_missed_input.set(true);
+            RefusalReason::PinUnavailable
+        })
+    }
+
+    pub(crate) fn has_missed_input(&self) -> bool {
+        self.has_missed_input.get()
     }
 
     /// Returns the only signer of the transaction.
@@ -57,7 +77,7 @@ impl<'a> PinnedState<'a> {
         fee_estimate
     }
 
-    /// Returns the account, or `account_not_found`. A difference in it is reported as `account_state`.
+    /// Returns the account, or `account_not_found` or `account_not_watched`. A difference in it is reported as `account_state`.
     pub fn read_account(&self, address: &Address) -> Result<&'a Account, RefusalReason> {
         self.read_into(|hashes| &mut hashes.account_state, address)
     }
@@ -86,10 +106,16 @@ impl<'a> PinnedState<'a> {
 
     pub(crate) fn read_lookup_table(&self, address: &Address) -> Result<LookupTable<'a>, RefusalReason> {
         let account = self.read_into(|hashes| &mut hashes.lookup_tables, address)?;
-        parse_lookup_table(*address, account).ok_or_else(|| {
+        let table = parse_lookup_table(*address, account).ok_or_else(|| {
             let detail = format_args!("account {address} is not an active lookup table");
             self.describe_refusal(RefusalReason::InvalidAccount, detail)
-        })
+        })?;
+        let usable_slot = table.last_extended_slot.saturating_add(MIN_TABLE_AGE_SLOTS);
+        if self.state.get_watched_state().is_some() && self.read_solana_slot()? < usable_slot {
+            let detail = format_args!("lookup table {address} was just extended, and is usable from Solana slot {usable_slot}");
+            return Err(self.describe_refusal(RefusalReason::InvalidAccount, detail));
+        }
+        Ok(table)
     }
 
     pub(crate) fn get_input_hashes(&self) -> InputHashes {
@@ -101,6 +127,11 @@ impl<'a> PinnedState<'a> {
         select_hash: impl FnOnce(&mut InputHashes) -> &mut u64,
         address: &Address,
     ) -> Result<&'a Account, RefusalReason> {
+        if self.state.get_watched_state().is_some_and(|watched| !watched.addresses.contains(address)) {
+            let detail = format_args!("account {address} is not in ledger.watched_accounts");
+            return Err(self.describe_refusal(RefusalReason::AccountNotWatched, detail));
+        }
+        self.read_solana_slot()?;
         let entry = self.state.get_account_entry(address);
         self.record_read(select_hash, entry.map_or(0, |entry| entry.hash));
         self.last_read_address.set(Some(*address));

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorate_config::{
-    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, Scope, TokenGrant, Topology, initialize_cluster,
+    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, TokenGrant, Topology, initialize_cluster,
     write_toml,
 };
 
@@ -97,7 +97,7 @@ impl ClusterDirectory {
             None => self.create_cluster(options, network)?,
         }
         let names = options.topology.get_executor_names();
-        let configs = (0..names.len()).map(|index| self.update_executor_config(&names[index], index, network));
+        let configs = (0..names.len()).map(|index| self.update_executor_config(&names[index], index, options, network));
         let configs = configs.collect::<Result<Vec<_>>>()?;
         self.update_client_configs(&options.topology, network)?;
         Ok(configs)
@@ -107,6 +107,10 @@ impl ClusterDirectory {
         let mut plan = ClusterPlan::new(options.topology.clone(), network.executors.clone());
         plan.settings = options.settings.clone();
         plan.limits = quorate_simulated_ledger::market::get_testbed_limits();
+        if let Some(validator) = &options.validator {
+            let ledger = validator.update_config(None, network.ledger_rpc_address);
+            plan.executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
+        }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
         plan.tokens.push(TokenGrant { name: TOKEN_NAME.into(), scopes: Scope::ALL.into(), max_requests_per_s });
         let cluster = initialize_cluster(&plan, self.get_root())?;
@@ -116,12 +120,22 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn update_executor_config(&self, name: &str, index: usize, network: &NetworkLayout) -> Result<ExecutorConfig> {
+    fn update_executor_config(&self, name: &str, index: usize, options: &ClusterOptions, network: &NetworkLayout) -> Result<ExecutorConfig> {
         let path = self.get_executor_config_path(name);
         let existing = ExecutorConfig::load(&path)?;
         let plan = &network.executors[index];
+        let ledger = match (&existing.ledger, &options.validator) {
+            (LedgerConfig::Simulated(_), None) => plan.ledger.clone(),
+            (LedgerConfig::Solana(solana), Some(validator)) => {
+                validator.update_config(Some(solana.clone()), network.ledger_rpc_address)
+            }
+            (LedgerConfig::Simulated(_), Some(_)) => bail!("data_dir={} uses the simulated ledger", self.get_root().display()),
+            (LedgerConfig::Solana(_), None) => {
+                bail!("data_dir={} needs --ledger solana --validator-binary FILE", self.get_root().display())
+            }
+        };
         let data_dir = self.layout.get_data_directory(name);
-        let mut config = ExecutorConfig { listen: plan.listen, ledger: plan.ledger, data_dir, ..existing.clone() };
+        let mut config = ExecutorConfig { listen: plan.listen, ledger, data_dir, ..existing.clone() };
         for ((member, route), peer) in config.executors.iter_mut().zip(&plan.routes).zip(&network.executors) {
             (member.peer_address, member.catch_up_address) = (route.peer, route.catch_up);
             member.api_url.clone_from(&peer.api_url);

@@ -10,6 +10,7 @@ mod readiness;
 mod rollback;
 mod supervisor;
 mod usage;
+mod validator;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -29,6 +30,7 @@ pub use description::{ClusterDescription, ExecutorDescription, LedgerDescription
 pub(crate) use directory::ClusterDirectory;
 pub use options::ClusterOptions;
 use supervisor::{Supervisor, resolve_program};
+pub use validator::ValidatorOptions;
 pub use usage::{ProcessRole, ProcessUsage};
 
 use crate::active_fault::{FaultId, resolve_names};

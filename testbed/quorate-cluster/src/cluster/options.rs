@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use quorate_config::{Settings, Topology};
 
-use super::CpuPlan;
+use super::{CpuPlan, ValidatorOptions};
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -33,7 +33,9 @@ pub struct ClusterOptions {
     pub preloaded_intent_count: u64,
     /// The file that records every submission that the emulator drops.
     pub dropped_submissions_path: Option<PathBuf>,
-    /// More arguments for `quorate ledger`.
+    /// Runs a Solana validator instead of the simulated ledger. The emulator does not carry its traffic.
+    pub validator: Option<ValidatorOptions>,
+    /// More arguments for `quorate ledger` or the validator.
     pub ledger_arguments: Vec<String>,
     /// Gives each process CPUs of its own. That shortens the tail if nothing else runs on the machine.
     pub cpu_plan: Option<CpuPlan>,
@@ -59,6 +61,7 @@ impl ClusterOptions {
             load_shim: false,
             preloaded_intent_count: 0,
             dropped_submissions_path: None,
+            validator: None,
             ledger_arguments: Vec::new(),
             cpu_plan: None,
         }

@@ -54,7 +54,7 @@ pub struct Supervisor {
     emulator_control: Option<ControlClient>,
     api_token: String,
     program: PathBuf,
-    launcher: Launcher,
+    pub launcher: Launcher,
 }
 
 /// Executors run in another working directory, so their program needs an absolute path.
@@ -130,6 +130,9 @@ impl Supervisor {
 
     /// Returns once the ledger accepts connections.
     pub fn start_ledger(&mut self) -> Result<()> {
+        if let Some(options) = self.options.validator.clone() {
+            return self.start_validator(&options);
+        }
         let (network, settings) = (&self.network, &self.executors[0].config.settings);
         let mut command = self.launcher.create_command(&self.program);
         command.args(["ledger", "--data-dir"]).arg(self.directory.get_ledger_directory()).args([

@@ -32,6 +32,8 @@ impl NetworkLayout {
         let mut ports = PortAllocator::new(directory);
         let mut allocate = || ports.allocate_address();
         let ledger_rpc_address = allocate()?;
+        // A Solana validator takes the next port for its WebSocket.
+        allocate()?;
         let ledger = LedgerAddresses { submission_address: allocate()?, feed_address: allocate()? };
         let listen_addresses = (0..topology.get_executor_count())
             .map(|_| Ok(ExecutorAddresses { peer: allocate()?, catch_up: allocate()?, api: allocate()? }))
@@ -39,7 +41,7 @@ impl NetworkLayout {
         let create_executor = |listen: &ExecutorAddresses| ExecutorPlan {
             listen: *listen,
             routes: listen_addresses.clone(),
-            ledger,
+            ledger: ledger.into(),
             api_url: format!("http://{}", listen.api),
             remote_data_dir: None,
         };
@@ -115,7 +117,7 @@ impl NetworkLayout {
         };
         let feed_roles = [Subscriptions, Feed].map(create_role);
         let feed_address = self.add_stream_link(TrafficClass::Feed, self.ledger.feed_address, feed_roles)?;
-        self.executors[executor].ledger = LedgerAddresses { submission_address: link.relay_address, feed_address };
+        self.executors[executor].ledger = LedgerAddresses { submission_address: link.relay_address, feed_address }.into();
         self.plan.ledger_links.push(link);
         Ok(())
     }

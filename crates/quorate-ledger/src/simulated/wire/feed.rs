@@ -197,7 +197,7 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
             fee_payer = Address::new_from_array(take_array(input)?);
         }
         let intent_key = (flags & INTENT_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?;
-        Ok(BlockEntry { signature, fee_payer, intent_key })
+        Ok(BlockEntry { signature, fee_payer, intent_key, execution: Default::default() })
     })?;
     Ok(Block { slot, transactions })
 }

@@ -3,10 +3,16 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use quorate_cluster::{ClusterDescription, ClusterOptions, dev};
-use quorate_config::Topology;
+use quorate_cluster::{ClusterDescription, ClusterOptions, ValidatorOptions, dev};
+use quorate_config::{PublicKey, SolanaConfig, Topology};
 
 const DEFAULT_TOPOLOGY: &str = "global";
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LedgerKind {
+    Simulated,
+    Solana,
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,7 +25,19 @@ pub struct Arguments {
     /// Runs the executors from this binary, for example one with custom strategies.
     #[arg(long, value_name = "FILE")]
     executor_binary: Option<PathBuf>,
-    /// For a new cluster: the number of slots after its pin at which a transaction expires [default: 8]
+    /// `solana` starts a validator, which listens on every network interface.
+    #[arg(long, value_enum, default_value = "simulated")]
+    ledger: LedgerKind,
+    /// The `solana-test-validator` that `scripts/install-solana-validator` builds.
+    #[arg(long, value_name = "FILE", required_if_eq("ledger", "solana"))]
+    validator_binary: Option<PathBuf>,
+    /// One more argument for the ledger or the validator, such as --ledger-argument=--alpenglow. Repeatable.
+    #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
+    ledger_argument: Vec<String>,
+    /// On Solana: an account that strategies may read, or a lookup table. Repeatable.
+    #[arg(long, value_name = "ADDRESS", requires = "validator_binary")]
+    watch_account: Vec<PublicKey>,
+    /// For a new cluster: the number of slots after its pin at which a transaction expires [default: 8; 16 on Solana]
     #[arg(long)]
     lifetime_slots: Option<u64>,
     /// For a new cluster: the length of a slot [default: 400]
@@ -39,6 +57,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (name, _) => Topology::resolve(name.unwrap_or(DEFAULT_TOPOLOGY), Path::new("."))?,
     };
     let mut options = ClusterOptions::new(&arguments.data_dir, topology);
+    if let Some(program) = arguments.validator_binary {
+        anyhow::ensure!(arguments.ledger == LedgerKind::Solana, "--validator-binary needs --ledger solana");
+        options.validator = Some(ValidatorOptions { program, watched_accounts: arguments.watch_account });
+        let shard_count = options.settings.shard_count;
+        options.settings = SolanaConfig::create_default_settings();
+        options.settings.shard_count = shard_count;
+        eprintln!("The validator listens on every network interface. A new one needs 150 blocks before it can serve.");
+    }
+    options.ledger_arguments = arguments.ledger_argument;
     options.load_shim = true;
     options.executor_program = arguments.executor_binary;
     options.seed = arguments.seed.unwrap_or(options.seed);

@@ -1,0 +1,42 @@
+//! Creates the connection that the configuration names.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use quorate_config::{ExecutorConfig, KeyAlgorithm, Keypair, LedgerConfig, SolanaConfig};
+use quorate_ledger::{LedgerAddresses, LedgerConnection, SimulatedConnection, SolanaConnection, SolanaSettings};
+use quorate_transaction::Hash;
+
+/// Returns the connection that `config` names. The ledger need not be running.
+pub fn connect_ledger(config: &ExecutorConfig) -> anyhow::Result<Box<dyn LedgerConnection>> {
+    match &config.ledger {
+        LedgerConfig::Simulated(ledger) => {
+            let addresses = LedgerAddresses { submission: ledger.submission_address, feed: ledger.feed_address };
+            let own_index = config.get_own_index();
+            let round_trip_us = 2 * (config.topology.get_ledger_delay_ms(own_index) * 1000.0) as u64;
+            let slot_duration = Duration::from_millis(config.settings.slot_ms);
+            let connection = SimulatedConnection::connect(addresses, own_index as u8, round_trip_us, slot_duration);
+            Ok(Box::new(connection.context("cannot open the ledger socket")?))
+        }
+        LedgerConfig::Solana(solana) => {
+            let connection = SolanaConnection::connect(&create_solana_settings(config, solana)?);
+            Ok(Box::new(connection.context("cannot create the connection to the Solana ledger")?))
+        }
+    }
+}
+
+fn create_solana_settings(config: &ExecutorConfig, solana: &SolanaConfig) -> anyhow::Result<SolanaSettings> {
+    let identity = match &solana.tpu_identity_file {
+        Some(path) => Keypair::load(KeyAlgorithm::Ed25519, &config.base_directory.join(path))?,
+        None => Keypair::generate(KeyAlgorithm::Ed25519),
+    };
+    Ok(SolanaSettings {
+        rpc_url: solana.rpc_url.clone(),
+        genesis_hash: Hash::new_from_array(solana.genesis_hash.0),
+        first_block_height: solana.first_block_height,
+        watched_accounts: solana.watched_accounts.iter().map(|address| address.0.into()).collect(),
+        compute_unit_price: solana.compute_unit_price,
+        tpu_identity_seed: solana.send_to_leaders.then(|| *identity.expose_secret()),
+        send_rpc_urls: solana.send_rpc_urls.clone(),
+    })
+}

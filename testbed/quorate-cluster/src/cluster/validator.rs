@@ -1,0 +1,108 @@
+//! A `solana-test-validator` in the place of the simulated ledger.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use quorate_config::{LedgerConfig, PublicKey, SolanaConfig};
+use serde_json::{Value, json};
+
+use super::readiness::POLLING_INTERVAL;
+use super::supervisor::{Supervisor, resolve_program};
+
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const RPC_TIMEOUT: Duration = Duration::from_secs(5);
+/// Slots then lead block heights, so that a program that confuses them fails here as it would on a public cluster.
+const WARP_SLOT: u64 = 1000;
+/// The validator has 160 ticks per second.
+const TICK_US: u64 = 6_250;
+/// The genesis hash in the configuration of a cluster whose validator has not run yet.
+const UNKNOWN_GENESIS_HASH: PublicKey = PublicKey([0; 32]);
+
+#[derive(Clone, Debug)]
+pub struct ValidatorOptions {
+    pub program: PathBuf,
+    /// Replaces `ledger.watched_accounts`, unless it is empty.
+    pub watched_accounts: Vec<PublicKey>,
+}
+
+impl ValidatorOptions {
+    /// Returns `existing`, or else a new table, for the validator at `rpc_address`.
+    pub(super) fn update_config(&self, existing: Option<SolanaConfig>, rpc_address: SocketAddr) -> LedgerConfig {
+        let mut config = existing.unwrap_or_else(|| SolanaConfig::new(String::new(), UNKNOWN_GENESIS_HASH, 0));
+        config.rpc_url = format!("http://{rpc_address}");
+        if !self.watched_accounts.is_empty() {
+            config.watched_accounts.clone_from(&self.watched_accounts);
+        }
+        LedgerConfig::Solana(config)
+    }
+}
+
+impl Supervisor {
+    /// Returns once the validator has finalized a block of its own. A new one gives its mint to the default fee payer.
+    pub(super) fn start_validator(&mut self, options: &ValidatorOptions) -> Result<()> {
+        let (directory, config) = (self.directory.get_ledger_directory(), &self.executors[0].config);
+        let (network, is_new) = (&self.network, !directory.join("genesis.bin").exists());
+        let mut command = self.launcher.create_command(&resolve_program(&options.program)?);
+        command.args(["--log", "--bind-address=127.0.0.1", "--ledger"]).arg(&directory).args([
+            format!("--rpc-port={}", network.ledger_rpc_address.port()),
+            format!("--gossip-port={}", network.ledger.submission_address.port()),
+            format!("--faucet-port={}", network.ledger.feed_address.port()),
+            // The default keeps only the last minutes, and an executor that was down needs every block since.
+            "--limit-ledger-size=50000000".to_owned(),
+        ]);
+        if is_new {
+            command.args([
+                format!("--mint={}", config.fee_payers[0].address),
+                format!("--warp-slot={WARP_SLOT}"),
+                format!("--ticks-per-slot={}", (config.settings.slot_ms * 1000 / TICK_US).max(2)),
+            ]);
+        }
+        command.args(&self.options.ledger_arguments).stdout(self.ledger.open_log()?);
+        // With this variable the validator would report to a metrics server.
+        command.env_remove("SOLANA_METRICS_CONFIG").env("RUST_LOG", "error");
+        self.ledger.start(&self.launcher, command, &mut self.timeline)?;
+        let deadline = Instant::now() + START_TIMEOUT;
+        let (genesis_hash, height) = loop {
+            if let Ok(chain) = read_chain(self.network.ledger_rpc_address) {
+                break chain;
+            }
+            if self.ledger.poll_exit(&mut self.timeline)? || Instant::now() >= deadline {
+                return Err(self.ledger.create_error("failed to start"));
+            }
+            std::thread::sleep(POLLING_INTERVAL);
+        };
+        for executor in &mut self.executors {
+            if let LedgerConfig::Solana(solana) = &mut executor.config.ledger
+                && solana.genesis_hash == UNKNOWN_GENESIS_HASH
+            {
+                // The node cannot serve the first block after the warp, whose parent it lacks.
+                (solana.genesis_hash, solana.first_block_height) = (genesis_hash, height + 1);
+                executor.config.save(&self.directory.get_executor_config_path(&executor.config.name))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the genesis hash and the finalized height.
+fn read_chain(address: SocketAddr) -> Result<(PublicKey, u64)> {
+    let epoch = call_method(address, "getEpochInfo")?;
+    let height = epoch["blockHeight"].as_u64().filter(|_| epoch["absoluteSlot"].as_u64() > Some(WARP_SLOT));
+    let genesis_hash = serde_json::from_value(call_method(address, "getGenesisHash")?)?;
+    Ok((genesis_hash, height.context("no block after the warp is final")?))
+}
+
+fn call_method(address: SocketAddr, method: &str) -> Result<Value> {
+    let mut stream = TcpStream::connect_timeout(&address, RPC_TIMEOUT)?;
+    stream.set_read_timeout(Some(RPC_TIMEOUT))?;
+    let body = json!({"jsonrpc": "2.0", "id": 1, "method": method}).to_string();
+    let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("POST / HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes())?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    let (_, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
+    Ok(serde_json::from_str::<Value>(body)?["result"].take())
+}

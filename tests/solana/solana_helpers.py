@@ -1,0 +1,168 @@
+"""A Solana node and a quorate cluster, as their clients see them."""
+
+import base64
+import hashlib
+import json
+import os
+import subprocess
+import time
+import urllib.error
+import urllib.request
+import uuid
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+from solders.hash import Hash
+from solders.instruction import Instruction
+from solders.keypair import Keypair
+from solders.pubkey import Pubkey
+from solders.system_program import transfer
+from solders.transaction import Transaction
+
+T = TypeVar("T")
+Json = dict[str, Any]
+
+TIMEOUT_S = int(os.environ.get("QUORATE_TEST_TIMEOUT_S", "120"))
+SOL = 1_000_000_000
+CONFIRMED = {"commitment": "confirmed"}
+# Refusals that a busy machine causes. A test that needs a landing fires a new id after one.
+TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "stale_pin"}
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def wait_until(description: str, poll: Callable[[], T | None], interval_s: float = 0.05) -> T:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (value := poll()):
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(interval_s)
+    return value
+
+
+def send_request(url: str, body: object = None, token: str = "") -> tuple[int, Any]:
+    """Returns the status and the body, which is parsed if it is JSON. The status is 0 if nothing answers."""
+    headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
+    request = urllib.request.Request(url, None if body is None else json.dumps(body).encode(), headers)
+    try:
+        try:
+            response = OPENER.open(request, timeout=TIMEOUT_S)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            content = response.read()
+            return response.status, json.loads(content) if content.startswith(b"{") else content.decode()
+    except OSError:
+        return 0, {}
+
+
+def compute_intent_address(intent_id: str) -> Pubkey:
+    return Pubkey(hashlib.sha256(intent_id.encode()).digest()[:16] + b"quorate.intent.1")
+
+
+def create_address() -> Pubkey:
+    return Keypair().pubkey()
+
+
+def build_transfer(sender: Pubkey, recipient: Pubkey, lamports: int) -> Instruction:
+    return transfer({"from_pubkey": sender, "to_pubkey": recipient, "lamports": lamports})
+
+
+def build_action(instructions: Sequence[Instruction], **fields: object) -> Json:
+    def convert_instruction(instruction: Instruction) -> Json:
+        accounts = [
+            {"pubkey": str(meta.pubkey), "is_signer": meta.is_signer, "is_writable": meta.is_writable}
+            for meta in instruction.accounts
+        ]
+        data = base64.b64encode(instruction.data).decode()
+        return {"program_id": str(instruction.program_id), "accounts": accounts, "data": data}
+
+    return {"kind": "instructions", "instructions": [convert_instruction(each) for each in instructions], **fields}
+
+
+class Node:
+    def __init__(self, url: str) -> None:
+        self.url = url
+
+    def call_method(self, method: str, *parameters: object) -> Any:
+        status, reply = send_request(self.url, {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})
+        assert status == 200 and "result" in reply, f"method={method}, status={status}, reply={reply}"
+        return reply["result"]
+
+    def get_height(self, commitment: str = "confirmed") -> int:
+        return int(self.call_method("getBlockHeight", {"commitment": commitment}))
+
+    def get_balance(self, address: Pubkey) -> int:
+        return int(self.call_method("getBalance", str(address), CONFIRMED)["value"])
+
+    def get_block_height(self, slot: int) -> int:
+        return int(self.call_method("getBlock", slot, {"transactionDetails": "none", **CONFIRMED})["blockHeight"])
+
+    def get_transaction(self, signature: str) -> Any:
+        return self.call_method("getTransaction", signature, {"maxSupportedTransactionVersion": 0, **CONFIRMED})
+
+    def list_landings(self, intent_id: str) -> list[Json]:
+        return list(self.call_method("getSignaturesForAddress", str(compute_intent_address(intent_id)), CONFIRMED))
+
+    def send_bytes(self, text: str) -> str:
+        options = {"encoding": "base64", "skipPreflight": True, "maxRetries": 0}
+        return str(self.call_method("sendTransaction", text, options))
+
+    def run_transaction(self, instructions: Sequence[Instruction], signers: Sequence[Keypair]) -> None:
+        """Lands a transaction without quorate. The first signer pays."""
+        blockhash = Hash.from_string(self.call_method("getLatestBlockhash", CONFIRMED)["value"]["blockhash"])
+        transaction = Transaction.new_signed_with_payer(instructions, signers[0].pubkey(), signers, blockhash)
+        text = base64.b64encode(bytes(transaction)).decode()
+        landed = wait_until("the transaction lands", lambda: self.get_transaction(self.send_bytes(text)), 0.2)
+        assert landed["meta"]["err"] is None, landed["meta"]
+
+
+class Cluster:
+    """The executors of a running `quorate dev`."""
+
+    def __init__(self, data_dir: Path) -> None:
+        self.data_dir = data_dir
+        description = self.load_description()
+        self.executors: list[Json] = description["executors"]
+        self.token: str = description["api_token"]
+        self.lifetime_slots: int = description["lifetime_slots"]
+        self.fee_payer = Pubkey.from_string(description["fee_payer"])
+        self.node = Node(description["ledger"]["rpc_url"])
+
+    def load_description(self) -> Any:
+        return json.loads((self.data_dir / "cluster.json").read_text())
+
+    def run_command(self, command: str, *arguments: str) -> None:
+        binary = os.environ["QUORATE_BINARY"]
+        subprocess.run([binary, command, "--data-dir", self.data_dir, *arguments], check=True, capture_output=True)
+
+    def call_api(self, index: int, path: str, body: object = None) -> tuple[int, Any]:
+        return send_request(self.executors[index]["http_url"] + path, body, self.token)
+
+    def wait_until_ready(self) -> None:
+        indexes = range(len(self.executors))
+        wait_until("all are ready", lambda: all(self.call_api(index, "/readyz")[0] == 200 for index in indexes))
+
+    def restart_executors(self, edit_config: Callable[[str], str]) -> None:
+        self.run_command("fault", "kill", *(executor["name"] for executor in self.executors))
+        for path in (Path(executor["config"]) for executor in self.executors):
+            path.write_text(edit_config(path.read_text()))
+        self.run_command("heal")
+        self.wait_until_ready()
+
+    def read_outcome(self, index: int, intent_id: str) -> Json:
+        def poll_outcome() -> Json | None:
+            status, answer = self.call_api(index, f"/v1/intents/{intent_id}")
+            assert status in (0, 200, 202, 404, 503), f"intent_id={intent_id}, status={status}, answer={answer}"
+            return {200: answer, 404: {"status": "unknown"}}.get(status)
+
+        return wait_until(f"{intent_id} has an outcome", poll_outcome)
+
+    def submit_intent(self, action: Json, query: str = "wait_ms=60000", **fields: object) -> Json:
+        """Returns the first answer that is not a transient refusal."""
+        for _ in range(8):
+            request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action, **fields}
+            status, answer = self.call_api(0, f"/v1/intents?{query}", request)
+            assert status in (200, 202), f"status={status}, answer={answer}"
+            if answer.get("reason") not in TRANSIENT_REASONS:
+                return dict(answer)
+        raise AssertionError(f"every attempt was refused: answer={answer}")

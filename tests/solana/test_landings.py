@@ -1,0 +1,108 @@
+"""What lands on a real validator, and what the answer says of it."""
+
+import base64
+import json
+import struct
+
+from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
+from solders.address_lookup_table_account import ID as LOOKUP_TABLE_PROGRAM
+from solders.address_lookup_table_account import derive_lookup_table_address
+from solders.instruction import AccountMeta, Instruction
+from solders.keypair import Keypair
+from solders.pubkey import Pubkey
+from solders.system_program import ID as SYSTEM_PROGRAM
+from token_helpers import build_token_transfer, create_mint, create_token_account, get_token_balance
+
+
+def check_landing(cluster: Cluster, answer: Json) -> Json:
+    """Compares `answer` and each executor's record with the chain. Returns the transaction."""
+    assert answer["status"] == "submitted", answer
+    (landing,) = cluster.node.list_landings(answer["intent_id"])
+    assert (landing["signature"], landing["confirmationStatus"]) == (answer["signature"], "finalized")
+    transaction = cluster.node.get_transaction(answer["signature"])
+    expected = {
+        "signature": landing["signature"],
+        "slot": cluster.node.get_block_height(landing["slot"]),
+        "solana_slot": landing["slot"],
+        "has_failed": landing["err"] is not None,
+        "fee_lamports": transaction["meta"]["fee"],
+    }
+    assert expected["slot"] < expected["solana_slot"], "the validator must run with --warp-slot"
+    records = [cluster.read_outcome(index, answer["intent_id"]) for index in range(len(cluster.executors))]
+    for record in [answer, *records]:
+        assert {key: record[key] for key in expected} == expected
+    return dict(transaction)
+
+
+def test_transfer_lands_once_and_a_repeated_request_gets_its_answer(cluster: Cluster) -> None:
+    recipient = create_address()
+    action = build_action([build_transfer(cluster.fee_payer, recipient, SOL)])
+    answer = cluster.submit_intent(action)
+    check_landing(cluster, answer)
+    assert not answer["has_failed"] and len(answer["voters"]) >= 3
+    assert cluster.submit_intent(action, intent_id=answer["intent_id"])["signature"] == answer["signature"]
+    assert cluster.node.get_balance(recipient) == SOL
+
+
+def test_failed_transaction_is_submitted_with_its_error_and_fee(cluster: Cluster) -> None:
+    recipient = create_address()
+    answer = cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, recipient, 1)]))
+    error = check_landing(cluster, answer)["meta"]["err"]
+    assert answer["has_failed"] and json.loads(answer["execution_error"]) == error
+    assert "InsufficientFundsForRent" in error
+    assert cluster.node.get_balance(recipient) == 0
+
+
+def test_token_transfer_moves_tokens(cluster: Cluster, funder: Keypair) -> None:
+    mint = create_mint(cluster.node, funder)
+    source = create_token_account(cluster.node, funder, mint, cluster.fee_payer, 1000)
+    destination = create_token_account(cluster.node, funder, mint, create_address(), 0)
+    answer = cluster.submit_intent(build_action([build_token_transfer(source, destination, cluster.fee_payer, 250)]))
+    check_landing(cluster, answer)
+    assert [get_token_balance(cluster.node, account) for account in (source, destination)] == [750, 250]
+
+
+def test_strategy_reads_a_watched_account_at_the_pinned_block(cluster: Cluster, watched_account: Pubkey) -> None:
+    def top_up(account: Pubkey, lamports: int) -> Json:
+        parameters = base64.b64encode(struct.pack("<Q", lamports)).decode()
+        action = {"kind": "custom", "strategy": "top_up", "addresses": [str(account)], "parameters": parameters}
+        return cluster.submit_intent(action)
+
+    for target in (2 * SOL, 3 * SOL):
+        landed_slot = (answer := top_up(watched_account, target))["slot"]
+        check_landing(cluster, answer)
+        assert cluster.node.get_balance(watched_account) == target
+        wait_until("pins follow", lambda slot=landed_slot: cluster.call_api(0, "/v1/status")[1]["pin_slot"] >= slot)
+    assert top_up(watched_account, 3 * SOL)["reason"] == "strategy_declined"
+    assert top_up(create_address(), SOL)["reason"] == "account_not_watched"
+
+
+def test_version_0_transaction_lands_once_its_lookup_table_is_rooted(cluster: Cluster, funder: Keypair) -> None:
+    node, recipients = cluster.node, [create_address() for _ in range(41)]
+    recent_slot = node.call_method("getSlot")
+    table, bump = derive_lookup_table_address(funder.pubkey(), recent_slot)
+    accounts = [AccountMeta(table, False, True), *[AccountMeta(funder.pubkey(), True, True)] * 2]
+    accounts.append(AccountMeta(SYSTEM_PROGRAM, False, False))
+
+    def extend_table(addresses: list[Pubkey]) -> None:
+        data = struct.pack("<IQ", 2, len(addresses)) + b"".join(map(bytes, addresses))
+        node.run_transaction([Instruction(LOOKUP_TABLE_PROGRAM, data, accounts)], [funder])
+
+    create_table = Instruction(LOOKUP_TABLE_PROGRAM, struct.pack("<IQB", 0, recent_slot, bump), accounts)
+    node.run_transaction([create_table], [funder])
+    extend_table(recipients[:20])
+    extend_table(recipients[20:40])
+    # Without the table, these 40 transfers exceed the size of a transaction.
+    transfers = [build_transfer(cluster.fee_payer, recipient, SOL) for recipient in recipients[:40]]
+    action = build_action(transfers, lookup_tables=[str(table)])
+    assert cluster.submit_intent(action)["reason"] == "account_not_watched"
+
+    cluster.restart_executors(lambda text: text.replace("watched_accounts = [", f'watched_accounts = ["{table}", '))
+    extend_table(recipients[40:])
+    extended_height = node.get_height()
+    wait_until("pins follow", lambda: cluster.call_api(0, "/v1/status")[1]["pin_slot"] >= extended_height)
+    assert cluster.submit_intent(action)["reason"] == "invalid_account"
+    wait_until("the table is rooted", lambda: node.get_height() >= extended_height + 68)
+    transaction = check_landing(cluster, cluster.submit_intent(action))
+    assert transaction["version"] == 0 and len(transaction["meta"]["loadedAddresses"]["writable"]) == 40
+    assert [node.get_balance(recipient) for recipient in recipients[:40]] == [SOL] * 40
