@@ -52,7 +52,8 @@ impl Machine {
             loopback_tls: false,
             api_port: None,
             peer_port: None,
-            catch_up_port: None, solana_rpc_url: None,
+            catch_up_port: None,
+            solana_rpc_url: None,
         }
     }
 

@@ -67,7 +67,9 @@ impl<'de> Deserialize<'de> for LedgerConfig {
             None => table.try_into().map(Self::Simulated),
             Some(kind) if kind.as_str() == Some("simulated") => table.try_into().map(Self::Simulated),
             Some(kind) if kind.as_str() == Some("solana") => table.try_into().map(Self::Solana),
-            Some(kind) => return Err(D::Error::custom(format!("kind is {kind}; expected \"simulated\" or \"solana\""))),
+            Some(kind) => {
+                return Err(D::Error::custom(format!("kind is {kind}; expected \"simulated\" or \"solana\"")));
+            }
         };
         config.map_err(|error| D::Error::custom(error.to_string().trim_end().replace('\n', " ")))
     }

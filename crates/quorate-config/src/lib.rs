@@ -23,17 +23,15 @@ pub use certificates::{CertificateHash, TlsIdentity};
 pub use client_config::{ClientConfig, Endpoint};
 pub use cluster_file::Machine;
 pub use error::{ConfigError, check_range};
-pub use executor_config::{
-    ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, Member, TlsFiles,
-};
+pub use executor_config::{ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, Member, TlsFiles};
 pub use fee_payers::FeePayerEntry;
 pub use files::{parse_toml, read_secret_text, read_text, write_toml};
 pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_cluster};
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
+pub use ledger::{LedgerAddresses, LedgerConfig, SolanaConfig};
 use quorate_api::config::{client_config, error};
 pub use quorate_protocol::CollisionPolicy;
-pub use ledger::{LedgerAddresses, LedgerConfig, SolanaConfig};
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use summary::ConfigurationSummary;
 pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet};

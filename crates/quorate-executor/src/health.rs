@@ -52,11 +52,13 @@ impl HealthPublisher {
     fn collect_input(&self) -> HealthInput {
         let driver = self.node.get_driver();
         let (report, counters) = (driver.ledger.get_report(), driver.sum_counters());
+        let default_fee_payer =
+            driver.builder.load().get_message_builder().get_default_fee_payer(driver.ledger.get_ledger_slot());
         HealthInput {
             is_ready: self.node.is_ready(),
             is_stopped: driver.disk.stop.is_applied(),
             has_alarm: driver.alarms.get_count() > 0,
-            is_fee_payer_unfunded: false,
+            is_fee_payer_unfunded: report.is_unfunded(&default_fee_payer),
             accepts_submissions: report.link.accepts_submissions,
             ledger_round_trip_us: report.link.round_trip_us,
             ledger_slot: driver.ledger.get_ledger_slot(),

@@ -80,7 +80,11 @@ impl StatusSources<'_> {
             rejection_counts: rejection_counts.into(),
             send_failure_counts: send_failure_counts.into(),
             errors: report.subscription_errors.into_values().chain(send_error).collect(),
-            fee_payer_balances: Default::default(),
+            fee_payer_balances: report
+                .fee_payer_balances
+                .iter()
+                .map(|(key, lamports)| (key.to_string(), *lamports))
+                .collect(),
         }
     }
 

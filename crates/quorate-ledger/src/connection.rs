@@ -79,6 +79,8 @@ pub struct LinkStatus {
     pub round_trip_us: Option<u64>,
     /// A full-size transaction can reach the ledger.
     pub accepts_submissions: bool,
+    /// The round trip of the newest answered probe, which takes the path of a submission.
+    pub probe_round_trip_us: Option<u64>,
     /// The newest slot whose state the ledger offers, read after the connection was created.
     pub newest_slot: Option<Slot>,
     /// The newest final slot. It equals `newest_slot` on a ledger whose blocks are final at once.

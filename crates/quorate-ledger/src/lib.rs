@@ -7,8 +7,8 @@ mod simulated;
 mod solana;
 
 pub use connection::{
-    Block, BlockEntry, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure, SendReport,
-    Simulation, Submission, Subscription,
+    Block, BlockEntry, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure, SendReport, Simulation,
+    Submission, Subscription,
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{

@@ -55,7 +55,7 @@ fn frames_match_golden_vectors() {
     let accounts_hex = format!("01000000{}0500000000000000{}0100000009", repeat_hex(1, 32), repeat_hex(2, 32));
     let (blockhash, blockhash_hex) = (Hash::new_from_array([3; 32]), repeat_hex(3, 32));
     let entry = BlockEntry {
-execution: Default::default(),
+        execution: Default::default(),
         signature: Signature([4; 64]),
         fee_payer: Address::new_from_array([5; 32]),
         intent_key: Some(IntentKey([6; 16])),
@@ -110,7 +110,7 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> FeedFrame {
         1 => FeedFrame::Update(SlotUpdate { slot, fee_estimate, blockhash, accounts }),
         _ => {
             let transactions = (0..rng.random_range(0..8)).map(|_| BlockEntry {
-execution: Default::default(),
+                execution: Default::default(),
                 signature: Signature(rng.random()),
                 fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
                 intent_key: rng.random_bool(0.7).then(|| IntentKey(rng.random())),

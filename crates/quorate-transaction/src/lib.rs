@@ -39,8 +39,8 @@ pub use solana_address::Address;
 pub use solana_hash::Hash;
 pub use solana_instruction::{AccountMeta, Instruction};
 pub use state::{
-    Account, BLOCKHASH_HISTORY_SLOTS, MAX_PIN_AGE_SLOTS, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot, WatchedState,
-    encode_lookup_table,
+    Account, BLOCKHASH_HISTORY_SLOTS, MAX_PIN_AGE_SLOTS, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
+    WatchedState, encode_lookup_table,
 };
 pub use strategy::{
     DeterminismError, PinnedState, Plan, Strategy, StrategyInput, StrategyRegistry, abort_on_panic_outside_strategies,

@@ -61,6 +61,11 @@ impl IdentityCheck {
 }
 
 impl LedgerState {
+    /// Returns the stored genesis hash, or else the one that the ledger has stated.
+    pub fn get_genesis_hash(&self) -> Option<Hash> {
+        self.identity.genesis_hash.get().copied()
+    }
+
     /// Stores the ledger's identity if the directory has none: it is new, rebuilt from the peers, or from version 0.1.0.
     /// In the last two cases the ledger must have reached `followed_slot`, and hold the newest landing in `store`.
     pub(super) fn adopt_identity(&self, followed_slot: Slot, store: &OutcomeStore) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use quorate_ledger::{LinkStatus, RejectionCause, SendFailure, SendReport, Submission, Verdict};
 use quorate_protocol::{IntentKey, Slot};
+use quorate_transaction::Address;
 
 use super::LedgerState;
 
@@ -26,6 +27,8 @@ pub struct LedgerReport {
     pub last_send_error: Option<String>,
     /// Why each subscription that is down has failed.
     pub subscription_errors: BTreeMap<&'static str, String>,
+    /// In lamports. Empty on a ledger without balances.
+    pub fee_payer_balances: BTreeMap<Address, u64>,
 }
 
 impl LedgerState {

@@ -2,6 +2,7 @@
 //!
 //! [`LedgerState`] passes on nothing from a ledger that fails the identity check; the executor exits instead.
 
+mod balances;
 mod connect;
 mod identity;
 mod link;

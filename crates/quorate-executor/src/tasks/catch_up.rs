@@ -1,6 +1,6 @@
 //! Runs both ends of a catch-up over TLS streams.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use quorate_protocol::node::{CatchUpStream, CopyCounts};
 use quorate_protocol::wire::CatchUpFrame;
 use quorate_protocol::{CatchUpRequest, ExecutorIndex};
 use quorate_scheduling::Placement;
+use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamListener};
 
 use super::Tasks;
@@ -21,22 +22,38 @@ const MAX_CONNECTION_COUNT: usize = 32;
 /// The pause after a failed accept, whose cause (no free file descriptor) lasts a while.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-struct FramedStream(PeerStream);
+/// Each end first writes its ledger's genesis hash. A recovery needs a quorum, so an executor on another ledger than
+/// its peers never completes one.
+struct FramedStream {
+    stream: PeerStream,
+    /// `None` once the peer's hash has been read.
+    expected_hash: Option<Hash>,
+}
 
 impl CatchUpStream for FramedStream {
     async fn send_frame(&mut self, frame: CatchUpFrame) -> io::Result<()> {
-        frame.write_to(&mut self.0)
+        frame.write_to(&mut self.stream)
     }
 
     async fn receive_frame(&mut self) -> io::Result<CatchUpFrame> {
-        CatchUpFrame::read_from(&mut self.0)
+        if let Some(own_hash) = self.expected_hash.take() {
+            let mut bytes = [0; 32];
+            self.stream.read_exact(&mut bytes)?;
+            let peer_hash = Hash::new_from_array(bytes);
+            if peer_hash != own_hash {
+                tracing::error!(%peer_hash, %own_hash, "a peer's ledger has another genesis hash than this executor's");
+                return Err(io::Error::other("the ledgers differ"));
+            }
+        }
+        CatchUpFrame::read_from(&mut self.stream)
     }
 }
 
 impl Tasks {
     pub(super) fn fetch_state(&self, peer: ExecutorIndex, request: CatchUpRequest) {
         let started_at = Instant::now();
-        let stream = self.streams.connect(peer, READ_TIMEOUT).map(FramedStream).map_err(io::Error::other);
+        let stream = self.streams.connect(peer, READ_TIMEOUT).map_err(io::Error::other);
+        let stream = stream.and_then(|stream| self.start_stream(stream));
         let result = block_on(self.node.fetch_state(peer, request, stream));
         let (peer, duration_ms) = (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
         match result {
@@ -68,10 +85,19 @@ impl Tasks {
         }
     }
 
+    fn start_stream(&self, mut stream: PeerStream) -> io::Result<FramedStream> {
+        let genesis_hash = self.node.get_driver().ledger.get_genesis_hash();
+        let genesis_hash =
+            genesis_hash.ok_or_else(|| io::Error::other("this executor has not reached its ledger yet"))?;
+        stream.write_all(genesis_hash.as_ref())?;
+        stream.flush()?;
+        Ok(FramedStream { stream, expected_hash: Some(genesis_hash) })
+    }
+
     fn serve_peer(&self, incoming: IncomingStream) -> anyhow::Result<()> {
-        let mut stream = FramedStream(incoming.authenticate()?);
-        stream.0.set_timeout(WRITE_TIMEOUT)?;
-        block_on(self.node.serve_catch_up(stream.0.get_peer(), &mut stream))?;
-        Ok(stream.0.close()?)
+        let mut stream = self.start_stream(incoming.authenticate()?)?;
+        stream.stream.set_timeout(WRITE_TIMEOUT)?;
+        block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream))?;
+        Ok(stream.stream.close()?)
     }
 }

@@ -37,6 +37,10 @@ impl Tasks {
             let driver = tasks.node.get_driver();
             driver.configuration.reload_continuously(&driver.builder)
         });
+        tasks.spawn("balances", Placement::Any, |tasks| {
+            let driver = tasks.node.get_driver();
+            driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())
+        });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)

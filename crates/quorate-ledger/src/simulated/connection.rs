@@ -37,7 +37,8 @@ struct Link {
     idle_at: Instant,
     /// When the newest pong arrived, its round trip and its slot.
     pong: Option<(Instant, Duration, Slot)>,
-    probe_reply: Option<(Instant, Hello)>,
+    /// When the newest probe reply arrived, its content and its round trip.
+    probe_reply: Option<(Instant, Hello, Duration)>,
 }
 
 pub struct SimulatedConnection {
@@ -124,7 +125,9 @@ impl LedgerConnection for SimulatedConnection {
                 link.estimator.record_pong(self.convert_to_us(sent_at), round_trip.as_micros() as u64);
                 link.pong = Some((Instant::now(), round_trip, newest_slot));
             }
-            LedgerReply::ProbeReply(hello) => link.probe_reply = Some((Instant::now(), hello)),
+            LedgerReply::ProbeReply { round_trip, hello } => {
+                link.probe_reply = Some((Instant::now(), hello, round_trip))
+            }
         })?;
         let now = Instant::now();
         let (newest_slot, hello) = (link.pong.map(|pong| pong.2), link.probe_reply.map(|reply| reply.1));
@@ -134,6 +137,7 @@ impl LedgerConnection for SimulatedConnection {
             delay,
             round_trip_us: link.pong.filter(|pong| now <= pong.0 + PONG_TIMEOUT).map(|pong| pong.1.as_micros() as u64),
             accepts_submissions: link.probe_reply.is_some_and(|reply| now <= reply.0 + PROBE_TIMEOUT),
+            probe_round_trip_us: link.probe_reply.map(|reply| reply.2.as_micros() as u64),
             newest_slot,
             final_slot: newest_slot.unwrap_or(0).saturating_sub(hello.map_or(0, |hello| hello.finality_slots.into())),
             lost_count: 0,

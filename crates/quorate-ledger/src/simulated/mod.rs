@@ -13,5 +13,5 @@ pub mod wire;
 pub use connection::SimulatedConnection;
 pub use delay_estimator::DelayEstimator;
 pub use remote_ledger::{LedgerAddresses, LedgerReply, RemoteLedger};
-pub use subscription::StateMessage;
 pub use socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
+pub use subscription::StateMessage;

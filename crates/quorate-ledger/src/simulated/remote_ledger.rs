@@ -41,7 +41,10 @@ pub enum LedgerReply {
         newest_slot: Slot,
         ledger_time_ns: u64,
     },
-    ProbeReply(Hello),
+    ProbeReply {
+        round_trip: Duration,
+        hello: Hello,
+    },
 }
 
 pub struct RemoteLedger {
@@ -163,8 +166,11 @@ impl RemoteLedger {
                     ((elapsed - sent_after).saturating_sub(unread), self.created_at + sent_after);
                 handle_reply(LedgerReply::Pong { round_trip, sent_at, newest_slot, ledger_time_ns });
             }
-            Ok(Datagram::ProbeReply { nonce, hello }) if nonce == self.ping_nonce => {
-                handle_reply(LedgerReply::ProbeReply(hello));
+            Ok(Datagram::ProbeReply { nonce, hello }) => {
+                let sent_after = Duration::from_micros(nonce.wrapping_sub(self.ping_nonce));
+                if let Some(round_trip) = self.created_at.elapsed().checked_sub(sent_after) {
+                    handle_reply(LedgerReply::ProbeReply { round_trip, hello });
+                }
             }
             _ => {}
         })?;
@@ -182,7 +188,9 @@ impl RemoteLedger {
     /// Requests a [`LedgerReply::ProbeReply`] with a datagram of a submission's size.
     pub fn send_probe(&self) {
         let mut bytes = Vec::new();
-        Datagram::Probe { nonce: self.ping_nonce }.encode(&mut bytes);
+        // The nonce of another process's probe is then, almost surely, a time in the future.
+        let nonce = self.ping_nonce.wrapping_add(self.created_at.elapsed().as_micros() as u64);
+        Datagram::Probe { nonce }.encode(&mut bytes);
         if let Err(error) = self.socket.get_socket().send(&bytes) {
             self.disable_segmentation(&error);
         }

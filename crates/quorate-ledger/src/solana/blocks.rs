@@ -132,7 +132,8 @@ impl BlockReader {
                 block.block_height, block.previous_blockhash.0
             )));
         }
-        let convert_entries = |entries: Vec<EntryJson>| entries.iter().map(|entry| entry.to_block_entry(solana_slot)).collect();
+        let convert_entries =
+            |entries: Vec<EntryJson>| entries.iter().map(|entry| entry.to_block_entry(solana_slot)).collect();
         let transactions = (block.transactions.and_then(convert_entries))
             .ok_or_else(|| create_error(format!("the block of slot {solana_slot} has invalid transactions")))?;
         (self.next_height, self.previous) = (height + 1, Some((solana_slot, block.blockhash.0)));
@@ -186,7 +187,7 @@ impl BlockReader {
             let [reply] = self.node.call_batch([("getBlock", json!([slot, options]))]).await?;
             if !reply.is_block_pending() || poll_count == MAX_PENDING_POLL_COUNT {
                 let block: Option<BlockJson> = reply.parse_result()?;
- return block.ok_or_else(|| create_error(format!("it lacks the block of slot {slot}, or its parent")));
+                return block.ok_or_else(|| create_error(format!("it lacks the block of slot {slot}, or its parent")));
             }
             self.tips.receive_tip().await?;
             poll_count += 1;

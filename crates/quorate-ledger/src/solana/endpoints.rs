@@ -41,7 +41,11 @@ impl EndpointSender {
     }
 
     /// Starts a request that is abandoned at the deadline. It must run inside the runtime's context.
-    pub fn send_copy(self: &Arc<Self>, submission: &Submission<'_>, clock: &dyn Fn() -> u64) -> Result<(), SendFailure> {
+    pub fn send_copy(
+        self: &Arc<Self>,
+        submission: &Submission<'_>,
+        clock: &dyn Fn() -> u64,
+    ) -> Result<(), SendFailure> {
         let permit = Arc::clone(&self.permits).try_acquire_owned().map_err(|_| SendFailure::NoCapacity)?;
         // Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
         let options = json!({"encoding": "base64", "skipPreflight": true, "maxRetries": 0});

@@ -65,7 +65,12 @@ pub(super) struct LeaderSender {
 
 impl LeaderSender {
     /// Starts on the current runtime. `lost_count` counts the streams that are reset at their deadline.
-    pub fn start(node: Node, tips: TipReceiver, identity_seed: &[u8; 32], lost_count: Arc<AtomicU64>) -> io::Result<Self> {
+    pub fn start(
+        node: Node,
+        tips: TipReceiver,
+        identity_seed: &[u8; 32],
+        lost_count: Arc<AtomicU64>,
+    ) -> io::Result<Self> {
         let mut endpoint = Endpoint::client((Ipv4Addr::UNSPECIFIED, 0).into())?;
         endpoint.set_default_client_config(create_client_config(identity_seed)?);
         let links = Arc::<Mutex<Links>>::default();
@@ -85,13 +90,19 @@ impl LeaderSender {
 
     /// Writes `submission` to a new stream, if that needs no wait. A stream that the leader has not acknowledged by the
     /// deadline is reset, which ends its retransmission. It must run inside the runtime's context.
-    pub fn send_copy(&self, connection: &Connection, submission: &Submission<'_>, clock: &dyn Fn() -> u64) -> Result<(), SendFailure> {
+    pub fn send_copy(
+        &self,
+        connection: &Connection,
+        submission: &Submission<'_>,
+        clock: &dyn Fn() -> u64,
+    ) -> Result<(), SendFailure> {
         let stream = connection.open_uni().now_or_never().ok_or(SendFailure::NoCapacity)?;
         let mut stream = stream.map_err(|_| SendFailure::NoConnection)?;
-        let result = submission.deadline_us.checked_sub(clock()).ok_or(SendFailure::DeadlinePassed).and_then(|remaining_us| {
-            let written = stream.write_all(submission.bytes).now_or_never().ok_or(SendFailure::NoCapacity)?;
-            written.map(|()| Duration::from_micros(remaining_us)).map_err(|_| SendFailure::NoConnection)
-        });
+        let result =
+            submission.deadline_us.checked_sub(clock()).ok_or(SendFailure::DeadlinePassed).and_then(|remaining_us| {
+                let written = stream.write_all(submission.bytes).now_or_never().ok_or(SendFailure::NoCapacity)?;
+                written.map(|()| Duration::from_micros(remaining_us)).map_err(|_| SendFailure::NoConnection)
+            });
         // Dropping the stream would finish it, with whatever part was written.
         let remaining = result.inspect_err(|_| drop(stream.reset(VarInt::default())))?;
         stream.finish().map_err(|_| SendFailure::NoConnection)?;
@@ -128,7 +139,8 @@ impl Schedule {
         }
         if Instant::now() >= self.next_refresh_at {
             let contacts: Vec<ContactJson> = self.node.call_method("getClusterNodes", json!([])).await?;
-            self.addresses = contacts.iter().filter_map(|contact| Some((contact.pubkey.0, contact.tpu_quic?))).collect();
+            self.addresses =
+                contacts.iter().filter_map(|contact| Some((contact.pubkey.0, contact.tpu_quic?))).collect();
             self.next_refresh_at = Instant::now() + ADDRESS_REFRESH_INTERVAL;
         }
         let leaders = self.leaders.iter().skip((slot - self.first_slot) as usize).take(CONNECTED_SLOT_COUNT);
@@ -171,7 +183,8 @@ async fn follow_leaders(mut schedule: Schedule, mut tips: TipReceiver, endpoint:
 async fn maintain_connection(endpoint: Endpoint, address: SocketAddr, published: Arc<Mutex<Option<Connection>>>) {
     let server_name = format!("{}.{}.sol", address.ip(), address.port());
     loop {
-        let connecting = async { Ok::<_, io::Error>(endpoint.connect(address, &server_name).map_err(io::Error::other)?.await?) };
+        let connecting =
+            async { Ok::<_, io::Error>(endpoint.connect(address, &server_name).map_err(io::Error::other)?.await?) };
         let error = match connecting.await {
             Ok(connection) => {
                 *published.lock() = Some(connection.clone());

@@ -173,7 +173,8 @@ impl LedgerConnection for SolanaConnection {
             Ok(tip) => {
                 // A node that replays its ledger after a restart reports a confirmed height far below its processed one.
                 let start_height = *start_height.get_or_insert(tip.processed.height);
-                status.newest_slot = status.newest_slot.max(Some(tip.confirmed.height).filter(|&height| height >= start_height));
+                status.newest_slot =
+                    status.newest_slot.max(Some(tip.confirmed.height).filter(|&height| height >= start_height));
                 status.final_slot = status.final_slot.max(tip.finalized.height);
                 status.round_trip_us = Some(tip.round_trip.as_micros() as u64);
             }
@@ -223,7 +224,8 @@ impl LedgerConnection for SolanaConnection {
     fn simulate_transaction(&self, unsigned_bytes: &[u8]) -> Result<Option<Simulation>, LedgerError> {
         // A simulation rejects a blockhash in the last six blocks of its life, which a leader accepts.
         let options = json!({"encoding": "base64", "commitment": "confirmed", "replaceRecentBlockhash": true});
-        let call = self.node.call_method("simulateTransaction", json!([BASE64_STANDARD.encode(unsigned_bytes), options]));
+        let call =
+            self.node.call_method("simulateTransaction", json!([BASE64_STANDARD.encode(unsigned_bytes), options]));
         let Contextual::<SimulationJson> { context, value } = self.runtime.block_on(call)?;
         Ok(Some(Simulation {
             error: (!value.err.is_null()).then(|| ExecutionError::from_json(&value.err)),

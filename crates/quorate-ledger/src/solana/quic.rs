@@ -21,7 +21,8 @@ const INITIAL_WINDOW_BYTES: u64 = 128 * MAX_TRANSACTION_BYTES as u64;
 
 /// `identity_seed` is the Ed25519 key by which a leader looks up the client's stake.
 pub(super) fn create_client_config(identity_seed: &[u8; 32]) -> io::Result<quinn::ClientConfig> {
-    let identity = ::aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(identity_seed).map_err(io::Error::other)?;
+    let identity =
+        ::aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(identity_seed).map_err(io::Error::other)?;
     let key = PrivatePkcs8KeyDer::from(identity.to_pkcs8v1().map_err(io::Error::other)?.as_ref().to_vec());
     let certificate = rcgen::KeyPair::try_from(&key)
         .and_then(|key| rcgen::CertificateParams::default().self_signed(&key))

@@ -122,13 +122,17 @@ impl Node {
     }
 
     /// Sends `calls`, each a method and its parameters, as one batch, and returns their replies in order.
-    pub async fn call_batch<const N: usize>(&self, calls: [(&'static str, Value); N]) -> Result<[Reply; N], LedgerError> {
+    pub async fn call_batch<const N: usize>(
+        &self,
+        calls: [(&'static str, Value); N],
+    ) -> Result<[Reply; N], LedgerError> {
         let calls: Vec<_> = calls.into_iter().chain([("getGenesisHash", json!([]))]).collect();
-        let requests = calls.iter().enumerate().map(|(id, (method, parameters))| {
-            json!({"jsonrpc": "2.0", "id": id, "method": method, "params": parameters})
-        });
+        let requests = calls.iter().enumerate().map(
+            |(id, (method, parameters))| json!({"jsonrpc": "2.0", "id": id, "method": method, "params": parameters}),
+        );
         let request = self.client.post(self.url.clone()).json(&requests.collect::<Value>());
-        let response = request.send().await.and_then(reqwest::Response::error_for_status).map_err(convert_http_error)?;
+        let response =
+            request.send().await.and_then(reqwest::Response::error_for_status).map_err(convert_http_error)?;
         let mut replies: Vec<Reply> = response.json().await.map_err(convert_http_error)?;
         replies.sort_by_key(|reply| reply.id);
         if !replies.iter().map(|reply| reply.id).eq(0..=N) {
@@ -144,7 +148,11 @@ impl Node {
         Ok(replies.try_into().ok().expect("N replies remain"))
     }
 
-    pub async fn call_method<T: DeserializeOwned>(&self, method: &'static str, parameters: Value) -> Result<T, LedgerError> {
+    pub async fn call_method<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        parameters: Value,
+    ) -> Result<T, LedgerError> {
         let [reply] = self.call_batch([(method, parameters)]).await?;
         reply.parse_result()
     }
@@ -159,7 +167,8 @@ impl Node {
             return Err(create_error(format!("expected {} accounts, got {}", addresses.len(), value.len())));
         }
         let convert_account = |AccountJson { lamports, owner, data }| {
-            let data = BASE64_STANDARD.decode(data.0).map_err(|error| create_error(format!("invalid data: {error}")))?;
+            let data =
+                BASE64_STANDARD.decode(data.0).map_err(|error| create_error(format!("invalid data: {error}")))?;
             Ok(Account { lamports, owner: owner.0, data: data.into() })
         };
         let accounts = value.into_iter().map(|account| account.map_or(Ok(Account::default()), convert_account));

@@ -75,7 +75,9 @@ fn parse_blockhashes(data: &[u8]) -> Result<Vec<Hash>, LedgerError> {
     let entries = entries.as_chunks::<SYSVAR_ENTRY_BYTES>().0.iter().take(Slot::from_le_bytes(*header) as usize);
     if entries.len() < RECENT_BLOCKHASH_COUNT {
         let count = entries.len();
-        return Err(create_error(format!("the chain has {count} recent blockhashes; expected {RECENT_BLOCKHASH_COUNT}")));
+        return Err(create_error(format!(
+            "the chain has {count} recent blockhashes; expected {RECENT_BLOCKHASH_COUNT}"
+        )));
     }
     Ok(entries.rev().map(|entry| Hash::new_from_array(*entry.first_chunk().expect("an entry has a hash"))).collect())
 }
@@ -87,7 +89,9 @@ fn extend_chain(chain: &mut Vec<Hash>, recent: &[Hash], new_count: usize) -> Res
         return Ok(());
     };
     if recent.iter().nth_back(new_count) != Some(expected) {
-        return Err(create_error(format!("the confirmed block {expected} is not {new_count} blocks before the newest")));
+        return Err(create_error(format!(
+            "the confirmed block {expected} is not {new_count} blocks before the newest"
+        )));
     }
     chain.extend(&recent[recent.len() - new_count..]);
     chain.drain(..chain.len().saturating_sub(RETAINED_BLOCKHASH_COUNT));

@@ -87,7 +87,8 @@ impl TipReceiver {
 
 async fn read_tip(node: &Node) -> Result<Tip, LedgerError> {
     let create_call = |commitment: &str| ("getEpochInfo", json!([{"commitment": commitment}]));
-    let calls = [("getHealth", json!([])), create_call("processed"), create_call("confirmed"), create_call("finalized")];
+    let calls =
+        [("getHealth", json!([])), create_call("processed"), create_call("confirmed"), create_call("finalized")];
     let sent_at = Instant::now();
     let [health, processed, confirmed, finalized] = node.call_batch(calls).await?;
     health.parse_result::<String>()?;

@@ -31,6 +31,8 @@ pub struct CatchUpReply {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Source {
     is_fetching: bool,
+    /// The peer's newest slot when the copy began.
+    newest_slot: Slot,
     retry_us: u64,
     reply: Option<CatchUpReply>,
 }
@@ -74,7 +76,8 @@ impl Coordinator {
     /// Completes an [`Effect::FetchState`]. Before it passes a reply, the driver has synced the copied outcomes, and
     /// the shards have appended their closes of the copied intents.
     pub fn handle_catch_up_result(&mut self, now_us: u64, peer: ExecutorIndex, reply: Option<CatchUpReply>) {
-        self.recovery.sources[peer] = Source { is_fetching: false, retry_us: now_us + FETCH_RETRY_US, reply };
+        self.recovery.sources[peer] =
+            Source { is_fetching: false, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
         if let Some(reply) = reply {
             self.merge_incarnations(&reply.incarnations);
             self.check_seen_position(reply.seen_position);
@@ -157,7 +160,10 @@ impl Coordinator {
         if self.recovery.is_cold_start && self.progress.is_complete && replied.len() + 1 >= quorum_size {
             self.start_follower(self.progress.followed_slot);
             // Whatever this executor voted for before its start has then landed or expired.
-            let has_waited = self.local.followed_slot >= incarnation.slot + self.cluster.settings.lifetime_slots;
+            // The peers' slots count too, because this executor's own ledger node may have fallen behind its votes.
+            let start_slot =
+                replied.iter().map(|peer| self.recovery.sources[peer].newest_slot).fold(incarnation.slot, Slot::max);
+            let has_waited = self.local.followed_slot >= start_slot + self.cluster.settings.lifetime_slots;
             // An unknown landing calls for every reply that can be had. A rebuilding peer has none to give.
             let rebuilding = reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Rebuilding);
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
@@ -203,6 +209,7 @@ impl Coordinator {
             let source = &mut self.recovery.sources[peer];
             if !source.is_fetching && now_us >= source.retry_us {
                 source.is_fetching = true;
+                source.newest_slot = self.peers[peer].heartbeat.newest_slot;
                 let position = self.progress.copy_positions[peer];
                 let request = CatchUpRequest { incarnations: self.progress.incarnations, position };
                 self.effects.push_back(Effect::FetchState { peer, request });

@@ -79,6 +79,11 @@ impl MessageBuilder {
         Ok(self)
     }
 
+    /// Returns the fee payer of a request that names none and pins `pinned_slot`.
+    pub fn get_default_fee_payer(&self, pinned_slot: Slot) -> Address {
+        self.signers.get_default_fee_payer(pinned_slot)
+    }
+
     pub fn get_fee_payer_addresses(&self) -> &[Address] {
         &self.signers.fee_payers
     }

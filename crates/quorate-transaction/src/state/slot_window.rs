@@ -21,7 +21,8 @@ impl SlotWindow {
     /// Returns the window that ends with `state`. It keeps the states of `previous` if that ends one slot earlier.
     pub fn from_state(state: SlotState, previous: Option<&Self>) -> Self {
         let previous = previous.filter(|window| window.get_newest_slot() + 1 == state.get_slot());
-        let older_states = previous.into_iter().flat_map(|window| window.states.iter().take(MAX_PIN_AGE_SLOTS as usize));
+        let older_states =
+            previous.into_iter().flat_map(|window| window.states.iter().take(MAX_PIN_AGE_SLOTS as usize));
         Self { states: [state].into_iter().chain(older_states.cloned()).collect() }
     }
 

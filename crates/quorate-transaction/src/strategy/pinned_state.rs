@@ -112,7 +112,8 @@ impl<'a> PinnedState<'a> {
         })?;
         let usable_slot = table.last_extended_slot.saturating_add(MIN_TABLE_AGE_SLOTS);
         if self.state.get_watched_state().is_some() && self.read_solana_slot()? < usable_slot {
-            let detail = format_args!("lookup table {address} was just extended, and is usable from Solana slot {usable_slot}");
+            let detail =
+                format_args!("lookup table {address} was just extended, and is usable from Solana slot {usable_slot}");
             return Err(self.describe_refusal(RefusalReason::InvalidAccount, detail));
         }
         Ok(table)

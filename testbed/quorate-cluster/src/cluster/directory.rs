@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorate_config::{
-    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, TokenGrant, Topology, initialize_cluster,
-    write_toml,
+    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, TokenGrant, Topology,
+    initialize_cluster, write_toml,
 };
+use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
 
 use super::ClusterOptions;
 use crate::network::NetworkLayout;
@@ -110,6 +111,7 @@ impl ClusterDirectory {
         if let Some(validator) = &options.validator {
             let ledger = validator.update_config(None, network.ledger_rpc_address);
             plan.executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
+            plan.limits.allowed_programs.extend([TOKEN_PROGRAM, TOKEN_2022_PROGRAM, ASSOCIATED_TOKEN_PROGRAM]);
         }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
         plan.tokens.push(TokenGrant { name: TOKEN_NAME.into(), scopes: Scope::ALL.into(), max_requests_per_s });
@@ -120,7 +122,13 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn update_executor_config(&self, name: &str, index: usize, options: &ClusterOptions, network: &NetworkLayout) -> Result<ExecutorConfig> {
+    fn update_executor_config(
+        &self,
+        name: &str,
+        index: usize,
+        options: &ClusterOptions,
+        network: &NetworkLayout,
+    ) -> Result<ExecutorConfig> {
         let path = self.get_executor_config_path(name);
         let existing = ExecutorConfig::load(&path)?;
         let plan = &network.executors[index];
@@ -129,7 +137,9 @@ impl ClusterDirectory {
             (LedgerConfig::Solana(solana), Some(validator)) => {
                 validator.update_config(Some(solana.clone()), network.ledger_rpc_address)
             }
-            (LedgerConfig::Simulated(_), Some(_)) => bail!("data_dir={} uses the simulated ledger", self.get_root().display()),
+            (LedgerConfig::Simulated(_), Some(_)) => {
+                bail!("data_dir={} uses the simulated ledger", self.get_root().display())
+            }
             (LedgerConfig::Solana(_), None) => {
                 bail!("data_dir={} needs --ledger solana --validator-binary FILE", self.get_root().display())
             }

@@ -30,8 +30,8 @@ pub use description::{ClusterDescription, ExecutorDescription, LedgerDescription
 pub(crate) use directory::ClusterDirectory;
 pub use options::ClusterOptions;
 use supervisor::{Supervisor, resolve_program};
-pub use validator::ValidatorOptions;
 pub use usage::{ProcessRole, ProcessUsage};
+pub use validator::ValidatorOptions;
 
 use crate::active_fault::{FaultId, resolve_names};
 use crate::fault::Fault;

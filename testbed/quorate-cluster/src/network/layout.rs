@@ -117,7 +117,8 @@ impl NetworkLayout {
         };
         let feed_roles = [Subscriptions, Feed].map(create_role);
         let feed_address = self.add_stream_link(TrafficClass::Feed, self.ledger.feed_address, feed_roles)?;
-        self.executors[executor].ledger = LedgerAddresses { submission_address: link.relay_address, feed_address }.into();
+        self.executors[executor].ledger =
+            LedgerAddresses { submission_address: link.relay_address, feed_address }.into();
         self.plan.ledger_links.push(link);
         Ok(())
     }

@@ -33,7 +33,12 @@ pub struct Arrival {
 
 impl Arrival {
     pub fn to_block_entry(&self) -> BlockEntry {
-        BlockEntry { signature: self.signature, fee_payer: self.fee_payer, intent_key: self.intent_key, execution: Default::default() }
+        BlockEntry {
+            signature: self.signature,
+            fee_payer: self.fee_payer,
+            intent_key: self.intent_key,
+            execution: Default::default(),
+        }
     }
 
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
