@@ -63,6 +63,28 @@ paths:
         "410": { $ref: "#/components/responses/Gone" }
         "429": { $ref: "#/components/responses/RateLimited" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/temporary-signers/{intent_id}:
+    get:
+      operationId: getTemporarySigner
+      summary: Get the address of the id's temporary signer, which is equal on all executors. Scope `submit`.
+      parameters:
+        - $ref: "#/components/parameters/IntentId"
+      responses:
+        "200":
+          description: Only the transaction of this id can have this signer. The call stores nothing.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [intent_id, address]
+                properties:
+                  intent_id: { $ref: "#/components/schemas/IntentId" }
+                  address: { type: string, description: In base58. }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/RateLimited" }
   /v1/explanations/{intent_id}:
     get:
       operationId: explainIntent

@@ -121,11 +121,15 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
 
     assert submit_example(cluster, "old-pin", "--pinned-slot", "200")["reason"] == "stale_pin"
     expect(page.locator("#refusals tr", has_text="stale_pin").locator("td")).to_have_text(["stale_pin", "1", "1"])
-    expect(look_up_intent(page, "old-pin")).to_contain_text(re.compile(r"refused.*stale_pin: The pinned slot.*First seen\d{4}-\d\d-\d\d"))
+    expect(look_up_intent(page, "old-pin")).to_contain_text(
+        re.compile(r"refused.*stale_pin: The pinned slot.*First seen\d{4}-\d\d-\d\d")
+    )
 
 
 def test_last_minute_includes_the_time_before_sign_in(page: Page, cluster: Cluster) -> None:
-    assert submit_example(cluster, "late", "--triggered-at-ms", str(int(time.time() - 30) * 1000))["status"] == "refused"
+    assert (
+        submit_example(cluster, "late", "--triggered-at-ms", str(int(time.time() - 30) * 1000))["status"] == "refused"
+    )
     time.sleep(2)
     sign_in(page, cluster.description["api_token"])
     row = page.locator("#refusals tr", has_text="window_passed")

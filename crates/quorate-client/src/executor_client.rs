@@ -103,6 +103,13 @@ impl ExecutorClient {
         Ok(self.connect().await?.explain_intent(request).await?.into_inner())
     }
 
+    /// Returns the address of the key that executors derive for `intent_id`, and sign with if its action names it.
+    pub async fn get_temporary_signer(&self, intent_id: &str) -> Result<quorate_types::Address, ApiError> {
+        let request = quorate_api::proto::GetTemporarySignerRequest { intent_id: intent_id.to_owned() };
+        let address = self.connect().await?.get_temporary_signer(request).await?.into_inner().address;
+        address.parse().map_err(|_| ErrorCode::Unreachable.with_message("the executor's answer is malformed"))
+    }
+
     pub async fn clear_alarms(&self) -> Result<ClearedAlarms, ApiError> {
         Ok(self.connect().await?.clear_alarms(ClearAlarmsRequest {}).await?.into_inner())
     }

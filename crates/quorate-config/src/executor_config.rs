@@ -17,6 +17,7 @@ use crate::files::{check_version, get_directory, parse_toml, read_text, write_to
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey};
 use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
+use crate::signers::KeyEntry;
 use crate::tokens::TokenSet;
 use crate::topology::Topology;
 
@@ -99,6 +100,10 @@ pub struct ExecutorConfig {
     pub limits: Limits,
     #[serde(rename = "fee_payer")]
     pub fee_payers: Vec<FeePayerEntry>,
+    #[serde(default, rename = "authority", skip_serializing_if = "Vec::is_empty")]
+    pub authorities: Vec<KeyEntry>,
+    /// Without it, intents have no temporary signer.
+    pub signer_secret: Option<KeyEntry>,
     /// All executors, this one included, by executor index.
     #[serde(rename = "executor")]
     pub executors: Vec<Member>,
@@ -134,6 +139,7 @@ impl ExecutorConfig {
         self.settings.validate()?;
         self.ledger.validate(&self.settings)?;
         validate_fee_payers(&self.fee_payers)?;
+        self.validate_signers()?;
         self.validate_members()
     }
 
@@ -161,7 +167,13 @@ impl ExecutorConfig {
         let requirement = format_args!("this process is {} of cluster {}", self.name, self.cluster_id);
         let is_same_executor = (newer.cluster_id, &newer.name) == (self.cluster_id, &self.name);
         check_value(is_same_executor, "cluster_id and name", (newer.cluster_id.to_string(), &newer.name), requirement)?;
-        let merged = Self { limits: newer.limits.clone(), fee_payers: newer.fee_payers.clone(), ..self.clone() };
+        let merged = Self {
+            limits: newer.limits.clone(),
+            fee_payers: newer.fee_payers.clone(),
+            authorities: newer.authorities.clone(),
+            signer_secret: newer.signer_secret.clone(),
+            ..self.clone()
+        };
         let [merged_value, newer_value] =
             [&merged, &newer].map(|config| serde_json::to_value(config).expect("a configuration is JSON"));
         let keys = newer_value.as_object().into_iter().flatten().filter(|(key, value)| merged_value[key] != **value);
@@ -184,16 +196,18 @@ impl ExecutorConfig {
         TokenSet::load(&self.get_tokens_path())
     }
 
-    /// Reads the fee payers' keys, and returns the builder for this executor's settings and limits.
+    /// Reads the signing keys, and returns the builder for this executor's settings and limits.
     pub fn create_transaction_builder(&self, registry: StrategyRegistry) -> Result<TransactionBuilder, ConfigError> {
         let load_key =
             |entry: &FeePayerEntry| Ok(FeePayer::from_seed(*entry.load_keypair(&self.base_directory)?.expose_secret()));
         let fee_payers = self.fee_payers.iter().map(load_key).collect::<Result<_, ConfigError>>()?;
         let schedule =
             self.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
+        let (authorities, signer_secret) = (self.load_authorities()?, self.load_signer_secret()?);
         let Settings { lifetime_slots, max_blockhash_age, .. } = self.settings;
         TransactionBuilder::new(fee_payers, lifetime_slots, max_blockhash_age, self.limits.clone(), registry)
             .and_then(|builder| builder.with_default_schedule(schedule.collect()))
+            .and_then(|builder| builder.with_signer_secret(signer_secret).with_authorities(authorities))
             .map_err(ConfigError::from_message)
     }
 

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
-use crate::keys::{KeyAlgorithm, Keypair, PublicKey};
+use crate::error::{ConfigError, check_range, check_unique, check_value};
+use crate::keys::{Keypair, PublicKey};
+use crate::signers::load_expected_keypair;
 
 const MAX_FEE_PAYER_COUNT: usize = 16;
 
@@ -30,12 +31,7 @@ impl FeePayerEntry {
 
     /// Reads `key_file`, and checks that it is the key of `address`.
     pub fn load_keypair(&self, base_directory: &Path) -> Result<Keypair, ConfigError> {
-        let path = base_directory.join(&self.key_file);
-        let keypair = Keypair::load(KeyAlgorithm::Ed25519, &path)?;
-        let actual = keypair.get_public_key();
-        check_value(actual == self.address, "fee_payer.address", self.address, format_args!("the file holds {actual}"))
-            .with_path(&path)?;
-        Ok(keypair)
+        load_expected_keypair("fee_payer", self.address, &base_directory.join(&self.key_file))
     }
 }
 

@@ -15,6 +15,7 @@ use crate::keys::{KeyAlgorithm, Keypair, PublicKey, generate_secret_bytes};
 use crate::layout::{CA_FILE, ClusterLayout};
 use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
+use crate::signers::KeyEntry;
 use crate::tokens::{Token, TokenGrant, TokenSet};
 use crate::topology::Topology;
 
@@ -42,10 +43,12 @@ pub struct ClusterPlan {
     pub tokens: Vec<TokenGrant>,
     /// The first is the default.
     pub fee_payers: Vec<Keypair>,
+    pub authorities: Vec<Keypair>,
+    pub signer_secret: Keypair,
 }
 
 impl ClusterPlan {
-    /// Returns a plan with default settings and limits, one new fee payer and no token.
+    /// Returns a plan with default settings and limits, one new fee payer, a new signer secret, and no token or authority.
     pub fn new(topology: Topology, executors: Vec<ExecutorPlan>) -> Self {
         let fee_payers = vec![Keypair::generate(KeyAlgorithm::Ed25519)];
         Self {
@@ -55,6 +58,8 @@ impl ClusterPlan {
             limits: Limits::default(),
             tokens: Vec::new(),
             fee_payers,
+            authorities: Vec::new(),
+            signer_secret: Keypair::generate(KeyAlgorithm::Ed25519),
         }
     }
 }
@@ -120,6 +125,10 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
         for (keypair, entry) in plan.fee_payers.iter().zip(&config.fee_payers) {
             keypair.save(&config.base_directory.join(&entry.key_file))?;
         }
+        let entries = config.authorities.iter().chain(&config.signer_secret);
+        for (keypair, entry) in plan.authorities.iter().chain([&plan.signer_secret]).zip(entries) {
+            keypair.save(&config.base_directory.join(&entry.key_file))?;
+        }
         token_set.save(&config.get_tokens_path())?;
         config.save(&layout.get_executor_config_path(&config.name))?;
     }
@@ -167,6 +176,8 @@ fn build_config(
         settings: plan.settings.clone(),
         limits: plan.limits.clone(),
         fee_payers: plan.fee_payers.iter().enumerate().map(build_fee_payer).collect(),
+        authorities: plan.authorities.iter().map(|key| KeyEntry::from_authority(key.get_public_key())).collect(),
+        signer_secret: Some(KeyEntry::from_signer_secret(plan.signer_secret.get_public_key())),
         executors: (0..names.len()).map(build_member).collect(),
         topology: plan.topology.clone(),
         base_directory: get_directory(&layout.get_executor_config_path(&name)).to_owned(),

@@ -46,8 +46,8 @@ impl ClusterLayout {
         self.root.join(AUTHORITY).join("ca-key.pem")
     }
 
-    pub fn get_retired_key_path(&self, address: PublicKey) -> PathBuf {
-        self.root.join(AUTHORITY).join(format!("retired-fee-payer-{address}.json"))
+    pub fn get_retired_key_path(&self, role: &str, address: PublicKey) -> PathBuf {
+        self.root.join(AUTHORITY).join(format!("retired-{role}-{address}.json"))
     }
 
     pub(crate) fn check_unused(&self) -> Result<(), ConfigError> {

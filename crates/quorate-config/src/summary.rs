@@ -26,7 +26,9 @@ impl ConfigurationSummary {
             let schedule = entry.default_from_slot.map(|slot| format!(", default from slot {slot}"));
             (entry.address, format!("fee payer{}", schedule.unwrap_or_default()))
         });
-        let mut keys: Vec<_> = fee_payers.collect();
+        let authorities = config.authorities.iter().map(|entry| (entry.address, "authority".to_owned()));
+        let signer_secret = config.signer_secret.iter().map(|entry| (entry.address, "signer secret".to_owned()));
+        let mut keys: Vec<_> = fee_payers.chain(authorities).chain(signer_secret).collect();
         keys.sort_by_key(|(address, role)| (address.0, role.clone()));
         let mut strategies: Vec<_> =
             registry.list_strategies().map(|(name, version)| format!("{name}/{version}")).collect();

@@ -58,6 +58,42 @@ fn the_default_fee_payer_rotates_and_the_old_key_is_kept() {
 }
 
 #[test]
+fn an_authority_is_added_and_retired_and_its_key_is_kept() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let (key, first) = (Keypair::generate(KeyAlgorithm::Ed25519), &initialized.configs[0]);
+    let fee_payer_key = first.fee_payers[0].load_keypair(&first.base_directory).unwrap();
+    assert_error(cluster.add_authority(&fee_payer_key), "occurs more than once");
+    cluster.add_authority(&key).unwrap();
+    assert_error(cluster.add_authority(&key), "already configured");
+    assert_error(cluster.add_fee_payer(&key), "occurs more than once");
+    let key_path = first.base_directory.join(&cluster.get_authorities()[0].key_file);
+    let kept_path = cluster.retire_authority(key.get_public_key()).unwrap();
+    assert_eq!(Keypair::load(KeyAlgorithm::Ed25519, &kept_path).unwrap().get_public_key(), key.get_public_key());
+    assert!(!key_path.exists() && cluster.get_configs().iter().all(|config| config.authorities.is_empty()));
+    assert_error(cluster.retire_authority(key.get_public_key()), "expected one of []");
+}
+
+#[test]
+fn a_cluster_without_a_signer_secret_gets_one_for_all_executors_once() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    for config in &initialized.configs {
+        let path = initialized.layout.get_executor_config_path(&config.name);
+        ExecutorConfig { signer_secret: None, ..config.clone() }.save(&path).unwrap();
+    }
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let derive_signer = |config: &ExecutorConfig| {
+        let builder = config.create_transaction_builder(StrategyRegistry::default()).unwrap();
+        builder.derive_temporary_signer(IntentKey::from_intent_id("a"))
+    };
+    assert_eq!(derive_signer(&cluster.get_configs()[0]), None);
+    cluster.create_signer_secret().unwrap();
+    let signers: Vec<_> = cluster.get_configs().iter().map(|config| derive_signer(config).unwrap()).collect();
+    assert_eq!(signers, [signers[0]; 5]);
+    assert_error(cluster.create_signer_secret(), "the cluster has a secret");
+}
+
+#[test]
 fn a_replaced_machine_gets_new_keys_and_no_formatted_directory() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
     fs::remove_dir_all(directory.path().join("data")).unwrap();

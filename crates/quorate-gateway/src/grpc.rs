@@ -9,8 +9,9 @@ use quorate_api::limits::{MAX_MESSAGE_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::executor_server::{Executor, ExecutorServer};
 use quorate_api::proto::{
     CallBatch, ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation,
-    FindOutcomesRequest, FoundOutcomes, GetIntentRequest, GetStatusRequest, IntentAnswer, OutcomePage,
-    SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
+    FindOutcomesRequest, FoundOutcomes, GetIntentRequest, GetStatusRequest, GetTemporarySignerRequest, IntentAnswer,
+    OutcomePage, SetStoppedRequest, SettleIntentRequest, StopState, StreamOutcomesRequest, SubmitIntentRequest,
+    TemporarySigner,
 };
 use quorate_api::{ApiError, ErrorCode, Intent};
 use quorate_config::Scope;
@@ -90,6 +91,14 @@ impl Executor for GrpcService {
     async fn settle_intent(&self, request: Request<SettleIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, SettleIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Submit)?;
         self.respond(self.service.call_by_id(&caller, IdOperation::Settle, &intent_id, wait_ms).await)
+    }
+
+    async fn get_temporary_signer(
+        &self,
+        request: Request<GetTemporarySignerRequest>,
+    ) -> Result<Response<TemporarySigner>, Status> {
+        let (_, GetTemporarySignerRequest { intent_id }) = self.authorize(request, Scope::Submit)?;
+        self.respond(self.service.get_temporary_signer(&intent_id))
     }
 
     async fn explain_intent(&self, request: Request<ExplainIntentRequest>) -> Result<Response<Explanation>, Status> {

@@ -55,6 +55,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
                 call_by_id(service, authentication, IdOperation::Settle, id, query).await
             }),
         )
+        .route("/v1/temporary-signers/{*intent_id}", get(get_temporary_signer))
         .route("/v1/explanations/{*intent_id}", get(explain_intent))
         .route("/v1/outcomes", get(list_outcomes))
         .route("/v1/outcomes/find", post(find_outcomes))
@@ -216,6 +217,16 @@ async fn call_by_id(
     let Path(intent_id) = intent_id?;
     let status = service.call_by_id(&caller, operation, &intent_id, parameters?.wait_ms).await?;
     Ok(create_answer(&service, &intent_id, &status))
+}
+
+async fn get_temporary_signer(
+    State(service): State<Arc<Service>>,
+    authentication: Extension<Authentication>,
+    intent_id: Result<Path<String>, PathRejection>,
+) -> Result<Json<serde_json::Value>, HttpError> {
+    authorize(authentication, Scope::Submit)?;
+    let Path(intent_id) = intent_id?;
+    Ok(Json(json!({"address": service.get_temporary_signer(&intent_id)?.address, "intent_id": intent_id})))
 }
 
 async fn explain_intent(

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use parking_lot::Mutex;
-use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState};
+use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, parse_intent_id};
 use quorate_protocol::{IntentKey, OutcomeStatus};
-use quorate_transaction::ActiveBuilder;
+use quorate_transaction::{ActiveBuilder, RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
 
 use crate::admission::{Admission, SlotClock, check_ready};
@@ -141,6 +141,17 @@ impl Service {
             time_ms: self.engine.get_time_ms(),
             ..status
         })
+    }
+
+    pub fn get_temporary_signer(&self, intent_id: &str) -> Result<TemporarySigner, ApiError> {
+        parse_intent_id(intent_id)?;
+        let address =
+            self.builder.load().derive_temporary_signer(IntentKey::from_intent_id(intent_id)).ok_or_else(|| {
+                let message =
+                    "this executor has no signer_secret; an operator must run `quorate authority create-signer-secret`";
+                ValidationError::new(RefusalReason::UnknownSigner, message)
+            })?;
+        Ok(TemporarySigner { address: address.to_string() })
     }
 
     pub async fn explain_intent(self: &Arc<Self>, caller: &Caller, intent_id: String) -> Result<Explanation, ApiError> {

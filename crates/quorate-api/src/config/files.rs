@@ -24,8 +24,16 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     read_open_file(File::open(path).with_path(path)?).with_path(path)
 }
 
-/// Like [`read_text`], but refuses a file that anyone except its owner can access.
+/// Like [`read_text`], but refuses a file that anyone except its owner can access. If `path` does not exist, it
+/// reads the systemd credential that has its file name, whose permissions are systemd's concern.
 pub fn read_secret_text(path: &Path) -> Result<String, ConfigError> {
+    if let (Some(directory), Some(file_name)) = (std::env::var_os("CREDENTIALS_DIRECTORY"), path.file_name())
+        && let credential_path = Path::new(&directory).join(file_name)
+        && !path.exists()
+        && credential_path.exists()
+    {
+        return read_text(&credential_path);
+    }
     let file = File::open(path).with_path(path)?;
     let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {

@@ -65,7 +65,7 @@ impl ClusterDirectory {
             check_value(current_slot > last_slot, "current slot", current_slot, requirement)?;
         }
         let configs = self.prepare_configs(|config| config.fee_payers.retain(|entry| entry.address != address))?;
-        let kept_path = self.layout.get_retired_key_path(address);
+        let kept_path = self.layout.get_retired_key_path("fee-payer", address);
         entry.load_keypair(&self.configs[0].base_directory)?.save(&kept_path)?;
         self.save_configs(configs)?;
         let paths = self.configs.iter().map(|config| config.base_directory.join(&entry.key_file));

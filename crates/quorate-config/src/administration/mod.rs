@@ -4,6 +4,7 @@
 
 mod fee_payers;
 mod replacement;
+mod signers;
 mod tokens;
 
 use std::fs::File;

@@ -240,3 +240,17 @@ fn call_matches_its_proto_definition() {
         );
     }
 }
+
+#[tokio::test]
+async fn temporary_signer_depends_on_the_id_and_not_on_the_transport() {
+    let fixture = Fixture::start();
+    let mut client = fixture.connect_grpc().await;
+    let mut get_address = async |intent_id: &str| {
+        let request = add_token(&fixture.token, proto::GetTemporarySignerRequest { intent_id: intent_id.into() });
+        client.get_temporary_signer(request).await.map(|response| response.into_inner().address).map_err(ApiError::from)
+    };
+    let address = get_address("a/b").await.unwrap();
+    assert_eq!(fixture.get("/v1/temporary-signers/a/b").await.1["address"], address);
+    assert_ne!(get_address("a/c").await.unwrap(), address);
+    assert_eq!(get_address("").await.unwrap_err().code, "invalid_intent_id");
+}

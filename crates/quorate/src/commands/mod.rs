@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod authority;
 mod clear_alarms;
 mod client_arguments;
 mod cluster_arguments;
@@ -12,6 +13,7 @@ mod replace;
 mod status;
 mod stop;
 mod submit;
+mod temporary_signer;
 #[cfg(feature = "testbed")]
 mod testbed;
 mod token;
@@ -32,6 +34,8 @@ pub enum Command {
     Status(client_arguments::ClientArguments),
     /// Shows one intent's requests, votes, timeline and outcome, from all reachable executors.
     Explain(explain::Arguments),
+    /// Prints the address of the key that executors derive for one intent id, and sign with if the action names it.
+    TemporarySigner(temporary_signer::Arguments),
     /// Exports outcomes as JSON lines or CSV. Exits with 4 if an id of --ids has no outcome.
     Outcomes(outcomes::Arguments),
     /// Applies the emergency stop on all executors. Exits with 3 if only a majority confirmed.
@@ -46,6 +50,8 @@ pub enum Command {
     Token(token::Arguments),
     /// Adds, promotes, retires and lists fee payers.
     FeePayer(fee_payer::Arguments),
+    /// Adds, retires and lists the keys that sign beside the fee payer.
+    Authority(authority::Arguments),
     /// Moves an executor to another machine, with new keys.
     Replace(replace::Arguments),
     /// Runs one executor.
@@ -67,6 +73,8 @@ impl Command {
             Self::Init(arguments) => init::run(arguments),
             Self::Token(arguments) => token::run(arguments),
             Self::FeePayer(arguments) => fee_payer::run(arguments),
+            Self::Authority(arguments) => authority::run(arguments),
+            Self::TemporarySigner(arguments) => temporary_signer::run(arguments),
             Self::Replace(arguments) => replace::run(arguments),
             Self::Executor(arguments) => executor::run(arguments, strategies),
         }

@@ -100,6 +100,18 @@ class GetIntentRequest(_message.Message):
     wait_ms: int
     def __init__(self, intent_id: _Optional[str] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
+class GetTemporarySignerRequest(_message.Message):
+    __slots__ = ("intent_id",)
+    INTENT_ID_FIELD_NUMBER: _ClassVar[int]
+    intent_id: str
+    def __init__(self, intent_id: _Optional[str] = ...) -> None: ...
+
+class TemporarySigner(_message.Message):
+    __slots__ = ("address",)
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    address: str
+    def __init__(self, address: _Optional[str] = ...) -> None: ...
+
 class ExplainIntentRequest(_message.Message):
     __slots__ = ("intent_id",)
     INTENT_ID_FIELD_NUMBER: _ClassVar[int]

@@ -1,0 +1,56 @@
+//! `quorate authority`: manages the keys that sign beside the fee payer.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quorate_config::{KeyAlgorithm, Keypair, PublicKey};
+
+use super::cluster_arguments::ClusterArguments;
+
+const NEXT_STEP: &str = "Copy executors/NAME to each machine; its executor reloads the keys within a second.";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(subcommand)]
+    operation: Operation,
+}
+
+#[derive(clap::Subcommand)]
+enum Operation {
+    /// Add a key that signs the instructions that name it as a signer, and pays no fee.
+    Add {
+        /// A key file of the Solana CLI to import instead of generating a key.
+        #[arg(long, value_name = "FILE")]
+        key_file: Option<PathBuf>,
+    },
+    /// Remove a key that bots no longer use.
+    Retire { address: PublicKey },
+    /// Print each address.
+    List,
+    /// Create the secret of temporary signers in a cluster that has none.
+    CreateSignerSecret,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let mut cluster = arguments.cluster.open_directory()?;
+    match arguments.operation {
+        Operation::Add { key_file } => {
+            let imported = key_file.map(|path| Keypair::load(KeyAlgorithm::Ed25519, &path)).transpose()?;
+            let keypair = imported.unwrap_or_else(|| Keypair::generate(KeyAlgorithm::Ed25519));
+            cluster.add_authority(&keypair)?;
+            println!("Added authority {}\n{NEXT_STEP}", keypair.get_public_key());
+        }
+        Operation::Retire { address } => {
+            let path = cluster.retire_authority(address)?;
+            println!("Retired {address}; its key is kept in {}.\n{NEXT_STEP}", path.display());
+        }
+        Operation::List => cluster.get_authorities().iter().for_each(|entry| println!("{}", entry.address)),
+        Operation::CreateSignerSecret => {
+            cluster.create_signer_secret()?;
+            println!("Created the secret of temporary signers.\n{NEXT_STEP}");
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
