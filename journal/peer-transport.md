@@ -1,4 +1,4 @@
-# Peer transport: datagrams with duplicates, not TCP
+# Peer transport: datagrams with their own congestion control, not TCP or QUIC
 
 ## Problem
 
@@ -8,7 +8,7 @@ a loss every 33 ms: more often than one can be repaired.
 
 ## TCP with TLS against datagrams
 
-Both are in `quorate-transport`; the streams carry catch-up. `examples/tcp_vs_datagrams` sends Poisson arrivals of 3,000
+Both are in `quorate-transport`; the streams carry catch-up. `examples/tcp_vs_datagrams` (in commit fdfd5ff) sends Poisson arrivals of 3,000
 messages/s of 500 bytes for 4 s of warm-up and 10 measured seconds, with independent loss in both directions and an MTU
 of 1,500. The kernel had no netem, so a tun relay in a private network namespace delays and drops real IP packets, and
 TCP is the kernel's own, with `TCP_NODELAY` and default buffers.
@@ -56,12 +56,15 @@ delivered 1 s after the last send; *bytes* are IP bytes in both directions per d
 - BBR had a p99 of 219 ms in one of three runs *without* loss. Its periodic round-trip probe, which shrinks the window, is
   the likely cause; that was not confirmed.
 - Datagrams do not save CPU. A single send costs 4.8 to 5.5 µs against 3.5 to 4.0 µs for TLS, and the two are equal at four
-  messages per flush (`docs/transport.md` has the table). They do save 25 to 45 bytes per message, because there are no
+  messages per flush (see [Batching](#batching)). They do save 25 to 45 bytes per message, because there are no
   acknowledgements and the headers are shorter.
 
 The ledger's submission port was not measured here.
 
 ## Redundancy
+
+This section describes commit fdfd5ff. [Congestion control](#congestion-control) has replaced its rules for suspending
+duplicates.
 
 | option | delivered loss at 1% | bytes on a lossy link | bytes on a clean link |
 | --- | --- | --- | --- |
@@ -90,8 +93,7 @@ Weaknesses: only independent loss was measured, and both copies leave within mic
 
 ## Secure channel
 
-QUIC datagrams were not built. They are subject to QUIC's congestion control and elicit acknowledgements, which are the
-two costs measured above. Noise KK needs one round trip, and the header is 21 bytes. `snow` runs the handshake;
+Noise KK needs one round trip, and the header and tag take 23 bytes. `snow` runs the handshake;
 `aws-lc-rs` seals the datagrams, which takes 0.43–0.44 µs for 1,350 bytes against 1.49–1.53 µs in `snow`'s own transport mode.
 A test has `snow` decrypt one, so they remain Noise transport messages.
 
@@ -104,3 +106,68 @@ sides of a silent link initiate, so each reads the other's descriptor.
 GSO needs segments of one length, and payloads vary. Cutting a flush into equal datagrams wastes nothing, but then one loss
 takes two payloads. Instead, datagrams are padded by at most a fifth, and the last of a batch not at all. The send cost per
 message falls from 4.8–5.5 µs alone to 1.6–1.9 µs in fours and 0.6–0.7 µs in 32s.
+
+| messages of 1,100 to 1,349 bytes per flush | datagrams: send, receive | with duplicates | TLS |
+| --- | --- | --- | --- |
+| 1 | 4.8–5.5, 1.1–1.4 µs | 9.1–10.7, 1.9–2.3 µs | 3.5–4.0, 1.2–1.5 µs |
+| 4 | 1.6–1.9, 0.6–0.7 µs | 2.8–3.2, 0.8–1.0 µs | 1.6–1.9, 0.7–0.9 µs |
+| 32 | 0.6–0.7, 0.4–0.5 µs | 0.8–1.0, 0.5–0.6 µs | 0.4–0.5, 0.4 µs |
+
+These are from `examples/transport_cpu` of commit fdfd5ff, on loopback, kernel included, without thread wake-ups.
+
+## Congestion control
+
+At fdfd5ff a link answered loss by sending twice, whatever its capacity, and catch-up ran at TCP's rate beside the votes.
+On separate machines, 10 s of overload left executors receiving 540 to 730 Mbit/s instead of 100 for the rest of a run.
+
+The traffic is unlike a bulk transfer's. It is nearly always far below the link's capacity, it rises 300-fold within a
+millisecond, and a delayed vote is lost money. A controller that earns its rate, as TCP's do, is wrong for it. The link
+therefore has no limit until there is evidence of a bottleneck, and the two possible errors get different thresholds. A
+wrong limit on repair traffic costs little, so 15 ms of queue suffice. A wrong limit on live traffic loses intents, so it
+needs 50 ms for 250 ms.
+
+### Against QUIC datagrams
+
+`examples/quic_vs_links` (commit 8181e84) runs `quinn-proto` 0.11 and the link on one simulated path in virtual time: 80 ms
+round trip, a drop-tail queue of 100 ms, 3,000 messages/s of 1,000 bytes, 10 measured seconds, three seeds. Both have a send
+queue of 100 ms at the mean rate. The cells give the share that is lost or more than 30 ms late.
+
+| path and load | link | QUIC, CUBIC | QUIC, BBR | QUIC, no limit |
+| --- | --- | --- | --- | --- |
+| clean | 0 | 0 | 0 | 0 |
+| 0.1% loss | 0–0.013% | 100% (83–85% lost) | 0.10–0.12% | 0.09–0.13% |
+| 1% loss | 0.003–0.020% | 100% (93–95% lost) | 1.0% | 1.0% |
+| bursts of 4 times the mean | 0 | 0 | 0 | 0 |
+| 100/s, then 9,000/s | 0 | 17–20% | 0 | 0 |
+| 1 s after a cap of a fifth of the load | 0 | 69–71% | 0 | 0 |
+| a cap of 1.3 times the load, 2% loss | 4.1–4.2% (1.6–1.7% lost) | 100% | 2.0–2.2% | 1.9–2.0% |
+| a cap of half the load: mean delay, bytes sent per message | 124 ms, 530 | 175 ms, 550 | 100–173 ms, 1,090–1,130 | 100 ms, 1,130 |
+| clean: bytes and CPU per message, both ends, no kernel | 1,057, 1.1–1.4 µs | 1,089, 4.1–4.2 µs | 1,089, 3.5–5.5 µs | 1,089, 4.0–4.5 µs |
+
+- CUBIC is unusable here, as on TCP. The guess that BBR would delay bursts was wrong: it did as well as no limit. It also
+  *behaved* like no limit, and kept sending twice the capacity into the cap, where heartbeats and other links would share the loss.
+- For QUIC: a maintained library, and better figures in one row. On a lossy link with little spare capacity, our duplicates
+  probe for room, which adds 5 ms on average to repair a fifth of the loss.
+- For the link: a third of the CPU, 32 fewer bytes, and duplicates that take 1% loss to 0.01%. QUIC datagrams have one
+  queue without priorities or expiry and no one-way delay, so the queues, the duplicates and the controller would still be ours.
+
+### What each rule does
+
+The unit tests' path has 80 ms and 3 live datagrams per ms.
+
+| case | result |
+| --- | --- |
+| 9 repair datagrams per ms into a capacity of 4 | No live datagram is lost; they wait 6 ms on average and 35 ms at most. |
+| Three links with round trips of 80 to 230 ms share an uplink, one with that repair load | The live traffic of each waits 8 ms on average. |
+| Live traffic alone is 1.1 to 6 times the capacity; buffers of 100 to 2,000 ms | Live and repair traffic use 96 to 99% of the capacity. Heartbeats wait 23 to 26 ms, and 47 ms on a 230 ms path. Four times the load passes without delay 1 s after the cap ends. |
+| A policer at 1.2 times the load | No live loss, against 3.4% without the test for correlated loss. |
+| 35% random loss | 12.3% lost, which is 35% squared. The old rule took 33% for congestion and stopped duplicates. |
+| A stall of 200 ms, a route 20 to 190 ms longer, or 25 ms of jitter, under bursts of 12 times the load | No packet waits at the sender. |
+| Catch-up on 50, 200 and 1,000 Mbit/s | It takes 62 to 69% of the spare capacity; live traffic waits 1 to 2 ms on average and 35 ms at most. With a first ramp of 500 ms instead of 750, the maximum was 45 ms. |
+
+Rejected on paper: a controller that holds the queue at a target never sees it empty, so its baseline drifts; a minimum
+over a fixed period takes a longer route for a queue during that whole period.
+
+Weaknesses: the constants were set by calculation and checked on these paths only. Cross traffic that holds a constant queue
+counts as distance after 0.6 s. Under a lasting overload the delivered live packets are about 125 ms late, so the link
+alone does not keep intents inside their window; admission has to lower the load.
