@@ -1,8 +1,23 @@
 # Runs on separate machines
 
-[docs/separate-machines.md](../docs/separate-machines.md) has the method and the current figures. The emulator's links
-have no bandwidth limit by default. These carry about 1.1 Gbit/s per machine, which showed three bugs in
-runs 1 to 36. [Runs 37 to 98](#the-last-send-time-the-budget-and-the-cold-start) address what those left open.
+[docs/benchmarking.md](../docs/benchmarking.md#separate-machines) has the commands. The emulator's links have no bandwidth
+limit by default. These carry 1 to 2 Gbit/s per machine, which showed three bugs in runs 1 to 36.
+[Runs 37 to 98](#the-last-send-time-the-budget-and-the-cold-start) address what those left open.
+
+## Method and hardware
+
+Five executors, the simulated ledger and one load generator per region each have a virtual machine.
+
+| | |
+| --- | --- |
+| machines | 8 AMD EPYC vCPUs and 32 GiB each (generators: 4 or 8 vCPUs), Linux 7.3, shared hosts. Speeds differ between machines by up to a factor of 2. Steal was usually under 1 core, and up to 3 for a second. |
+| network | A single-threaded user-space tunnel, which takes about one of an executor's cores and saturates at 1.5 to 2 Gbit/s on the ledger. It is slower than a real network, and stalls at times. In runs 1 to 98 the MTU is 60,000 unless stated; later it is 1,500. |
+| round trips | 80, 150 and 230 ms between regions, added by the network. 2 to 3 ms inside a region and to the ledger, against the topology's 0.5 and 2 ms. |
+| installation | The deployment guide's files and `sysctl.conf`, with TLS. The machines have no systemd, so the units were not tested, and files were copied without `rsync`. |
+| load | `quorate load` and `quorate check --exclusive`, on a new cluster for each run. |
+| clocks | Set before each run: by chrony in runs 1 to 98, later from the fastest of 150 round trips to the ledger's machine. The checker's uncertainty was 0.9 to 2.5 ms. |
+
+Latencies are p99 in ms for us-east / eu-central / ap-northeast, whose floors are 41 / 41 / 76.
 
 ## Bugs
 
@@ -193,3 +208,8 @@ differ from main by a rebase. No run had a violation other than `late_send`.
 | 98 | c423a78 | 70,000; P; MTU 1,500; 1% loss | 1,401,099 | 0 | 110 / 85 / 127 | 1.51 | 12 |
 
 Run 53 (80,000/s, `mtu_bytes = 9000`) and the first attempts at 46 and 47 gave no report, through races in the test scripts.
+
+Runs 70 to 98 gave these figures for commit c423a78. The highest rate without a miss in most runs was 70,000/s with 8 cores
+(busiest executor 4.0 cores, ledger 2.0), 40,000/s with 4, 25,000/s with 2 and 10,000/s with 1. An executor was ready 4.3 s after a
+power loss, and 9.8 s after a replacement with 2.8 million outcomes to copy. In run 73, 56 of the 100 listed late copies landed,
+at most 26 ms late.
