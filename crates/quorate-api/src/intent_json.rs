@@ -147,6 +147,32 @@ pub fn parse_action_json(bytes: &[u8]) -> Result<Action, ApiError> {
     parse_json::<ActionJson>(bytes)?.into_action()
 }
 
+/// Parses one instruction as an aggregator's API returns it: `programId`, `accounts` with `pubkey`, `isSigner` and
+/// `isWritable`, and `data` in base64.
+pub fn parse_instruction_json(bytes: &[u8]) -> Result<Instruction, ApiError> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields, rename_all = "camelCase")]
+    struct AggregatorInstruction {
+        program_id: Base58,
+        accounts: Vec<Object<AggregatorAccount>>,
+        data: Base64,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields, rename_all = "camelCase")]
+    struct AggregatorAccount {
+        pubkey: Base58,
+        is_signer: bool,
+        is_writable: bool,
+    }
+
+    let AggregatorInstruction { program_id, accounts, data } = parse_json(bytes)?;
+    let accounts = accounts.into_iter().map(|Object(AggregatorAccount { pubkey, is_signer, is_writable })| {
+        AccountMeta { pubkey: pubkey.0, is_signer, is_writable }
+    });
+    Ok(Instruction { program_id: program_id.0, accounts: accounts.collect(), data: data.0 })
+}
+
 impl ActionJson {
     fn into_action(mut self) -> Result<Action, ApiError> {
         let kind = self.kind.as_str();

@@ -191,3 +191,15 @@ fn json_errors_name_the_field_and_the_value() {
         assert!(error.http_status == 400 && error.message.contains(expected), "body={body}, error={error}");
     }
 }
+
+#[test]
+fn aggregator_instruction_parses_and_an_unknown_key_is_named() {
+    let address = Address::new_from_array([7; 32]);
+    let account = format!(r#"{{"pubkey": "{address}", "isSigner": false, "isWritable": true}}"#);
+    let text = format!(r#"{{"programId": "{address}", "accounts": [{account}], "data": "AQI="}}"#);
+    let expected =
+        Instruction { program_id: address, accounts: vec![AccountMeta::new(address, false)], data: vec![1, 2] };
+    assert_eq!(quorate_api::parse_instruction_json(text.as_bytes()), Ok(expected));
+    let error = quorate_api::parse_instruction_json(text.replace("isSigner", "is_signer").as_bytes()).unwrap_err();
+    assert!(error.message.starts_with("accounts[0].is_signer: unknown field"), "{error}");
+}

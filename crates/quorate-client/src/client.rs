@@ -4,22 +4,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use prost::Message;
-use quorate_api::limits::MAX_WAIT_MS;
-use quorate_api::{ApiError, Intent, Operation, check_intent_size, parse_intent_id};
+use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS};
+use quorate_api::{ApiError, Intent, Operation, check_intent_size, parse_intent_id, proto};
 use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use crate::driver::Driver;
+use crate::driver::{Completion, Driver};
 use crate::executor_client::ExecutorClient;
 use crate::options::ClientOptions;
 use crate::results::{ClientError, FinalAnswer, Statistics};
-use crate::router::{Completion, NewCall};
+use crate::router::NewCall;
 
 /// Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 const CONNECT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// A read fails if its reply takes this much longer than its wait.
 const READ_MARGIN: Duration = Duration::from_secs(2);
+/// The longest encoding of `triggered_at_ms`.
+const MAX_TIME_FIELD_BYTES: usize = 11;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FireOptions {
@@ -32,7 +34,9 @@ pub struct FireOptions {
 /// The values that every copy of a fired intent carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fired {
+    /// If the intent names no slot, an executor replaces this one when it is stale.
     pub pinned_slot: Slot,
+    /// On the cluster's clock.
     pub triggered_at_ms: u64,
     /// The endpoint of the first copy. `None` while no executor is ready: the intent waits for one.
     pub endpoint_index: Option<usize>,
@@ -65,9 +69,9 @@ impl Client {
         let deadline = Instant::now() + options.timeout;
         loop {
             let now = Instant::now();
-            let (is_ready, is_settled, error) = driver.update_router(|router, _| {
+            let (is_ready, is_settled, error) = driver.update_router(|router, now_us| {
                 let error = router.explain_unavailability(ExecutorSet::from_count(endpoint_count));
-                (router.has_ready_endpoint(now), router.has_tried_all_endpoints() || now >= grace_ends_at, error)
+                (router.has_ready_endpoint(now_us), router.has_tried_all_endpoints() || now >= grace_ends_at, error)
             });
             if is_ready && is_settled {
                 return Ok(Self { driver, timeout: options.timeout, _tasks: Arc::new(tasks) });
@@ -113,6 +117,13 @@ impl Client {
         Ok(self.start_intent(intent, options, None)?)
     }
 
+    /// Returns the final answer for an id without starting it. An id that no executor has started is refused for good,
+    /// with the reason `not_started`. A bot calls this after a crash, or after [`ClientError::InDoubt`].
+    pub fn settle(&self, intent_id: &str) -> impl Future<Output = Result<FinalAnswer, ClientError>> + use<> {
+        let call = NewCall::new(Operation::SettleIntentId(intent_id.to_owned()), 0, convert_to_us(self.timeout));
+        self.clone().wait_for_result(self.start_id_call(intent_id, call))
+    }
+
     /// Reads an intent from the nearest executor, which waits at most `wait` for a final answer. An id of which a
     /// quorum has no record gives the error `unknown_intent`.
     pub fn get_intent(
@@ -141,41 +152,49 @@ impl Client {
         completion: Option<Completion>,
     ) -> Result<Fired, ApiError> {
         let bound_slot = parse_intent_id(&intent.intent_id)?;
-        let pinned_slot = intent.pinned_slot.or(bound_slot).unwrap_or_else(|| self.get_pin_slot());
-        let triggered_at_ms = intent.triggered_at_ms.unwrap_or_else(get_unix_time_ms);
+        let named_slot = intent.pinned_slot.or(bound_slot);
+        let pinned_slot = named_slot.unwrap_or_else(|| self.get_pin_slot());
         let mut message = intent.to_proto();
-        (message.pinned_slot, message.triggered_at_ms) = (Some(pinned_slot), Some(triggered_at_ms));
-        let bytes = message.encode_to_vec();
-        check_intent_size(bytes.len())?;
-        let call = NewCall {
-            operation: Operation::Submit(bytes.into()),
-            is_paced: bound_slot.is_none(),
-            wait_ms: None,
-            timeout: self.timeout,
-            window: Duration::from_millis(intent.window_ms.into()),
-            endpoint_index: options.first_endpoint,
-            context: self.driver.observer.is_some().then_some(options.context),
-            completion,
-        };
-        let endpoint_index = self.driver.update_router(|router, now| router.start_call(call, now))?;
-        Ok(Fired { pinned_slot, triggered_at_ms, endpoint_index })
+        message.triggered_at_ms = None;
+        let mut bytes = Vec::with_capacity(message.encoded_len() + MAX_TIME_FIELD_BYTES);
+        message.encode_raw(&mut bytes);
+        check_intent_size(bytes.len() + MAX_TIME_FIELD_BYTES)?;
+        self.driver.update_router(|router, now_us| {
+            let unix_time_us = convert_to_us(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
+            let local_time_ms = intent.triggered_at_ms.unwrap_or(unix_time_us / 1_000);
+            let age_us = unix_time_us.saturating_sub(local_time_ms.saturating_mul(1_000));
+            let triggered_at_ms =
+                local_time_ms.saturating_add_signed(router.get_clock_correction_ms(unix_time_us, now_us));
+            // Protobuf reads concatenated messages as one.
+            proto::Intent { triggered_at_ms: Some(triggered_at_ms), ..Default::default() }.encode_raw(&mut bytes);
+            let deadline_us = now_us + (u64::from(intent.window_ms) * 1_000).saturating_sub(age_us);
+            let call = NewCall {
+                default_pin_slot: named_slot.is_none().then_some(pinned_slot),
+                pinned_slot: Some(pinned_slot).filter(|&slot| bound_slot.is_none_or(|bound_slot| bound_slot == slot)),
+                is_slot_bound: bound_slot.is_some(),
+                endpoint_index: options.first_endpoint,
+                context: self.driver.observer.is_some().then_some(options.context),
+                completion,
+                ..NewCall::new(Operation::Submit(bytes.into()), deadline_us, convert_to_us(self.timeout))
+            };
+            Ok(Fired { pinned_slot, triggered_at_ms, endpoint_index: router.start_call(call, now_us)? })
+        })
     }
 
     fn start_read(&self, endpoint_index: Option<usize>, intent_id: &str, wait: Duration) -> Result<Receiver, ApiError> {
-        parse_intent_id(intent_id)?;
         let wait = wait.min(Duration::from_millis(MAX_WAIT_MS.into()));
+        let call = NewCall::new(Operation::GetIntentId(intent_id.to_owned()), 0, convert_to_us(wait + READ_MARGIN));
+        self.start_id_call(intent_id, NewCall { wait_ms: Some(wait.as_millis() as u32), endpoint_index, ..call })
+    }
+
+    /// The call is hedged like an intent with the default window.
+    fn start_id_call(&self, intent_id: &str, call: NewCall<Completion>) -> Result<Receiver, ApiError> {
+        let is_slot_bound = parse_intent_id(intent_id)?.is_some();
         let (completion, receiver) = oneshot::channel();
-        let call = NewCall {
-            operation: Operation::GetIntentId(intent_id.to_owned()),
-            is_paced: false,
-            wait_ms: Some(wait.as_millis() as u32),
-            timeout: wait + READ_MARGIN,
-            window: wait + READ_MARGIN,
-            endpoint_index,
-            context: None,
-            completion: Some(completion),
-        };
-        self.driver.update_router(|router, now| router.start_call(call, now))?;
+        self.driver.update_router(|router, now_us| {
+            let deadline_us = now_us + u64::from(DEFAULT_WINDOW_MS) * 1_000;
+            router.start_call(NewCall { is_slot_bound, deadline_us, completion: Some(completion), ..call }, now_us)
+        })?;
         Ok(receiver)
     }
 
@@ -187,6 +206,6 @@ impl Client {
 
 type Receiver = oneshot::Receiver<Result<FinalAnswer, ClientError>>;
 
-fn get_unix_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+fn convert_to_us(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
 }

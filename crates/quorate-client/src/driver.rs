@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 use quorate_api::proto::CallBatch;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::Slot;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
-use crate::executor_client::{ExecutorClient, wait_before_reconnect};
+use crate::executor_client::{ExecutorClient, ReconnectBackoff};
 use crate::options::ClientOptions;
-use crate::results::Observer;
-use crate::router::{Notification, Router};
+use crate::results::{ClientError, FinalAnswer, Observer};
+use crate::router::{Event, Router, RouterSettings};
+
+pub(crate) type Completion = oneshot::Sender<Result<FinalAnswer, ClientError>>;
 
 #[derive(Default)]
 struct Sender {
@@ -36,8 +38,16 @@ impl Drop for StreamGuard<'_> {
     }
 }
 
+struct State {
+    router: Router<Completion>,
+    /// When the timer task wakes up. The router's timeout may have moved to a later time.
+    timer_at_us: u64,
+}
+
 pub(crate) struct Driver {
-    router: Mutex<Router>,
+    state: Mutex<State>,
+    /// The origin of the router's clock.
+    started_at: Instant,
     senders: Vec<Sender>,
     timer_changed: Notify,
     /// A copy of the router's, for reading without its lock.
@@ -50,10 +60,15 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn new(options: &ClientOptions) -> Self {
-        // Many clients that each fire rarely must not all start with the same executor.
-        let first_endpoint = rand::random_range(0..options.endpoints.len());
+        let settings = RouterSettings {
+            regions: options.endpoints.iter().map(|endpoint| endpoint.region.clone()).collect(),
+            home_region: options.region.clone(),
+            max_in_flight_count: options.max_in_flight_count,
+            seed: rand::random(),
+        };
         Self {
-            router: Mutex::new(Router::new(options, first_endpoint, Instant::now())),
+            state: Mutex::new(State { router: Router::new(&settings), timer_at_us: u64::MAX }),
+            started_at: Instant::now(),
             senders: options.endpoints.iter().map(|_| Sender::default()).collect(),
             timer_changed: Notify::new(),
             pin_slot: AtomicU64::new(0),
@@ -67,27 +82,34 @@ impl Driver {
         self.pin_slot.load(Relaxed)
     }
 
+    fn get_time_us(&self) -> u64 {
+        self.started_at.elapsed().as_micros() as u64
+    }
+
     /// Runs `operation` under the router's lock, and applies its effects outside the lock.
-    pub fn update_router<T>(&self, operation: impl FnOnce(&mut Router, Instant) -> T) -> T {
-        let mut router = self.router.lock();
-        let result = operation(&mut router, Instant::now());
-        self.pin_slot.store(router.pin_slot.unwrap_or(0), Relaxed);
-        let effects = std::mem::take(&mut router.effects);
-        drop(router);
-        effects.endpoints_with_output.iter().for_each(|index| self.senders[index].waker.wake());
-        if effects.is_timer_earlier {
+    pub fn update_router<T>(&self, operation: impl FnOnce(&mut Router<Completion>, u64) -> T) -> T {
+        let mut guard = self.state.lock();
+        let State { router, timer_at_us } = &mut *guard;
+        let result = operation(router, self.get_time_us());
+        self.pin_slot.store(router.get_pin_slot(), Relaxed);
+        let (endpoints, events) = (router.take_endpoints_with_output(), std::mem::take(&mut router.events));
+        let earlier_time_us = router.poll_timeout().filter(|time_us| time_us < timer_at_us);
+        *timer_at_us = earlier_time_us.unwrap_or(*timer_at_us);
+        drop(guard);
+        endpoints.iter().for_each(|index| self.senders[index].waker.wake());
+        if earlier_time_us.is_some() {
             self.timer_changed.notify_one();
         }
-        effects.notifications.into_iter().for_each(|notification| self.deliver_notification(notification));
+        events.into_iter().for_each(|event| self.deliver_event(event));
         result
     }
 
-    fn deliver_notification(&self, notification: Notification) {
-        match notification {
-            Notification::Reply { context, endpoint_index, reply } => {
+    fn deliver_event(&self, event: Event<Completion>) {
+        match event {
+            Event::Reply { context, endpoint_index, reply } => {
                 self.observer.iter().for_each(|observer| observer.on_reply(context, endpoint_index, &reply));
             }
-            Notification::Finish { context, completion, result } => {
+            Event::Finish { context, completion, result } => {
                 if let (Some(observer), Some(context)) = (&self.observer, context) {
                     observer.on_finish(context, &result);
                 }
@@ -102,7 +124,12 @@ impl Driver {
     /// The timer serves hedges, resends and pings. No first copy waits for it.
     pub async fn run_timer(self: Arc<Self>) {
         loop {
-            let Some(due_at) = self.router.lock().get_timer() else {
+            let timer_at_us = {
+                let mut state = self.state.lock();
+                state.timer_at_us = state.router.poll_timeout().unwrap_or(u64::MAX);
+                state.timer_at_us
+            };
+            let Some(due_at) = self.started_at.checked_add(Duration::from_micros(timer_at_us)) else {
                 self.timer_changed.notified().await;
                 continue;
             };
@@ -116,15 +143,13 @@ impl Driver {
 
     /// Keeps one stream to an endpoint open.
     pub async fn run_endpoint(self: Arc<Self>, index: usize, executor: ExecutorClient) {
+        let mut backoff = ReconnectBackoff::default();
         loop {
-            let Err(error) = self.run_stream(index, &executor).await;
-            let is_transient = error.is_transient();
-            self.update_router(|router, now| router.handle_disconnected(index, error, now));
+            let Err(error) = self.run_stream(index, &executor, &mut backoff).await;
+            let delay = backoff.get_next_delay(&error);
+            self.update_router(|router, now_us| router.handle_disconnected(index, error, now_us));
             self.connections_changed.send_replace(());
-            wait_before_reconnect().await;
-            if !is_transient {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
+            tokio::time::sleep(delay).await;
         }
     }
 
@@ -132,21 +157,22 @@ impl Driver {
         self: &Arc<Self>,
         index: usize,
         executor: &ExecutorClient,
+        backoff: &mut ReconnectBackoff,
     ) -> Result<std::convert::Infallible, ApiError> {
         let mut grpc_client = executor.connect().await?;
         let _guard = StreamGuard(&self.senders[index]);
-        let opened_at = Instant::now();
+        let opened_at_us = self.get_time_us();
         let mut replies = grpc_client.stream_intents(self.clone().create_call_stream(index)).await?.into_inner();
         let report_end = || ErrorCode::Unreachable.with_message("the executor ended the stream");
         let first_batch = replies.message().await?.ok_or_else(report_end)?;
-        self.executor_names.get_or_init(|| first_batch.hello.unwrap_or_default().executor_names);
-        let state = first_batch.state.unwrap_or_default();
-        self.update_router(|router, now| router.handle_connected(index, state, now - opened_at, now));
+        self.executor_names.get_or_init(|| first_batch.hello.clone().unwrap_or_default().executor_names);
+        self.update_router(|router, now_us| router.handle_connected(index, &first_batch, opened_at_us, now_us));
+        *backoff = ReconnectBackoff::default();
         self.connections_changed.send_replace(());
         loop {
             let batch = replies.message().await?.ok_or_else(report_end)?;
             let has_state = batch.state.is_some();
-            self.update_router(|router, now| router.handle_replies(index, batch, now));
+            self.update_router(|router, now_us| router.handle_replies(index, batch, now_us));
             if has_state {
                 self.connections_changed.send_replace(());
             }
@@ -157,13 +183,13 @@ impl Driver {
     fn create_call_stream(self: Arc<Self>, index: usize) -> impl Stream<Item = CallBatch> {
         let generation = self.senders[index].generation.load(Relaxed);
         futures::stream::poll_fn(move |context| {
-            self.update_router(|router, now| {
+            self.update_router(|router, now_us| {
                 let sender = &self.senders[index];
                 if sender.generation.load(Relaxed) != generation {
                     return Poll::Ready(None);
                 }
                 sender.waker.register(context.waker());
-                let calls = router.take_calls(index, now);
+                let calls = router.take_calls(index, now_us);
                 if calls.is_empty() { Poll::Pending } else { Poll::Ready(Some(CallBatch { calls })) }
             })
         })

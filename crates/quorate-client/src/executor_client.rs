@@ -21,8 +21,10 @@ use crate::options::ClientOptions;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is silent for this long gets an HTTP/2 ping, and ends if that has no reply for as long again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(2_500);
-/// A reconnect waits a random time in this range, so that all bots do not arrive at once.
-const RECONNECT_DELAY_MS: std::ops::Range<u64> = 50..100;
+const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// After an error that only an operator can correct, such as a revoked token.
+const PERMANENT_ERROR_DELAY: Duration = Duration::from_secs(5);
 
 type GrpcClient = executor_client::ExecutorClient<InterceptedService<Channel, BearerToken>>;
 
@@ -143,8 +145,18 @@ impl ExecutorClient {
     }
 }
 
-pub(crate) async fn wait_before_reconnect() {
-    tokio::time::sleep(Duration::from_millis(rand::random_range(RECONNECT_DELAY_MS))).await;
+#[derive(Default)]
+pub(crate) struct ReconnectBackoff {
+    delay: Duration,
+}
+
+impl ReconnectBackoff {
+    /// Doubles the delay. The result is random, so that all bots do not arrive at once.
+    pub fn get_next_delay(&mut self, error: &ApiError) -> Duration {
+        self.delay = (self.delay * 2).clamp(FIRST_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+        let delay = if error.is_transient() { self.delay } else { PERMANENT_ERROR_DELAY };
+        rand::random_range(delay / 2..delay)
+    }
 }
 
 /// One executor's outcomes in the order of its store, without gaps or repeats across reconnects.
@@ -157,6 +169,7 @@ pub struct OutcomeSubscription {
 impl OutcomeSubscription {
     /// Waits for the next page, which may be empty. It reconnects for as long as the executor is down or recovering.
     pub async fn read_page(&mut self) -> Result<OutcomePage, ApiError> {
+        let mut backoff = ReconnectBackoff::default();
         loop {
             match self.try_read_page().await {
                 Ok(page) => {
@@ -168,7 +181,7 @@ impl OutcomeSubscription {
                     if !error.is_transient() {
                         return Err(error);
                     }
-                    wait_before_reconnect().await;
+                    tokio::time::sleep(backoff.get_next_delay(&error)).await;
                 }
             }
         }
@@ -183,5 +196,20 @@ impl OutcomeSubscription {
             }
         };
         pages.message().await?.ok_or_else(|| ErrorCode::Unreachable.with_message("the executor ended the stream"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reconnect_delay_doubles_to_a_limit_and_is_longer_after_a_permanent_error() {
+        let mut backoff = ReconnectBackoff::default();
+        let codes = [ErrorCode::Unreachable; 6].into_iter().chain([ErrorCode::Unauthenticated]);
+        for (code, max_delay_ms) in codes.zip([100, 200, 400, 800, 1_000, 1_000, 5_000]) {
+            let delay_ms = backoff.get_next_delay(&code.with_message("test")).as_millis();
+            assert!((max_delay_ms / 2..max_delay_ms).contains(&delay_ms), "delay_ms={delay_ms}");
+        }
     }
 }

@@ -19,12 +19,12 @@ mod driver;
 mod executor_client;
 mod options;
 mod results;
-mod router;
+pub mod router;
 
 pub use client::{Client, FireOptions, Fired};
 pub use executor_client::{ExecutorClient, OutcomeSubscription};
 pub use options::ClientOptions;
 pub use quorate_api::config::{Endpoint, Token};
-pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, proto};
+pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, parse_instruction_json, proto};
 pub use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
 pub use results::{ClientError, FinalAnswer, Observer, Statistics};

@@ -15,7 +15,7 @@ pub struct ClientOptions {
     pub token: Token,
     /// The authority that signed the executors' certificates. Required for `https` endpoints.
     pub ca_pem: Option<String>,
-    /// The region in which the bot runs. `None` selects the region with the shortest measured round trip.
+    /// The region in which the bot runs. Its executors are preferred unless another is clearly faster.
     pub region: Option<String>,
     /// How long the client follows an intent, and how long `connect` waits for a ready executor.
     pub timeout: Duration,

@@ -16,7 +16,7 @@ pub enum ClientError {
     /// The call had no effect: it was never sent, or every executor that got it rejected it.
     #[error(transparent)]
     Rejected(#[from] ApiError),
-    /// The timeout passed, and an executor may have taken the intent. Submit or read the same id again; never fire the
+    /// The timeout passed, and an executor may have taken the intent. Settle the id; never fire the
     /// action under a new id.
     #[error("no final answer before the timeout, and the intent may have landed: {reason}")]
     InDoubt {

@@ -5,8 +5,10 @@ import base64
 import contextlib
 import subprocess
 import sys
+import time
 from collections.abc import AsyncGenerator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -73,8 +75,8 @@ async def test_solders_instruction_lands_with_its_options(client: Client, cluste
         set_compute_unit_limit(30_000).data,
         set_compute_unit_price(9).data,
         instruction.data,
-        compute_intent_key(intent.intent_id).encode(),
     ]
+    assert bytes(message.account_keys[-1]) == bytes.fromhex(compute_intent_key(intent.intent_id)) + b"quorate.intent.1"
     (lookup,) = message.address_table_lookups
     assert (str(lookup.account_key), len(lookup.writable_indexes)) == (LOOKUP_TABLE, 1)
 
@@ -92,6 +94,54 @@ async def test_dry_run_does_not_consume_the_id(client: Client) -> None:
     with pytest.raises(RejectedError, match="unknown_intent"):
         await client.get_intent(intent.intent_id)
     assert isinstance(await client.submit(replace(intent, dry_run=False)), Submitted)
+
+
+async def test_settle_returns_a_landing_and_closes_an_unused_id_for_good(client: Client) -> None:
+    landed, unused = create_intent(), create_intent()
+    answer = await client.submit(landed)
+    assert (answer.has_failed, answer.execution_error, answer.fee_lamports > 0) == (False, None, True)
+    assert (await client.settle(landed.intent_id)).signature == answer.signature
+    assert await client.settle(unused.intent_id) == Refused("not_started")
+    assert await client.submit(unused) == Refused("not_started")
+
+
+@pytest.mark.parametrize("offset_s", [-5, 5])
+async def test_wrong_clock_neither_consumes_an_id_nor_extends_a_window(
+    client: Client, monkeypatch: pytest.MonkeyPatch, offset_s: int
+) -> None:
+    get_true_time = time.time
+    monkeypatch.setattr(time, "time", lambda: get_true_time() + offset_s)
+    assert isinstance(await client.submit(create_intent()), Submitted)
+    late = create_intent(triggered_at_ms=int(time.time() * 1000) - 2_600)
+    assert await client.submit(late) == Refused("window_passed")
+
+
+async def test_default_pin_is_fresh_after_the_event_loop_was_blocked(client: Client) -> None:
+    time.sleep(2.5)
+    assert isinstance(await client.submit(create_intent()), Submitted)
+
+
+async def test_revoked_token_fails_at_once(options: ClientOptions, cluster: Cluster) -> None:
+    def run_token_command(operation: str) -> None:
+        subprocess.run([get_binary_path(), "token", "--cluster-dir", directory, operation, "revoked"], check=True)
+
+    async def wait_for_token(is_valid: bool) -> None:
+        for endpoint in options.endpoints:
+            status = ExecutorClient(own_options, endpoint.name).get_status
+            while isinstance((await asyncio.gather(status(), return_exceptions=True))[0], RejectedError) == is_valid:
+                await asyncio.sleep(0.1)
+
+    directory = Path(cluster.description["client_config"]).parents[2]
+    run_token_command("add")
+    own_options = replace(options, token=(directory / "clients/revoked/token").read_text().strip(), timeout_ms=600_000)
+    async with asyncio.timeout(60):
+        await wait_for_token(is_valid=True)
+        async with await Client.connect(own_options) as client:
+            run_token_command("revoke")
+            await wait_for_token(is_valid=False)
+            for _ in range(10):
+                with pytest.raises(RejectedError, match="unauthenticated"):
+                    await client.submit(create_intent())
 
 
 async def test_refusal_is_an_answer_and_an_error_is_an_exception(client: Client) -> None:
@@ -131,6 +181,13 @@ async def test_executor_client_reads_status_and_explanations(client: Client, opt
     executor = ExecutorClient(options, "eu-central-1")
     assert (await executor.get_status()).name == "eu-central-1"
     assert (await executor.explain_intent(intent.intent_id)).outcome.signature == answer.signature
+    (outcome,) = await executor.find_outcomes([*(f"absent/{index}" for index in range(1_000)), intent.intent_id])
+    assert (outcome.intent_id, outcome.signature) == (intent.intent_id, answer.signature)
+    subscribe = partial(executor.subscribe_outcomes, since_ms=outcome.time_ms, until_ms=outcome.time_ms + 1)
+    async with contextlib.aclosing(subscribe(token=outcome.token)) as pages:
+        await read_intent_keys(pages, intent)
+    async with contextlib.aclosing(subscribe(token="absent")) as pages:
+        assert list((await anext(pages)).outcomes) == []
     assert (await executor.set_stopped(True)).is_stopped
     assert not (await executor.set_stopped(False)).is_stopped
     with pytest.raises(RejectedError, match="cursor"):
@@ -225,7 +282,21 @@ async def test_every_intent_lands_once_when_an_ingress_fails(
     await wait_until_serving(options, "us-east-1")
     intent = create_intent()
     answer = await client.submit(intent)
-    assert (await client.get_intent(intent.intent_id, executor="us-east-1")).signature == answer.signature
+    async with asyncio.timeout(30):
+        # The client reconnects after a backoff.
+        while True:
+            with contextlib.suppress(RejectedError):
+                assert (await client.get_intent(intent.intent_id, executor="us-east-1")).signature == answer.signature
+                break
+            await asyncio.sleep(0.1)
+
+
+async def test_intent_with_a_long_window_lands_after_all_executors_restart(client: Client, cluster: Cluster) -> None:
+    await run_command(cluster, "fault", "kill", *(executor["name"] for executor in cluster.description["executors"]))
+    answer = client.submit(create_intent(window_ms=30_000))
+    await asyncio.sleep(2.5)
+    await run_command(cluster, "heal")
+    assert isinstance(await answer, Submitted)
 
 
 async def test_tls_verifies_the_executor(options: ClientOptions, cluster: Cluster, tmp_path: Path) -> None:

@@ -1,17 +1,29 @@
 """Encoding, and the errors for bad intents and bad configuration files."""
 
-import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import pytest
-from quorate import ClientOptions, ConfigError, Custom, Endpoint, Instructions, Intent, Liquidation, RejectedError
-from quorate.encoding import encode_read, encode_submit
+from quorate import (
+    ClientOptions,
+    ConfigError,
+    Custom,
+    Endpoint,
+    Instructions,
+    Intent,
+    Liquidation,
+    Rebalance,
+    RejectedError,
+)
+from quorate.encoding import encode_read, encode_submit, parse_intent_id
 from quorate.v1.executor_pb2 import CallBatch
 from sdk_helpers import LIQUIDATION, UNHEALTHY_POSITION
+from solders.instruction import AccountMeta, Instruction
 from solders.pubkey import Pubkey
 
+JSON_ACCOUNT = {"pubkey": UNHEALTHY_POSITION, "isSigner": False, "isWritable": True}
+JSON_INSTRUCTION = {"programId": str(Pubkey.default()), "accounts": [JSON_ACCOUNT], "data": "AQI="}
 CONFIG = """version = 1
 region = "us"
 token_file = "token"
@@ -22,39 +34,76 @@ url = "http://127.0.0.1:7400"
 """
 
 
-def test_concatenated_calls_are_one_batch_with_a_fixed_pin_and_time() -> None:
+def test_concatenated_calls_are_one_batch() -> None:
     custom = Custom("stop_loss", [UNHEALTHY_POSITION], b"\x01", version=2)
-    intents = [Intent("a", LIQUIDATION), Intent("@7:b", LIQUIDATION), Intent("c", custom, pinned_slot=0)]
-    encoded = b"".join(encode_submit(tag, intent, 99) for tag, intent in enumerate(intents, 1))
+    encoded = encode_submit(1, Intent("a", LIQUIDATION), 5, 99) + encode_submit(
+        2, Intent("c", custom, pinned_slot=0), 5, None
+    )
     *submits, read = CallBatch.FromString(encoded + encode_read(4, "a", 0)).calls
-    assert [(call.tag, call.submit.pinned_slot) for call in submits] == [(1, 99), (2, 7), (3, 0)]
-    assert all(abs(call.submit.triggered_at_ms / 1000 - time.time()) < 60 for call in submits)
-    message = submits[2].submit.custom
+    assert [(call.tag, call.default_pin_slot, call.submit.HasField("pinned_slot")) for call in submits] == [
+        (1, 99, False),
+        (2, 0, True),
+    ]
+    assert [call.submit.triggered_at_ms for call in submits] == [5, 5]
+    message = submits[1].submit.custom
     assert (message.strategy, message.version, message.parameters) == ("stop_loss", 2, b"\x01")
     assert message.addresses == [bytes(Pubkey.from_string(UNHEALTHY_POSITION))]
     assert (read.get_intent_id, read.HasField("wait_ms")) == ("a", True)
 
 
+def test_json_instruction_equals_its_solders_form() -> None:
+    account = AccountMeta(Pubkey.from_string(UNHEALTHY_POSITION), is_signer=False, is_writable=True)
+    intents = [
+        Intent("a", Instructions([entry]))
+        for entry in (JSON_INSTRUCTION, Instruction(Pubkey.default(), b"\x01\x02", [account]))
+    ]
+    assert encode_submit(1, intents[0], 0, 0) == encode_submit(1, intents[1], 0, 0)
+
+
 @pytest.mark.parametrize("intent_id", ["", "é" * 65, "\ud800", "@7", "@7:", "@07:a", "@-1:a", f"@{1 << 64}:a", None])
 def test_invalid_intent_id_is_rejected(intent_id: str) -> None:
     with pytest.raises(RejectedError, match="invalid_intent_id: intent_id: expected"):
-        encode_submit(1, Intent(intent_id, LIQUIDATION), 0)
+        parse_intent_id(intent_id)
 
 
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
         ({"action": Liquidation("0OIl")}, "position: expected a Pubkey.*'0OIl'"),
-        ({"action": Instructions([{}])}, "instructions: expected a solders Instruction"),
+        ({"action": Instructions([b""])}, "instructions: expected a solders Instruction"),
         ({"action": {"kind": "liquidation"}}, "action: expected Liquidation"),
         ({"action": Custom("large", parameters=bytes(20_000))}, "request_too_large"),
-        ({"triggered_at_ms": 1.5e12}, "triggered_at_ms: expected an unsigned 64-bit integer, got 1500000000000.0"),
+        ({"dry_run": "false"}, "dry_run: expected a value of type bool, got 'false'"),
+        ({"action": Custom("a", parameters="AQ==")}, "parameters: expected a value of type bytes"),
+        ({"action": Custom("a", UNHEALTHY_POSITION)}, "addresses: expected a list"),
+        ({"action": Rebalance(UNHEALTHY_POSITION, [1])}, "target_weights_bps: expected a mapping"),
+        ({"action": Instructions(JSON_INSTRUCTION)}, "instructions: expected a list"),
+        (
+            {"action": Instructions([JSON_INSTRUCTION | {"keys": []}])},
+            "instructions: expected exactly the keys .*'keys'",
+        ),
+        ({"action": Instructions([JSON_INSTRUCTION | {"data": "AQ"}])}, "data: expected base64 text, got 'AQ'"),
+        (
+            {
+                "action": Instructions(
+                    [
+                        JSON_INSTRUCTION
+                        | {"accounts": [{"pubkey": UNHEALTHY_POSITION, "is_signer": True, "is_writable": True}]}
+                    ]
+                )
+            },
+            "accounts: expected exactly the keys .*'is_signer'",
+        ),
+        (
+            {"action": Instructions([JSON_INSTRUCTION | {"accounts": [JSON_ACCOUNT | {"isSigner": 1}]}])},
+            "isSigner: expected a value of type bool, got 1",
+        ),
         ({"window_ms": -1}, "window_ms: expected an unsigned 32-bit integer, got -1"),
     ],
 )
 def test_invalid_field_is_named(fields: dict[str, Any], expected: str) -> None:
     with pytest.raises(RejectedError, match=expected):
-        encode_submit(1, replace(Intent("a", LIQUIDATION), **fields), 0)
+        encode_submit(1, replace(Intent("a", LIQUIDATION), **fields), 0, 0)
 
 
 def write_config(directory: Path, text: str, token_mode: int = 0o600) -> Path:

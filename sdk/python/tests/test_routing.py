@@ -1,45 +1,63 @@
 """Runs the scenarios of sdk/routing-scenarios.toml."""
 
 import collections
-import heapq
-import itertools
 import tomllib
+from dataclasses import dataclass, field
+from math import ceil, inf
 from pathlib import Path
 from typing import Any
 
 import pytest
 from quorate import InDoubtError, Pending, RejectedError, Submitted
 from quorate.encoding import ENCODED_PING, MAX_INTENT_BYTES, PING_TAG
-from quorate.routing.call import Call
-from quorate.routing.link_table import LinkTable
+from quorate.routing.call import Call, Kind
+from quorate.routing.clock import ClockOffset
 from quorate.routing.router import Router
-from quorate.v1.executor_pb2 import ServerState
+from quorate.transport import ReconnectBackoff
+from quorate.v1.executor_pb2 import ReplyBatch, ServerState
 
 SUITE = tomllib.loads((Path(__file__).parents[2] / "routing-scenarios.toml").read_text())
-READY = {"pin_slot": 100, "is_ready": True, "has_quorum": True}
 ANSWERS = {"submit": Submitted("", 101, 100, (), False), "pending": Pending("no_quorum")}
-INDEXES = range(5)
+STREAM_ERRORS = {"disconnect": (503, "unreachable"), "revoke": (401, "unauthenticated")}
 STEP_MS = 0.125
-ANSWER_DELAY_MS = 80
+WINDOW_MS = 300
+
+
+@dataclass
+class Executor:
+    round_trip_ms: float
+    certificate_delay_ms: int
+    behavior: str = "submit"
+    delay_ms: float = 0
+    quorum_delay_ms: float = 0
+    copy_count: int = 0
+    unread_tags: list[int] = field(default_factory=list)
+
+    def create_state_batch(self, state: dict[str, Any]) -> ReplyBatch:
+        ready = {"pin_slot": 100, "has_quorum": True, "certificate_delay_us": self.certificate_delay_ms * 1000}
+        return ReplyBatch(state=ServerState(is_ready=True, **ready | state))
 
 
 class Harness:
     def __init__(self, region: str) -> None:
-        self.now = 0.0
-        self.router = Router(LinkTable(SUITE["regions"], None, 4), lambda _: None, self.now)
-        self.round_trips_ms = SUITE["round_trips_ms"][region]
-        self.behaviors = [("submit", 0)] * 5
-        self.copy_counts = [0] * 5
-        self.unread_tags: list[list[int]] = [[] for _ in INDEXES]
-        self.batches_in_transit: list[Any] = []
+        self.now = 1_000.0
+        self.router = Router(SUITE["regions"], region, 4, lambda _: None)
+        self.executors = list(map(Executor, SUITE["round_trips_ms"][region], SUITE["certificate_delays_ms"]))
+        self.batches_by_arrival: dict[float, list[Any]] = collections.defaultdict(list)
         self.results: collections.Counter[str] = collections.Counter()
-        self.sequence = itertools.count(1)
+        # By tag.
+        self.calls: dict[int, Call] = {}
+        self.latencies_ms: dict[int, float] = {}
         self.apply_step({"link": "connect", "advance_ms": 1_000})
 
-    def fire_intent(self, byte_count: int = 8) -> None:
-        tag = next(self.sequence)
-        call = Call(tag, tag.to_bytes(byte_count), True, self.now + 5_000, self.now + 300, self.record_result)
-        self.router.start_call(call, self.now)
+    def fire_call(self, kind: Kind, byte_count: int = 8) -> None:
+        tag = len(self.calls) + 1
+        call = Call(tag, tag.to_bytes(byte_count), kind, self.now + WINDOW_MS, self.now + 5_000, self.record_result)
+        self.calls[tag], call.pinned_slot = call, 100
+        try:
+            self.router.scheduler.start_call(call, self.now)
+        except RejectedError as error:
+            self.record_result(error)
 
     def record_result(self, result: object) -> None:
         if isinstance(result, InDoubtError):
@@ -48,53 +66,59 @@ class Harness:
             self.results[result.code if isinstance(result, RejectedError) else type(result).__name__.lower()] += 1
 
     def apply_step(self, step: dict[str, Any]) -> None:
-        for index in step.get("endpoints", INDEXES):
+        for index in step.get("endpoints", range(len(self.executors))):
+            executor = self.executors[index]
             if "behavior" in step:
-                self.behaviors[index] = (step["behavior"], step.get("delay_ms", 0))
+                executor.behavior = step["behavior"]
+                executor.delay_ms, executor.quorum_delay_ms = step.get("delay_ms", 0), step.get("quorum_delay_ms", 0)
             if "state" in step:
-                self.router.handle_batch(index, [], [], ServerState(**READY | step["state"]), self.now)
+                self.router.handle_batch(index, executor.create_state_batch(step["state"]), [], self.now)
             if step.get("link") == "connect":
-                self.router.handle_connected(index, ServerState(**READY), self.round_trips_ms[index], self.now)
-            if step.get("link") == "disconnect":
-                self.router.handle_disconnected(index, RejectedError(503, "unreachable", "test"), self.now)
+                opened_at = self.now - executor.round_trip_ms
+                self.router.handle_connected(index, executor.create_state_batch({}), opened_at, self.now)
+            elif "link" in step:
+                self.router.handle_disconnected(index, RejectedError(*STREAM_ERRORS[step["link"]], "test"), self.now)
         for _ in range(step.get("fire_count", 0)):
-            self.fire_intent()
-            self.advance_time(1)
+            self.fire_call(step.get("kind", "submit"))
+            self.advance_time(step.get("interval_ms", 1))
         self.advance_time(step.get("advance_ms", 0))
 
     def advance_time(self, duration_ms: float) -> None:
         for _ in range(int(duration_ms / STEP_MS)):
-            for index in self.router.table.links:
-                self.serve_endpoint(index)
+            for index, executor in enumerate(self.executors):
+                self.serve_endpoint(index, executor)
             self.now += STEP_MS
-            while self.batches_in_transit and self.batches_in_transit[0][0] <= self.now:
-                _, _, index, acknowledged_tags, replies = heapq.heappop(self.batches_in_transit)
-                if index in self.router.table.links:
-                    self.router.handle_batch(index, acknowledged_tags, replies, None, self.now)
-            if self.router.timer_at <= self.now:
+            for index, batch, replies in self.batches_by_arrival.pop(self.now, []):
+                self.router.handle_batch(index, batch, replies, self.now)
+            if self.router.get_timer() <= self.now:
                 self.router.handle_timer(self.now)
 
-    def serve_endpoint(self, index: int) -> None:
+    def serve_endpoint(self, index: int, executor: Executor) -> None:
         for encoded in self.router.take_batch(index, self.now):
-            self.unread_tags[index].append(PING_TAG if encoded == ENCODED_PING else int.from_bytes(encoded))
-            self.copy_counts[index] += encoded != ENCODED_PING
-        behavior, delay_ms = self.behaviors[index]
-        while behavior != "paused" and self.unread_tags[index]:
-            tag = self.unread_tags[index].pop(0)
+            executor.unread_tags.append(PING_TAG if encoded == ENCODED_PING else int.from_bytes(encoded))
+            executor.copy_count += encoded != ENCODED_PING
+        behavior = executor.behavior
+        while behavior != "paused" and executor.unread_tags:
+            tag = executor.unread_tags.pop(0)
             if tag == PING_TAG:
                 self.send_batch(index, 0, [tag], [])
             elif behavior in SUITE["http_statuses"]:
-                self.send_batch(
-                    index, 0, [], [(tag, RejectedError(SUITE["http_statuses"][behavior], behavior, "test"))]
-                )
+                error = RejectedError(SUITE["http_statuses"][behavior], behavior, "test")
+                self.send_batch(index, 0, [], [(tag, error)])
             else:
-                self.send_batch(index, delay_ms, [tag], [])
+                if self.calls[tag].kind == "submit":
+                    self.send_batch(index, executor.delay_ms, [tag], [])
+                delay_ms = executor.delay_ms + executor.quorum_delay_ms + executor.certificate_delay_ms
                 if behavior in ANSWERS:
-                    self.send_batch(index, delay_ms + ANSWER_DELAY_MS, [], [(tag, ANSWERS[behavior])])
+                    self.send_batch(index, delay_ms + executor.certificate_delay_ms, [], [(tag, ANSWERS[behavior])])
+                if behavior == "submit":
+                    age_ms = self.now + WINDOW_MS - self.calls[tag].deadline
+                    latency_ms = age_ms + executor.round_trip_ms / 2 + delay_ms
+                    self.latencies_ms[tag] = min(latency_ms, self.latencies_ms.get(tag, inf))
 
     def send_batch(self, index: int, delay_ms: float, acknowledged_tags: list[int], replies: list[Any]) -> None:
-        arrives_at = self.now + self.round_trips_ms[index] + delay_ms
-        heapq.heappush(self.batches_in_transit, (arrives_at, next(self.sequence), index, acknowledged_tags, replies))
+        arrives_at = self.now + self.executors[index].round_trip_ms + delay_ms
+        self.batches_by_arrival[arrives_at].append((index, ReplyBatch(acknowledged_tags=acknowledged_tags), replies))
 
 
 @pytest.mark.parametrize("name", SUITE["scenarios"])
@@ -103,24 +127,44 @@ def test_scenario(name: str) -> None:
     harness = Harness(scenario["region"])
     for step in scenario["steps"]:
         harness.apply_step(step)
-        actual = {
-            "copy_counts": harness.copy_counts,
+        copy_counts, latencies_ms = (
+            [executor.copy_count for executor in harness.executors],
+            harness.latencies_ms.values(),
+        )
+        actual: dict[str, Any] = {
+            "copy_counts": copy_counts,
+            "max_copy_count": sum(copy_counts),
             "results": dict(harness.results),
-            "hedge_count": harness.router.statistics.hedge_count,
+            "hedge_count": harness.router.scheduler.statistics.hedge_count,
             "pin_slot": harness.router.table.pin_slot,
+            "missed_count": len(harness.calls) - sum(latency_ms <= WINDOW_MS for latency_ms in latencies_ms),
+            "max_latency_ms": ceil(max(latencies_ms, default=0)),
         }
         for key, expected in step.get("expected", {}).items():
-            if key == "max_copy_count":
-                assert sum(harness.copy_counts) <= expected, step
-            else:
-                assert actual[key] == expected, step
+            assert actual[key] <= expected if key.startswith("max_") else actual[key] == expected, (key, step)
 
 
 def test_batches_stay_within_the_limits_of_the_server() -> None:
     harness = Harness("ap")
     for byte_count in [100] * 3_000 + [MAX_INTENT_BYTES] * 100:
-        harness.fire_intent(byte_count)
+        harness.fire_call("submit", byte_count)
     batches = list(iter(lambda: harness.router.take_batch(4, harness.now), []))
     assert sum(map(len, batches)) == 3_100
     assert max(map(len, batches)) == 1_024
     assert max(len(b"".join(batch)) for batch in batches) <= 256 << 10
+
+
+@pytest.mark.parametrize(
+    ("offset_ms", "expected_ms"), [(-500, 500), (-11, 11), (-10, 0), (40, 0), (91, 0), (92, -92), (3_000, -3_000)]
+)
+def test_clock_is_corrected_by_the_bound_that_cannot_extend_a_deadline(offset_ms: int, expected_ms: int) -> None:
+    clock_offset, cluster_time_ms = ClockOffset(), 1_800_000_000_000
+    # The executor read its clock 0 to 80 ms ago.
+    clock_offset.record_sample(cluster_time_ms, 0, 80)
+    assert clock_offset.get_correction_ms(cluster_time_ms + offset_ms, 80) == expected_ms
+
+
+def test_reconnect_delay_doubles_to_a_limit_and_is_longer_after_a_permanent_error() -> None:
+    backoff = ReconnectBackoff()
+    for http_status, max_delay_s in zip([503] * 6 + [401], [0.1, 0.2, 0.4, 0.8, 1, 1, 5], strict=True):
+        assert max_delay_s / 2 <= backoff.get_next_delay_s(RejectedError(http_status, "", "")) <= max_delay_s

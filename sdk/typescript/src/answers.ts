@@ -16,6 +16,13 @@ export interface Submitted {
   readonly voters: readonly string[];
   /** The action that ran under this id differs from this request's. */
   readonly isConflict: boolean;
+  /** The ledger executed the transaction with an error. It paid its fee and used up the id, but had no other effect. */
+  readonly hasFailed: boolean;
+  /** With `hasFailed`: the JSON text of Solana's `meta.err`. */
+  readonly executionError: string | undefined;
+  readonly feeLamports: number | undefined;
+  /** On Solana, where `slot` is the block height. */
+  readonly solanaSlot: number | undefined;
 }
 
 /** Final: the intent never lands. */
@@ -51,14 +58,19 @@ export function decodeReply({ result }: Reply, executorNames: readonly string[])
   const status = result.value?.status;
   switch (status?.case) {
     case "submitted": {
-      const { signature, slot, pinnedSlot, voterMask, conflict } = status.value;
+      const { signature, slot, pinnedSlot, voterMask, conflict, hasFailed, executionError, feeLamports, solanaSlot } =
+        status.value;
       return {
         status: "submitted",
         signature: bs58.encode(signature),
         slot: Number(slot),
-        pinnedSlot: pinnedSlot === undefined ? undefined : Number(pinnedSlot),
+        pinnedSlot: convertOptional(pinnedSlot),
         voters: listVoters(voterMask),
         isConflict: conflict,
+        hasFailed,
+        executionError,
+        feeLamports: convertOptional(feeLamports),
+        solanaSlot: convertOptional(solanaSlot),
       };
     }
     case "certified": {
@@ -75,4 +87,8 @@ export function decodeReply({ result }: Reply, executorNames: readonly string[])
       // The router treats a call with this code as in doubt.
       return createUnreachableError("the executor's reply has no known status");
   }
+}
+
+export function convertOptional(value: bigint | undefined): number | undefined {
+  return value === undefined ? undefined : Number(value);
 }

@@ -4,12 +4,12 @@ import { once } from "node:events";
 
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
 import { Driver } from "./driver.js";
-import { encodeRead, encodeSubmit } from "./encoding.js";
-import { RejectedError } from "./errors.js";
+import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
 import type { Intent } from "./intent.js";
 import { type ClientOptions, findEndpoint, type ResolvedOptions, resolveOptions } from "./options.js";
-import { Call } from "./routing/call.js";
-import type { Statistics } from "./routing/router.js";
+import { Call, type Kind } from "./routing/call.js";
+import type { Statistics } from "./routing/scheduler.js";
+import { checkKeys, checkUint32, checkUint64 } from "./validation.js";
 
 /** Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest. */
 const CONNECT_GRACE_PERIOD_MS = 1_000;
@@ -55,50 +55,72 @@ export class Client {
   }
 
   getStatistics(): Statistics {
-    return { ...this.#driver.router.statistics };
+    return { ...this.#driver.router.scheduler.statistics };
   }
 
   /** Sends `intent` when the current callback returns. The promise fails with `RejectedError` or `InDoubtError`. */
   submit(intent: Intent): Promise<FinalAnswer> {
-    const encodeCall = (tag: number) => encodeSubmit(tag, intent, this.pinSlot);
-    // The router never ends an intent with `pending`.
-    return this.#startCall(encodeCall, intent, this.#options.timeoutMs) as Promise<FinalAnswer>;
+    return new Promise((resolve, reject) => {
+      const { clockOffset, table } = this.#driver.router;
+      const boundSlot = parseIntentId(checkKeys("intent", intent, INTENT_KEYS).intentId);
+      const [tag, now, unixTimeMs] = [++this.#lastTag, performance.now(), Date.now()];
+      // The time and the pin are fixed here, so that every copy is the same request.
+      const localTimeMs = Number(checkUint64("triggeredAtMs", intent.triggeredAtMs ?? unixTimeMs));
+      const triggeredAtMs = Math.max(0, localTimeMs + clockOffset.getCorrectionMs(unixTimeMs, now));
+      const namedSlot = intent.pinnedSlot ?? boundSlot;
+      const encoded = encodeSubmit(tag, intent, triggeredAtMs, namedSlot === undefined ? table.pinSlot : undefined);
+      const deadline = now + (intent.windowMs ?? DEFAULT_WINDOW_MS) - Math.max(0, unixTimeMs - localTimeMs);
+      // The router never ends an intent with `pending`.
+      const onFinish = (result: Answer | Error) =>
+        result instanceof Error ? reject(result) : resolve(result as FinalAnswer);
+      const call = new Call(tag, encoded, "submit", deadline, now + this.#options.timeoutMs, onFinish);
+      call.isSlotBound = boundSlot !== undefined;
+      if (boundSlot === undefined || boundSlot === BigInt(namedSlot!))
+        call.pinnedSlot = Number(namedSlot ?? table.pinSlot);
+      this.#driver.startCall(call, now);
+    });
+  }
+
+  /**
+   * Returns the final answer for an id without starting it. An id that no executor has started is refused for good,
+   * with the reason `not_started`. Call it after a crash, or after `InDoubtError`.
+   */
+  async settle(intentId: string): Promise<FinalAnswer> {
+    const tag = ++this.#lastTag;
+    const encoded = encodeSettle(tag, intentId);
+    return (await this.#startIdCall(tag, encoded, "settle", intentId, this.#options.timeoutMs)) as FinalAnswer;
   }
 
   /** Reads an intent. An id of which a quorum has no record fails with `RejectedError` and the code `unknown_intent`. */
   async getIntent(intentId: string, options: ReadOptions = {}): Promise<FinalAnswer | Pending> {
-    const { executor } = options;
-    const waitMs = Math.min(options.waitMs ?? DEFAULT_WAIT_MS, MAX_WAIT_MS);
+    const { executor } = checkKeys("options", options, ["waitMs", "executor"]);
+    const waitMs = Math.min(checkUint32("waitMs", options.waitMs ?? DEFAULT_WAIT_MS), MAX_WAIT_MS);
     const index =
       executor === undefined ? undefined : this.#options.endpoints.indexOf(findEndpoint(this.#options, executor));
-    return this.#startCall((tag) => encodeRead(tag, intentId, waitMs), undefined, waitMs + READ_MARGIN_MS, index);
+    const tag = ++this.#lastTag;
+    return this.#startIdCall(tag, encodeRead(tag, intentId, waitMs), "read", intentId, waitMs + READ_MARGIN_MS, index);
   }
 
   /** Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`. */
   close(): Promise<void> {
-    return this.#driver.close(createClosedError());
+    return this.#driver.close();
   }
 
-  /** `intent` is undefined for a read. */
-  #startCall(
-    encodeCall: (tag: number) => Uint8Array,
-    intent: Intent | undefined,
+  /** The call is hedged like an intent with the default window. */
+  #startIdCall(
+    tag: number,
+    encoded: Uint8Array,
+    kind: Kind,
+    intentId: string,
     timeoutMs: number,
     fixedIndex?: number,
   ): Promise<Answer> {
     return new Promise((resolve, reject) => {
-      const limit = this.#options.maxInFlightCount;
-      if (this.#driver.isClosed) throw createClosedError();
-      if (this.#driver.router.calls.size >= limit) {
-        throw new RejectedError(429, "rate_limited", `the client has maxInFlightCount=${limit} calls without a result`);
-      }
-      const tag = ++this.#lastTag;
       const now = performance.now();
       const onFinish = (result: Answer | Error) => (result instanceof Error ? reject(result) : resolve(result));
-      const encoded = encodeCall(tag);
-      const windowEndsAt = now + (intent ? (intent.windowMs ?? DEFAULT_WINDOW_MS) : timeoutMs);
-      const call = new Call(tag, encoded, intent !== undefined, now + timeoutMs, windowEndsAt, onFinish, fixedIndex);
-      call.isSlotBound = intent?.intentId.startsWith("@") ?? false;
+      const call = new Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeoutMs, onFinish);
+      call.isSlotBound = intentId.startsWith("@");
+      call.fixedIndex = fixedIndex;
       this.#driver.startCall(call, now);
     });
   }
@@ -110,15 +132,11 @@ export class Client {
     for (;;) {
       const now = performance.now();
       const isSettled = table.hasTriedAllEndpoints() || now >= graceEndsAt;
-      if (isSettled && table.listReady(now).length > 0) return;
+      if (isSettled && table.listReady().length > 0) return;
       const error = table.explainUnavailability();
       if (now >= deadline || (isSettled && !error.isTransient)) throw error;
       const delayMs = Math.min((now < graceEndsAt ? graceEndsAt : deadline) - now, CONNECT_GRACE_PERIOD_MS);
       await once(this.#driver, "change", { signal: AbortSignal.timeout(Math.ceil(delayMs)) }).catch(() => undefined);
     }
   }
-}
-
-function createClosedError(): RejectedError {
-  return new RejectedError(400, "client_closed", "the client is closed");
 }

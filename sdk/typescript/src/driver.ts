@@ -1,18 +1,19 @@
 /** The loops and the timer that connect the router to sockets and to the clock. */
 
+import { randomInt } from "node:crypto";
 import { EventEmitter, setMaxListeners } from "node:events";
 
-import { decodeReply } from "./answers.js";
+import { convertOptional, decodeReply } from "./answers.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { ReplyBatchSchema } from "./generated/quorate/v1/executor_pb.js";
-import type { ClientOptions } from "./options.js";
+import type { ResolvedOptions } from "./options.js";
 import type { Call } from "./routing/call.js";
-import { LinkTable } from "./routing/link-table.js";
 import { Router } from "./routing/router.js";
-import { type Stream, Transport, waitBeforeReconnect } from "./transport.js";
+import { ReconnectBackoff, type Stream, Transport } from "./transport.js";
 
-/** The extra delay before a reconnect after an error such as a revoked token. */
-const PERMANENT_ERROR_DELAY_MS = 1_000;
+function createClosedError(): RejectedError {
+  return new RejectedError(400, "client_closed", "the client is closed");
+}
 
 interface Sender {
   readonly stream: Stream<unknown>;
@@ -26,16 +27,16 @@ export class Driver extends EventEmitter<{ change: [] }> {
   readonly #senders = new Map<number, Sender>();
   readonly #closer = new AbortController();
   readonly #endpointLoops: Promise<void>[];
+  readonly #maxInFlightCount: number;
   #timer: NodeJS.Timeout | undefined;
   #timerAt = Infinity;
 
-  constructor(options: ClientOptions) {
+  constructor(options: ResolvedOptions) {
     super();
     const regions = options.endpoints.map((endpoint) => endpoint.region);
     const transports = options.endpoints.map((endpoint) => new Transport(endpoint, options));
-    // Many clients that each fire rarely must not all start with the same executor.
-    const table = new LinkTable(regions, options.region, Math.floor(Math.random() * regions.length));
-    this.router = new Router(table, (index) => this.#scheduleBatch(index), performance.now());
+    this.router = new Router(regions, options.region, randomInt(2 ** 32), (index) => this.#scheduleBatch(index));
+    this.#maxInFlightCount = options.maxInFlightCount;
     setMaxListeners(0, this.#closer.signal);
     this.#endpointLoops = transports.map((transport, index) => this.#runEndpoint(index, transport));
   }
@@ -44,13 +45,20 @@ export class Driver extends EventEmitter<{ change: [] }> {
     return this.#closer.signal.aborted;
   }
 
+  /** Throws `RejectedError` if the call cannot start. */
   startCall(call: Call, now: number): void {
-    this.router.startCall(call, now);
+    if (this.isClosed) throw createClosedError();
+    if (this.router.scheduler.calls.size >= this.#maxInFlightCount) {
+      const detail = `the client has maxInFlightCount=${this.#maxInFlightCount} calls without a result`;
+      throw new RejectedError(429, "rate_limited", detail);
+    }
+    this.router.scheduler.startCall(call, now);
     this.#updateTimer();
   }
 
-  async close(error: RejectedError): Promise<void> {
-    this.router.abortCalls(error);
+  async close(): Promise<void> {
+    const [{ scheduler }, error] = [this.router, createClosedError()];
+    for (const call of scheduler.calls.values()) scheduler.expireCall(call, error);
     this.#closer.abort();
     clearTimeout(this.#timer);
     await Promise.all(this.#endpointLoops);
@@ -58,9 +66,10 @@ export class Driver extends EventEmitter<{ change: [] }> {
 
   /** The timer serves hedges, resends and pings. No first copy waits for it. */
   #updateTimer(): void {
-    if (this.router.timerAt >= this.#timerAt || this.isClosed) return;
+    const timerAt = this.router.getTimer();
+    if (timerAt >= this.#timerAt || this.isClosed) return;
     clearTimeout(this.#timer);
-    this.#timerAt = this.router.timerAt;
+    this.#timerAt = timerAt;
     // After a stall of the event loop, acknowledgements wait in the sockets and must not count as overdue. So the
     // clock is read first, then the loop reads the sockets, and then the router runs.
     this.#timer = setTimeout(
@@ -77,32 +86,36 @@ export class Driver extends EventEmitter<{ change: [] }> {
 
   /** Keeps one stream to an endpoint open. */
   async #runEndpoint(index: number, transport: Transport): Promise<void> {
+    const backoff = new ReconnectBackoff();
     while (!this.isClosed) {
-      const error = await this.#runStream(index, transport).catch((cause: unknown) => cause);
+      const error = await this.#runStream(index, transport, backoff).catch((cause: unknown) => cause);
       const failure = error instanceof RejectedError ? error : createUnreachableError(String(error));
       this.#senders.delete(index);
       if (this.isClosed) return;
       this.router.handleDisconnected(index, failure, performance.now());
       this.#updateTimer();
       this.emit("change");
-      await waitBeforeReconnect(this.#closer.signal, failure.isTransient ? 0 : PERMANENT_ERROR_DELAY_MS);
+      await backoff.waitForNextAttempt(failure, this.#closer.signal);
     }
   }
 
-  async #runStream(index: number, transport: Transport): Promise<void> {
+  async #runStream(index: number, transport: Transport, backoff: ReconnectBackoff): Promise<void> {
     const openedAt = performance.now();
     const stream = transport.openStream("StreamIntents", ReplyBatchSchema, this.#closer.signal);
     let executorNames: readonly string[] = [];
     for await (const batch of stream.responses) {
       const now = performance.now();
       const { state, hello } = batch;
+      const replies = batch.replies.map((reply) => [Number(reply.tag), decodeReply(reply, executorNames)] as const);
+      const acknowledgedTags = batch.acknowledgedTags.map(Number);
+      const decoded = { acknowledgedTags, replies, state, timeMs: convertOptional(batch.timeMs) };
       if (hello) {
         executorNames = hello.executorNames;
         this.#senders.set(index, { stream, isBusy: false });
-        this.router.handleConnected(index, state, now - openedAt, now);
+        this.router.handleConnected(index, decoded, openedAt, now);
+        backoff.resetDelay();
       } else {
-        const replies = batch.replies.map((reply) => [Number(reply.tag), decodeReply(reply, executorNames)] as const);
-        this.router.handleBatch(index, { acknowledgedTags: batch.acknowledgedTags.map(Number), replies, state }, now);
+        this.router.handleBatch(index, decoded, now);
       }
       this.#updateTimer();
       if (state) this.emit("change");
@@ -124,7 +137,6 @@ export class Driver extends EventEmitter<{ change: [] }> {
     const batch = this.router.takeBatch(index, performance.now());
     sender.isBusy = batch.length > 0;
     if (!sender.isBusy) return;
-    this.#updateTimer();
     sender.stream.sendRequest(Buffer.concat(batch), () => this.#sendBatch(index, sender));
   }
 }

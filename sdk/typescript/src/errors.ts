@@ -30,7 +30,7 @@ export class RejectedError extends QuorateError {
 }
 
 /**
- * No final answer arrived, and an executor may have taken the intent. Submit or read the same id again; never fire the
+ * No final answer arrived, and an executor may have taken the intent. Settle the id; never fire the
  * action under a new id.
  */
 export class InDoubtError extends QuorateError {

@@ -4,9 +4,26 @@ import { create, type DescMessage, type MessageInitShape, type MessageShape, toB
 
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { Executor } from "./generated/quorate/v1/executor_pb.js";
-import type { ExecutorStatus, Explanation, OutcomePage, StopState } from "./generated/quorate/v1/status_pb.js";
+import type {
+  ExecutorStatus,
+  Explanation,
+  OutcomePage,
+  StopState,
+  StoredOutcome,
+} from "./generated/quorate/v1/status_pb.js";
 import { type ClientOptions, findEndpoint, resolveOptions } from "./options.js";
-import { Transport, waitBeforeReconnect } from "./transport.js";
+import { ReconnectBackoff, Transport } from "./transport.js";
+import { checkArray, checkBoolean, checkKeys, checkString, checkUint64 } from "./validation.js";
+
+const MAX_FIND_COUNT = 1_000;
+
+export interface OutcomeFilter {
+  /** Unix time. Outcomes from `sinceMs` up to but excluding `untilMs` match. */
+  readonly sinceMs?: number;
+  readonly untilMs?: number;
+  /** The name of an API token. */
+  readonly token?: string;
+}
 
 interface Method<Input, Output> {
   name: string;
@@ -35,9 +52,20 @@ export class ExecutorClient {
     return this.#callMethod(Executor.method.explainIntent, { intentId });
   }
 
+  /** Returns the outcomes that this executor has stored for `intentIds`, in their order. It asks no peer. */
+  async findOutcomes(intentIds: readonly string[]): Promise<StoredOutcome[]> {
+    const ids = checkArray("intentIds", intentIds).map((intentId) => checkString("intentIds", intentId));
+    const outcomes = [];
+    for (let start = 0; start < ids.length; start += MAX_FIND_COUNT) {
+      const request = { intentIds: ids.slice(start, start + MAX_FIND_COUNT) };
+      outcomes.push(...(await this.#callMethod(Executor.method.findOutcomes, request)).outcomes);
+    }
+    return outcomes;
+  }
+
   /** Applies or lifts this executor's emergency stop. */
-  setStopped(isStopped: boolean): Promise<StopState> {
-    return this.#callMethod(Executor.method.setStopped, { isStopped });
+  async setStopped(isStopped: boolean): Promise<StopState> {
+    return this.#callMethod(Executor.method.setStopped, { isStopped: checkBoolean("isStopped", isStopped) });
   }
 
   /**
@@ -46,17 +74,27 @@ export class ExecutorClient {
    *
    * @param cursor "earliest", "latest", or the `nextCursor` of a page from this executor.
    */
-  async *subscribeOutcomes(cursor = "earliest", signal?: AbortSignal): AsyncGenerator<OutcomePage, void> {
+  async *subscribeOutcomes(
+    cursor = "earliest",
+    signal?: AbortSignal,
+    filter: OutcomeFilter = {},
+  ): AsyncGenerator<OutcomePage, void> {
+    const { sinceMs, untilMs, token } = checkKeys("filter", filter, ["sinceMs", "untilMs", "token"]);
+    const encodeTime = (field: string, timeMs?: number) =>
+      timeMs === undefined ? undefined : BigInt(checkUint64(field, timeMs));
+    const request = { sinceMs: encodeTime("sinceMs", sinceMs), untilMs: encodeTime("untilMs", untilMs), token };
+    const backoff = new ReconnectBackoff();
     while (!signal?.aborted) {
       try {
-        for await (const page of this.#sendRequest(Executor.method.streamOutcomes, { cursor }, signal)) {
+        for await (const page of this.#sendRequest(Executor.method.streamOutcomes, { ...request, cursor }, signal)) {
           cursor = page.nextCursor;
+          backoff.resetDelay();
           yield page;
         }
       } catch (error) {
         if (!(error instanceof RejectedError && error.isTransient)) throw error;
+        await backoff.waitForNextAttempt(error, signal);
       }
-      await waitBeforeReconnect(signal);
     }
   }
 

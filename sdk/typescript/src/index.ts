@@ -3,7 +3,7 @@
 export type { Certified, FinalAnswer, Pending, Refused, Submitted } from "./answers.js";
 export { Client, type ReadOptions } from "./client.js";
 export { ConfigError, InDoubtError, QuorateError, RejectedError } from "./errors.js";
-export { ExecutorClient } from "./executor-client.js";
+export { ExecutorClient, type OutcomeFilter } from "./executor-client.js";
 export type {
   ExecutorStatus,
   Explanation,
@@ -11,7 +11,18 @@ export type {
   StopState,
   StoredOutcome,
 } from "./generated/quorate/v1/status_pb.js";
-export type { Action, Address, Custom, Instruction, Instructions, Intent, Liquidation, Rebalance } from "./intent.js";
+export type {
+  Action,
+  Address,
+  Custom,
+  Instruction,
+  Instructions,
+  Intent,
+  JsonInstruction,
+  KitInstruction,
+  Liquidation,
+  Rebalance,
+} from "./intent.js";
 export { computeIntentKey } from "./intent.js";
 export { type ClientOptions, type Endpoint, loadClientOptions } from "./options.js";
-export type { Statistics } from "./routing/router.js";
+export type { Statistics } from "./routing/scheduler.js";

@@ -12,6 +12,25 @@ export interface Instruction {
   readonly data: Uint8Array;
 }
 
+/** An `Instruction` of `@solana/kit` has this shape. A lookup table that an account names is added to the action's. */
+export interface KitInstruction {
+  readonly programAddress: string;
+  readonly accounts?: readonly {
+    readonly address: string;
+    readonly role: number;
+    readonly lookupTableAddress?: string;
+  }[];
+  readonly data?: ArrayLike<number>;
+}
+
+/** An instruction as an aggregator's API returns it. */
+export interface JsonInstruction {
+  readonly programId: string;
+  readonly accounts: readonly { readonly pubkey: string; readonly isSigner: boolean; readonly isWritable: boolean }[];
+  /** Base64. */
+  readonly data: string;
+}
+
 /** Liquidates `position` at the pinned slot's prices. */
 export interface Liquidation {
   readonly kind: "liquidation";
@@ -31,7 +50,7 @@ export interface Rebalance {
 /** The bot's own instructions. With a lookup table, the transaction has a version 0 message. */
 export interface Instructions {
   readonly kind: "instructions";
-  readonly instructions: readonly Instruction[];
+  readonly instructions: readonly (Instruction | KitInstruction | JsonInstruction)[];
   readonly lookupTables?: readonly Address[];
 }
 
@@ -51,7 +70,7 @@ export interface Intent {
   /** 1 to 128 bytes of UTF-8. The form `@SLOT:KEY` is a slot-bound id. */
   readonly intentId: string;
   readonly action: Action;
-  /** Unix time. Defaults to the time of `Client.submit`. */
+  /** Unix time on this machine's clock. Defaults to the time of `Client.submit`. */
   readonly triggeredAtMs?: number;
   /** Nothing is sent to the ledger after `triggeredAtMs + windowMs`. Defaults to 300. */
   readonly windowMs?: number;

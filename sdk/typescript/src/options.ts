@@ -18,6 +18,7 @@ const CONFIG_TYPES = {
   endpoint: "array",
 };
 const ENDPOINT_TYPES = { name: "string", region: "string", url: "string" };
+const OPTION_KEYS = ["endpoints", "token", "caPem", "region", "timeoutMs", "maxInFlightCount"];
 /** `URL` has normalized the host. */
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -33,7 +34,7 @@ export interface ClientOptions {
   readonly token: string;
   /** The authority that signed the executors' certificates. Required for `https` endpoints. */
   readonly caPem?: string;
-  /** The region in which the bot runs. Defaults to the region with the shortest measured round trip. */
+  /** The region in which the bot runs. Its executors are preferred unless another is clearly faster. */
   readonly region?: string;
   /** How long the client follows an intent, and how long `connect` waits for a ready executor. Defaults to 30,000. */
   readonly timeoutMs?: number;
@@ -70,6 +71,10 @@ export async function loadClientOptions(path: string): Promise<ClientOptions> {
 /** Validates `options` and adds the defaults. */
 export function resolveOptions(options: ClientOptions): ResolvedOptions {
   const { endpoints, token, caPem, timeoutMs = 30_000, maxInFlightCount = 50_000 } = options;
+  for (const key of Object.keys(options))
+    checkValue(OPTION_KEYS.includes(key), "options", key, `only the keys ${OPTION_KEYS.join(", ")}`);
+  checkValue(Array.isArray(options.endpoints), "endpoints", endpoints, "an array");
+  for (const endpoint of endpoints) checkTable<Endpoint>(endpoint, ENDPOINT_TYPES);
   const names = endpoints.map((endpoint) => endpoint.name);
   const hasValidNames = names.length >= 1 && names.length <= MAX_ENDPOINT_COUNT && new Set(names).size === names.length;
   checkValue(hasValidNames, "endpoints", names, `1 to ${MAX_ENDPOINT_COUNT} distinct names`);

@@ -12,7 +12,10 @@ import { type ClientOptions, type Endpoint, parseUrl } from "./options.js";
 
 const CONNECT_TIMEOUT_MS = 2_000;
 const KEEP_ALIVE_INTERVAL_MS = 2_500;
-const MIN_RECONNECT_DELAY_MS = 50;
+const FIRST_RECONNECT_DELAY_MS = 100;
+const MAX_RECONNECT_DELAY_MS = 1_000;
+/** After an error that only an operator can correct, such as a revoked token. */
+const PERMANENT_ERROR_DELAY_MS = 5_000;
 const CODE_TRAILER = "quorate-error-code";
 const HTTP_STATUSES = new Map([
   [grpc.status.INVALID_ARGUMENT, 400],
@@ -126,8 +129,21 @@ export class Transport {
   }
 }
 
-/** The delay is random, so that all bots do not reconnect at once. It ends early if `signal` aborts. */
-export async function waitBeforeReconnect(signal?: AbortSignal, extraDelayMs = 0): Promise<void> {
-  const delayMs = MIN_RECONNECT_DELAY_MS * (1 + Math.random()) + extraDelayMs;
-  await setTimeout(delayMs, undefined, { signal }).catch(() => undefined);
+export class ReconnectBackoff {
+  #delayMs = 0;
+
+  resetDelay(): void {
+    this.#delayMs = 0;
+  }
+
+  /** Doubles the delay. The result is random, so that all bots do not arrive at once. */
+  getNextDelayMs({ isTransient }: RejectedError): number {
+    this.#delayMs = Math.min(Math.max(2 * this.#delayMs, FIRST_RECONNECT_DELAY_MS), MAX_RECONNECT_DELAY_MS);
+    return ((1 + Math.random()) / 2) * (isTransient ? this.#delayMs : PERMANENT_ERROR_DELAY_MS);
+  }
+
+  /** Ends early if `signal` aborts. */
+  async waitForNextAttempt(error: RejectedError, signal?: AbortSignal): Promise<void> {
+    await setTimeout(this.getNextDelayMs(error), undefined, { signal }).catch(() => undefined);
+  }
 }

@@ -93,9 +93,13 @@ test("a web3.js instruction lands with its options", async () => {
       ComputeBudgetProgram.setComputeUnitLimit({ units: 30_000 }).data,
       ComputeBudgetProgram.setComputeUnitPrice({ microLamports: 9 }).data,
       instruction.data,
-      Buffer.from(computeIntentKey(intent.intentId)),
     ],
   );
+  const intentAddress = Buffer.concat([
+    Buffer.from(computeIntentKey(intent.intentId), "hex"),
+    Buffer.from("quorate.intent.1"),
+  ]);
+  assert.deepEqual(message.staticAccountKeys.at(-1)?.toBuffer(), intentAddress);
   const [lookup] = message.addressTableLookups;
   assert.ok(lookup?.accountKey.equals(LOOKUP_TABLE) && lookup.writableIndexes.length === 1);
 });
@@ -113,6 +117,76 @@ test("a dry run does not consume the id", async () => {
   assert.equal((await client.submit({ ...intent, dryRun: true })).status, "certified");
   await assert.rejects(client.getIntent(intent.intentId), { code: "unknown_intent" });
   await expectSubmitted(client.submit(intent));
+});
+
+test("settle returns a landing, and closes an unused id for good", async () => {
+  const [landed, unused] = [createIntent(), createIntent()];
+  const { signature, hasFailed, executionError, feeLamports = 0 } = await expectSubmitted(client.submit(landed));
+  assert.deepEqual([hasFailed, executionError, feeLamports > 0], [false, undefined, true]);
+  assert.equal((await expectSubmitted(client.settle(landed.intentId))).signature, signature);
+  assert.deepEqual(await client.settle(unused.intentId), { status: "refused", reason: "not_started" });
+  assert.deepEqual(await client.submit(unused), { status: "refused", reason: "not_started" });
+});
+
+for (const offsetMs of [-5_000, 5_000]) {
+  test(`a clock that is off by ${offsetMs} ms neither consumes an id nor extends a window`, async (context) => {
+    const getTrueTime = Date.now;
+    context.mock.method(Date, "now", () => getTrueTime() + offsetMs);
+    await expectSubmitted(client.submit(createIntent()));
+    const answer = await client.submit(createIntent({ triggeredAtMs: Date.now() - 2_600 }));
+    assert.deepEqual(answer, { status: "refused", reason: "window_passed" });
+  });
+}
+
+test("the default pin is fresh after the event loop was blocked", async () => {
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2_500);
+  await expectSubmitted(client.submit(createIntent()));
+});
+
+test("a revoked token fails at once", { timeout: 60_000 }, async (context) => {
+  const directory = join(description.client_config, "../../..");
+  const runTokenCommand = (operation: string) =>
+    runProgram(BINARY, ["token", "--cluster-dir", directory, operation, "revoked"]);
+  await runTokenCommand("add");
+  const token = readFileSync(join(directory, "clients/revoked/token"), "utf8").trim();
+  const ownOptions = { ...options, token, timeoutMs: 600_000 };
+  const waitForStatuses = (expected: string) =>
+    waitUntil(async () => {
+      const results = await Promise.allSettled(
+        options.endpoints.map(({ name }) => new ExecutorClient(ownOptions, name).getStatus()),
+      );
+      return results.every(({ status }) => status === expected);
+    });
+  await waitForStatuses("fulfilled");
+  const ownClient = await Client.connect(ownOptions);
+  context.after(() => ownClient.close());
+  await runTokenCommand("revoke");
+  await waitForStatuses("rejected");
+  for (let count = 0; count < 10; count++)
+    await assert.rejects(ownClient.submit(createIntent()), { code: "unauthenticated" });
+});
+
+test("a misspelled key of an intent or of a read is named", async () => {
+  await assert.rejects(
+    client.submit({ ...createIntent(), dry_run: true } as Intent),
+    /intent: expected only .*'dry_run'/,
+  );
+  await assert.rejects(client.submit(createIntent({ triggeredAtMs: 1.5 })), /triggeredAtMs: expected .* got 1.5/);
+  await assert.rejects(client.getIntent("a", { wait_ms: 1 } as object), /options: expected only .*'wait_ms'/);
+});
+
+test("outcomes are found by id, period and token", { timeout: 60_000 }, async () => {
+  const [intent, executor] = [createIntent(), new ExecutorClient(options, "us-east-1")];
+  const { signature } = await expectSubmitted(client.submit(intent));
+  const intentIds = [...Array.from({ length: 1_000 }, (_, index) => `absent/${index}`), intent.intentId];
+  await waitUntil(async () => (await executor.findOutcomes(intentIds)).length === 1);
+  const [outcome] = await executor.findOutcomes(intentIds);
+  const period = { sinceMs: Number(outcome!.timeMs), untilMs: Number(outcome!.timeMs) + 1 };
+  const subscribe = (token?: string) => executor.subscribeOutcomes("earliest", undefined, { ...period, token });
+  for await (const { outcomes } of subscribe(outcome!.token)) {
+    if (outcomes.some((entry) => entry.signature === signature)) break;
+  }
+  for await (const { outcomes } of subscribe("absent")) return assert.deepEqual(outcomes, []);
 });
 
 test("a refusal is an answer, and an error rejects the promise", async () => {
@@ -234,10 +308,21 @@ for (const fault of ["kill", "pause"]) {
     await waitUntilServing("us-east-1");
     const intent = createIntent();
     const { signature } = await expectSubmitted(client.submit(intent));
-    const answer = await expectSubmitted(client.getIntent(intent.intentId, { executor: "us-east-1" }));
+    const readIntent = () => client.getIntent(intent.intentId, { executor: "us-east-1" });
+    // The client reconnects after a backoff.
+    await waitUntil(() => readIntent().then(Boolean, () => false));
+    const answer = await expectSubmitted(readIntent());
     assert.equal(answer.signature, signature);
   });
 }
+
+test("an intent with a long window lands after all executors restart", async () => {
+  await cluster.runCommand("fault", "kill", ...options.endpoints.map(({ name }) => name));
+  const answer = client.submit(createIntent({ windowMs: 30_000 }));
+  await setTimeout(2_500);
+  await cluster.runCommand("heal");
+  await expectSubmitted(answer);
+});
 
 // `quorate dev` serves plain HTTP, so the test restarts one executor with its own certificate on the API.
 test("TLS verifies the executor", async (context) => {

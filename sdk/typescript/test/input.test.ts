@@ -7,14 +7,45 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 
 import { fromBinary } from "@bufbuild/protobuf";
-import { PublicKey } from "@solana/web3.js";
+import { AccountRole, address, type Instruction as KitInstruction } from "@solana/kit";
+import { PublicKey, TransactionInstruction } from "@solana/web3.js";
 
-import { encodeSubmit } from "../src/encoding.js";
+import { encodeSubmit, parseIntentId } from "../src/encoding.js";
 import { CallBatchSchema } from "../src/generated/quorate/v1/executor_pb.js";
-import { type Action, type Intent, loadClientOptions } from "../src/index.js";
+import {
+  type Action,
+  Client,
+  type ClientOptions,
+  type Instructions,
+  type Intent,
+  loadClientOptions,
+} from "../src/index.js";
 
 const ADDRESS = new PublicKey("7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC");
 const action: Action = { kind: "liquidation", position: ADDRESS };
+const TEXT = address(ADDRESS.toBase58());
+const FLAGS = [
+  [false, false],
+  [false, true],
+  [true, false],
+  [true, true],
+] as const;
+const WEB3_INSTRUCTION = new TransactionInstruction({
+  programId: ADDRESS,
+  keys: FLAGS.map(([isSigner, isWritable]) => ({ pubkey: ADDRESS, isSigner, isWritable })),
+  data: Buffer.of(1, 2),
+});
+const JSON_INSTRUCTION = {
+  programId: TEXT,
+  accounts: FLAGS.map(([isSigner, isWritable]) => ({ pubkey: TEXT, isSigner, isWritable })),
+  data: "AQI=",
+};
+const ROLES = [AccountRole.READONLY, AccountRole.WRITABLE, AccountRole.READONLY_SIGNER, AccountRole.WRITABLE_SIGNER];
+const KIT_INSTRUCTION: KitInstruction = {
+  programAddress: TEXT,
+  accounts: ROLES.map((role) => ({ address: TEXT, role })),
+  data: Uint8Array.of(1, 2),
+};
 const CONFIG = `version = 1
 region = "us"
 token_file = "token"
@@ -26,7 +57,7 @@ url = "http://127.0.0.1:7400"
 const directory = mkdtempSync(join(tmpdir(), "quorate-sdk-"));
 after(() => rmSync(directory, { recursive: true }));
 
-test("concatenated calls are one batch with a fixed pin and time", () => {
+test("concatenated calls are one batch", () => {
   const addresses = [ADDRESS, ADDRESS.toBase58(), ADDRESS.toBytes()];
   const custom: Action = { kind: "custom", strategy: "stop_loss", version: 2, addresses, parameters: Buffer.of(1) };
   const intents: Intent[] = [
@@ -34,15 +65,15 @@ test("concatenated calls are one batch with a fixed pin and time", () => {
     { intentId: "@7:b", action },
     { intentId: "c", action: custom, pinnedSlot: 0 },
   ];
-  const encoded = new Uint8Array(Buffer.concat(intents.map((intent, index) => encodeSubmit(index + 1, intent, 99))));
-  const messages = fromBinary(CallBatchSchema, encoded).calls.map(({ tag, operation }, index) => {
+  const encoded = new Uint8Array(Buffer.concat(intents.map((intent, index) => encodeSubmit(index + 1, intent, 5, 99))));
+  const messages = fromBinary(CallBatchSchema, encoded).calls.map(({ tag, operation, defaultPinSlot }, index) => {
     assert.ok(tag === BigInt(index + 1) && operation.case === "submit");
-    assert.ok(Math.abs(Number(operation.value.triggeredAtMs) - Date.now()) < 60_000);
+    assert.deepEqual([operation.value.triggeredAtMs, defaultPinSlot], [5n, 99n]);
     return operation.value;
   });
   assert.deepEqual(
     messages.map((message) => message.pinnedSlot),
-    [99n, 7n, 0n],
+    [undefined, undefined, 0n],
   );
   assert.deepEqual(messages[2]?.action.value, {
     $typeName: "quorate.v1.Custom",
@@ -53,9 +84,39 @@ test("concatenated calls are one batch with a fixed pin and time", () => {
   });
 });
 
+function wrapInstruction(instruction: unknown): object {
+  return { action: { kind: "instructions", instructions: [instruction] } };
+}
+
+function encodeInstructions(instructions: Instructions["instructions"], lookupTables?: string[]): Buffer {
+  return Buffer.from(
+    encodeSubmit(1, { intentId: "a", action: { kind: "instructions", instructions, lookupTables } }, 0),
+  );
+}
+
+test("the instructions of web3.js, of kit and of an aggregator encode equally", () => {
+  assert.deepEqual(encodeInstructions([KIT_INSTRUCTION]), encodeInstructions([WEB3_INSTRUCTION]));
+  assert.deepEqual(encodeInstructions([JSON_INSTRUCTION]), encodeInstructions([WEB3_INSTRUCTION]));
+});
+
+test("a kit instruction brings its lookup table, and needs no data", () => {
+  const account = { address: TEXT, role: AccountRole.WRITABLE };
+  const fromTable = { ...account, lookupTableAddress: TEXT, addressIndex: 3 };
+  const expected = encodeInstructions(
+    [{ programAddress: TEXT, accounts: [account, account], data: Buffer.of() }],
+    [TEXT],
+  );
+  assert.deepEqual(encodeInstructions([{ programAddress: TEXT, accounts: [fromTable, fromTable] }]), expected);
+});
+
+test("a misspelled client option is named", async () => {
+  const options = { endpoints: [], token: "token", timeout_ms: 1 } as ClientOptions;
+  await assert.rejects(Client.connect(options), { name: "ConfigError", message: /'timeout_ms'/ });
+});
+
 test("an invalid intent id is rejected", () => {
   for (const intentId of ["", "é".repeat(65), "\ud800", "@7", "@7:", "@07:a", "@-1:a", `@${1n << 64n}:a`, undefined]) {
-    assert.throws(() => encodeSubmit(1, { intentId, action } as Intent, 0), { code: "invalid_intent_id" });
+    assert.throws(() => parseIntentId(intentId!), { code: "invalid_intent_id" });
   }
 });
 
@@ -66,8 +127,29 @@ test("an invalid field is named", () => {
     [{ action: { kind: "swap" } }, /action.kind: expected one of .*'swap'/],
     [{ action: { kind: "custom", strategy: "a", parameters: "AQ==" } }, /parameters: expected a Uint8Array/],
     [{ action: { kind: "custom", strategy: "a", parameters: Buffer.alloc(20_000) } }, /request_too_large/],
-    [{ dry_run: true }, /intent: expected only the keys .*'dry_run'/],
-    [{ triggeredAtMs: 1.5 }, /triggeredAtMs: expected an unsigned 64-bit integer, got 1.5/],
+    [{ dryRun: "false" }, /dryRun: expected true or false, got 'false'/],
+    [{ action: { kind: "custom" } }, /strategy: expected a string/],
+    [{ action: { kind: "custom", strategy: "a", addresses: ADDRESS } }, /addresses: expected an array/],
+    [
+      { action: { kind: "rebalance", portfolio: ADDRESS, targetWeights: [{ mint: ADDRESS, weight_bps: 1 }] } },
+      /'weight_bps'/,
+    ],
+    [{ action: { kind: "rebalance", portfolio: ADDRESS, targetWeights: [{ mint: ADDRESS }] } }, /weightBps: expected/],
+    [{ action: { kind: "instructions" } }, /instructions: expected an array, got undefined/],
+    [wrapInstruction(null), /instructions: expected an object, got null/],
+    [
+      wrapInstruction({ ...WEB3_INSTRUCTION, keys: [{ pubkey: ADDRESS, is_signer: true, is_writable: true }] }),
+      /keys: expected only the keys .*'is_signer'/,
+    ],
+    [
+      wrapInstruction({ ...WEB3_INSTRUCTION, keys: [{ pubkey: ADDRESS, isSigner: true }] }),
+      /isWritable: expected true or false/,
+    ],
+    [wrapInstruction({ ...WEB3_INSTRUCTION, accounts: [] }), /instructions: expected only the keys .*'accounts'/],
+    [wrapInstruction({ ...JSON_INSTRUCTION, data: "AQ" }), /data: expected base64 text, got 'AQ'/],
+    [wrapInstruction({ ...KIT_INSTRUCTION, accounts: [{ address: TEXT, isSigner: true }] }), /'isSigner'/],
+    [wrapInstruction({ ...KIT_INSTRUCTION, accounts: [{ address: TEXT, role: 4 }] }), /role: expected an AccountRole/],
+    [wrapInstruction({ ...KIT_INSTRUCTION, accounts: [{ address: TEXT }] }), /role: expected an AccountRole/],
     [{ computeUnitPrice: -1n }, /computeUnitPrice: expected an unsigned 64-bit integer, got -1n/],
     [{ windowMs: 2 ** 32 }, /windowMs: expected an unsigned 32-bit integer, got 4294967296/],
   ];

@@ -11,18 +11,22 @@ import type { Answer } from "../src/answers.js";
 import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../src/encoding.js";
 import { ServerStateSchema } from "../src/generated/quorate/v1/executor_pb.js";
 import { InDoubtError, RejectedError } from "../src/index.js";
-import { Call } from "../src/routing/call.js";
-import { LinkTable } from "../src/routing/link-table.js";
+import { Call, type Kind } from "../src/routing/call.js";
+import { ClockOffset } from "../src/routing/clock.js";
 import { type DecodedBatch, Router } from "../src/routing/router.js";
+import { ReconnectBackoff } from "../src/transport.js";
 import { REPOSITORY } from "./cluster.js";
 
 interface Step {
   endpoints?: number[];
   behavior?: string;
   delay_ms?: number;
-  state?: { pin_slot?: number; has_quorum?: boolean };
-  link?: "connect" | "disconnect";
+  quorum_delay_ms?: number;
+  state?: { pin_slot?: number; has_quorum?: boolean; certificate_delay_us?: number };
+  link?: "connect" | "disconnect" | "revoke";
+  kind?: Kind;
   fire_count?: number;
+  interval_ms?: number;
   advance_ms?: number;
   expected?: Record<string, unknown>;
 }
@@ -30,59 +34,88 @@ interface Step {
 const SUITE = structuredClone(parse(readFileSync(`${REPOSITORY}/sdk/routing-scenarios.toml`, "utf8"))) as unknown as {
   regions: string[];
   round_trips_ms: Record<string, number[]>;
+  certificate_delays_ms: number[];
   http_statuses: Record<string, number>;
   scenarios: Record<string, { region: string; steps: Step[] }>;
 };
 const ANSWERS: Record<string, Answer> = {
-  submit: { status: "submitted", signature: "", slot: 101, pinnedSlot: 100, voters: [], isConflict: false },
+  submit: { status: "submitted" } as Answer,
   pending: { status: "pending", reason: "no_quorum" },
 };
+const STREAM_ERRORS = {
+  disconnect: new RejectedError(503, "unreachable", "test"),
+  revoke: new RejectedError(401, "unauthenticated", "test"),
+};
 const STEP_MS = 0.125;
-const ANSWER_DELAY_MS = 80;
+const WINDOW_MS = 300;
 
-function createState({ pin_slot = 100, has_quorum = true }: NonNullable<Step["state"]>) {
-  return create(ServerStateSchema, { pinSlot: BigInt(pin_slot), isReady: true, hasQuorum: has_quorum });
+function createStateBatch(index: number, state: NonNullable<Step["state"]>): DecodedBatch {
+  const {
+    pin_slot = 100,
+    has_quorum = true,
+    certificate_delay_us = SUITE.certificate_delays_ms[index]! * 1000,
+  } = state;
+  const fields = { pinSlot: BigInt(pin_slot), hasQuorum: has_quorum, certificateDelayUs: BigInt(certificate_delay_us) };
+  return { acknowledgedTags: [], replies: [], state: create(ServerStateSchema, { ...fields, isReady: true }) };
 }
 
 class Harness {
-  now = 0;
-  lastTag = 0;
-  readonly router = new Router(new LinkTable(SUITE.regions, undefined, 4), () => undefined, 0);
+  now = 1_000;
+  readonly router;
   readonly results: Record<string, number> = {};
   readonly batchesByArrival = new Map<number, [number, DecodedBatch][]>();
   readonly executors;
+  /** By tag. */
+  readonly calls = new Map<number, Call>();
+  readonly latenciesMs = new Map<number, number>();
 
   constructor(region: string) {
+    this.router = new Router(SUITE.regions, region, 4, () => undefined);
     this.executors = SUITE.round_trips_ms[region]!.map((roundTripMs) => {
-      return { roundTripMs, behavior: "submit", delayMs: 0, copyCount: 0, unreadTags: [] as number[] };
+      return {
+        roundTripMs,
+        behavior: "submit",
+        delayMs: 0,
+        quorumDelayMs: 0,
+        copyCount: 0,
+        unreadTags: [] as number[],
+      };
     });
     this.applyStep({ link: "connect", advance_ms: 1_000 });
   }
 
-  fireIntent(byteCount = 4): void {
-    const encoded = Buffer.alloc(byteCount);
-    encoded.writeUint32BE(++this.lastTag);
-    const call = new Call(this.lastTag, encoded, true, this.now + 5_000, this.now + 300, (result) => {
+  fireCall(kind: Kind, byteCount = 4): void {
+    const [tag, encoded] = [this.calls.size + 1, Buffer.alloc(byteCount)];
+    encoded.writeUint32BE(tag);
+    const call = new Call(tag, encoded, kind, this.now + WINDOW_MS, this.now + 5_000, (result) => {
       let label = result instanceof RejectedError ? result.code : (result as Answer).status;
       if (result instanceof InDoubtError) label = `in doubt: ${result.reason}`;
       this.results[label] = (this.results[label] ?? 0) + 1;
     });
-    this.router.startCall(call, this.now);
+    call.pinnedSlot = 100;
+    this.calls.set(tag, call);
+    try {
+      this.router.scheduler.startCall(call, this.now);
+    } catch (error) {
+      assert.ok(error instanceof RejectedError);
+      call.onFinish(error);
+    }
   }
 
   applyStep(step: Step): void {
     const { router, now } = this;
     for (const index of step.endpoints ?? this.executors.keys()) {
       const executor = this.executors[index]!;
-      if (step.behavior) Object.assign(executor, { behavior: step.behavior, delayMs: step.delay_ms ?? 0 });
-      if (step.state)
-        router.handleBatch(index, { acknowledgedTags: [], replies: [], state: createState(step.state) }, now);
-      if (step.link === "connect") router.handleConnected(index, createState({}), executor.roundTripMs, now);
-      if (step.link === "disconnect") router.handleDisconnected(index, new RejectedError(503, "unreachable", ""), now);
+      const { behavior, delay_ms: delayMs = 0, quorum_delay_ms: quorumDelayMs = 0 } = step;
+      if (behavior) Object.assign(executor, { behavior, delayMs, quorumDelayMs });
+      if (step.state) router.handleBatch(index, createStateBatch(index, step.state), now);
+      if (step.link === "connect")
+        router.handleConnected(index, createStateBatch(index, {}), now - executor.roundTripMs, now);
+      else if (step.link) router.handleDisconnected(index, STREAM_ERRORS[step.link], now);
     }
     for (let count = 0; count < (step.fire_count ?? 0); count++) {
-      this.fireIntent();
-      this.advanceTime(1);
+      this.fireCall(step.kind ?? "submit");
+      this.advanceTime(step.interval_ms ?? 1);
     }
     this.advanceTime(step.advance_ms ?? 0);
   }
@@ -94,31 +127,37 @@ class Harness {
       for (const [index, batch] of this.batchesByArrival.get(this.now) ?? []) {
         this.router.handleBatch(index, batch, this.now);
       }
-      if (this.router.timerAt <= this.now) this.router.handleTimer(this.now);
+      if (this.router.getTimer() <= this.now) this.router.handleTimer(this.now);
     }
   }
 
   serveEndpoint(index: number): void {
     const executor = this.executors[index]!;
-    const { behavior, delayMs, unreadTags } = executor;
+    const { behavior, delayMs, quorumDelayMs, roundTripMs, unreadTags } = executor;
     for (const encoded of this.router.takeBatch(index, this.now)) {
       unreadTags.push(encoded === ENCODED_PING ? PING_TAG : Buffer.from(encoded).readUint32BE());
       executor.copyCount += Number(encoded !== ENCODED_PING);
     }
     const sendBatch = (extraDelayMs: number, acknowledgedTags: number[], replies: DecodedBatch["replies"]) => {
-      const arrivesAt = this.now + executor.roundTripMs + extraDelayMs;
+      const arrivesAt = this.now + roundTripMs + extraDelayMs;
       const earlierBatches = this.batchesByArrival.get(arrivesAt) ?? [];
       this.batchesByArrival.set(arrivesAt, [...earlierBatches, [index, { acknowledgedTags, replies }]]);
     };
     const [httpStatus, answer] = [SUITE.http_statuses[behavior], ANSWERS[behavior]];
+    const certificateDelayMs = SUITE.certificate_delays_ms[index]!;
+    const certifiedAfterMs = delayMs + quorumDelayMs + certificateDelayMs;
     for (const tag of behavior === "paused" ? [] : unreadTags.splice(0)) {
-      if (tag === PING_TAG) {
+      const call = this.calls.get(tag);
+      if (!call) {
         sendBatch(0, [tag], []);
       } else if (httpStatus) {
         sendBatch(0, [], [[tag, new RejectedError(httpStatus, behavior, "test")]]);
       } else {
-        sendBatch(delayMs, [tag], []);
-        if (answer) sendBatch(delayMs + ANSWER_DELAY_MS, [], [[tag, answer]]);
+        if (call.kind === "submit") sendBatch(delayMs, [tag], []);
+        if (answer) sendBatch(certifiedAfterMs + certificateDelayMs, [], [[tag, answer]]);
+        const latencyMs = this.now + WINDOW_MS - call.deadline + roundTripMs / 2 + certifiedAfterMs;
+        if (behavior === "submit")
+          this.latenciesMs.set(tag, Math.min(latencyMs, this.latenciesMs.get(tag) ?? Infinity));
       }
     }
   }
@@ -130,15 +169,18 @@ for (const [name, { region, steps }] of Object.entries(SUITE.scenarios)) {
     for (const step of steps) {
       harness.applyStep(step);
       const copyCounts = harness.executors.map((executor) => executor.copyCount);
-      const copyCount = copyCounts.reduce((sum, count) => sum + count);
+      const latenciesMs = [...harness.latenciesMs.values()];
       const actual: Record<string, unknown> = {
         copy_counts: copyCounts,
+        max_copy_count: copyCounts.reduce((sum, count) => sum + count),
         results: harness.results,
-        hedge_count: harness.router.statistics.hedgeCount,
+        hedge_count: harness.router.scheduler.statistics.hedgeCount,
         pin_slot: harness.router.table.pinSlot,
+        missed_count: harness.calls.size - latenciesMs.filter((latencyMs) => latencyMs <= WINDOW_MS).length,
+        max_latency_ms: Math.max(...latenciesMs),
       };
       for (const [key, expected] of Object.entries(step.expected ?? {})) {
-        if (key === "max_copy_count") assert.ok(copyCount <= Number(expected), `copyCount=${copyCount}`);
+        if (key.startsWith("max_")) assert.ok(Number(actual[key]) <= Number(expected), `${key}=${String(actual[key])}`);
         else assert.deepEqual(actual[key], expected);
       }
     }
@@ -147,11 +189,27 @@ for (const [name, { region, steps }] of Object.entries(SUITE.scenarios)) {
 
 test("batches stay within the limits of the server", () => {
   const harness = new Harness("ap");
-  for (let count = 0; count < 3_100; count++) harness.fireIntent(count < 3_000 ? 100 : MAX_INTENT_BYTES);
+  for (let count = 0; count < 3_100; count++) harness.fireCall("submit", count < 3_000 ? 100 : MAX_INTENT_BYTES);
   for (let sentCount = 0; sentCount < 3_100;) {
     const batch = harness.router.takeBatch(4, harness.now);
     assert.ok(batch.length >= 1 && batch.length <= 1_024);
     assert.ok(Buffer.concat(batch).length <= 256 << 10);
     sentCount += batch.length;
+  }
+});
+
+test("the clock is corrected by the bound that cannot extend a deadline", () => {
+  const [clockOffset, clusterTimeMs] = [new ClockOffset(), 1_800_000_000_000];
+  // The executor read its clock 0 to 80 ms ago.
+  clockOffset.recordSample(clusterTimeMs, 0, 80);
+  const getCorrectionMs = (offsetMs: number) => clockOffset.getCorrectionMs(clusterTimeMs + offsetMs, 80);
+  assert.deepEqual([-500, -11, -10, 40, 91, 92, 3_000].map(getCorrectionMs), [500, 11, 0, 0, 0, -92, -3_000]);
+});
+
+test("the reconnect delay doubles to a limit, and is longer after a permanent error", () => {
+  const backoff = new ReconnectBackoff();
+  for (const maxDelayMs of [100, 200, 400, 800, 1_000, 1_000, 5_000]) {
+    const delayMs = backoff.getNextDelayMs(maxDelayMs === 5_000 ? STREAM_ERRORS.revoke : STREAM_ERRORS.disconnect);
+    assert.ok(delayMs >= maxDelayMs / 2 && delayMs <= maxDelayMs, `delayMs=${delayMs}`);
   }
 });

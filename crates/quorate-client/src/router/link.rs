@@ -1,168 +1,157 @@
-//! What a client knows of its stream to one executor.
+//! What a client knows of one executor.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use quorate_api::proto::ServerState;
 
-use super::delay::{HedgeDelay, Lateness, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY};
+use super::NEVER;
 
-/// Sustained delays of this length are a reason to prefer another executor of the same region.
-const LAG_DELAY: Duration = Duration::from_millis(20);
-/// A stall of this length is a failure: new calls then go to a farther region if need be.
-const FAILURE_DELAY: Duration = Duration::from_millis(20);
-/// Random, because all bots reconnect at once after a restart and would then ping at once.
-const PING_INTERVAL_MS: std::ops::Range<u64> = 2_000..6_000;
-/// A stalled link gets no calls to acknowledge, so the reply to a ping this much later also ends a stall.
-const STALL_PROBE_DELAY: Duration = Duration::from_millis(250);
+/// An acknowledgement is overdue at least this long after the round trip.
+const MIN_ACKNOWLEDGEMENT_MARGIN_US: u64 = 3_000;
+/// A stall of this length is a failure.
+const MAX_STALL_US: u64 = 100_000;
 /// The round trip is the minimum of this many samples.
-const SAMPLE_COUNT: usize = 4;
-const INITIAL_ANSWER_LATENCY: Duration = Duration::from_millis(200);
-/// Longer waits come from outages, and say nothing about the next answer.
-const MAX_ANSWER_LATENCY: Duration = Duration::from_secs(1);
-const ANSWER_SLACK: Duration = Duration::from_millis(20);
+const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
+/// Longer delays come from outages, and say nothing about the next call.
+const MAX_DELAY_SAMPLE_US: u64 = 300_000;
+const HALF_LIFE_US: u64 = 1_000_000;
 
-/// How suitable a link is for a call. Lower is better.
+/// How suitable a ready executor is for a call. Lower is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
-    /// This includes a stall that is shorter than [`FAILURE_DELAY`].
     Healthy,
-    /// Acknowledgements arrive, but more of them exceed [`MAX_HEDGE_DELAY`] than hedges can cover.
-    Slow,
-    Unresponsive,
-    NoQuorum,
+    /// It has no quorum, or has stalled for [`MAX_STALL_US`].
+    Failed,
     Stopped,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Progress {
-    OnTime,
-    /// The reply is overdue, which load alone can cause.
-    Late,
-    /// The executor is known to be in trouble.
-    Failed,
+/// The longest recent delay, which halves each [`HALF_LIFE_US`].
+#[derive(Default)]
+pub(super) struct PeakDelay {
+    delay_us: u64,
+    recorded_at_us: u64,
+}
+
+impl PeakDelay {
+    pub fn record_delay(&mut self, delay_us: u64, now_us: u64) {
+        if delay_us > self.get_delay_us(now_us) {
+            (self.delay_us, self.recorded_at_us) = (delay_us.min(MAX_DELAY_SAMPLE_US), now_us);
+        }
+    }
+
+    fn get_delay_us(&self, now_us: u64) -> u64 {
+        self.delay_us >> ((now_us - self.recorded_at_us) / HALF_LIFE_US).min(63)
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Ping {
+    DueAt(u64),
+    Queued,
+    SentAt(u64),
 }
 
 pub(super) struct Link {
     pub state: ServerState,
     /// Tags of the calls to send.
     pub outbox: VecDeque<u64>,
-    /// Tags and send times of the intents whose acknowledgement is not due yet, oldest first.
-    pub acknowledgement_queue: VecDeque<(u64, Instant)>,
-    stalled_since: Option<Instant>,
-    hedge_delay: HedgeDelay,
-    /// Delays over [`LAG_DELAY`].
-    lag: Lateness,
-    /// Delays over [`MAX_HEDGE_DELAY`].
-    slowness: Lateness,
-    acknowledged_at: Instant,
-    round_trips: VecDeque<Duration>,
-    round_trip: Duration,
-    /// Follows the upper range of the time to a final answer.
-    answer_latency: Duration,
+    pub round_trip_us: u64,
+    /// How much later a hedge started and still answered first.
+    pub penalty: PeakDelay,
+    /// The time to an acknowledgement, less the round trip.
+    acknowledgement_delay: PeakDelay,
+    /// The moving average of the time to a `submitted` answer.
+    answer_time_us: Option<u64>,
+    round_trips_us: VecDeque<u64>,
+    replied_at_us: u64,
+    /// When an acknowledgement was due, if the executor has not acknowledged or replied since.
+    stalled_since_us: Option<u64>,
     ping: Ping,
 }
 
-#[derive(Clone, Copy)]
-enum Ping {
-    DueAt(Instant),
-    Queued,
-    SentAt(Instant),
-}
-
 impl Link {
-    /// `round_trip` is the time that the stream took to open.
-    pub fn new(state: ServerState, round_trip: Duration, now: Instant) -> Self {
+    pub fn new(state: ServerState, round_trip_us: u64) -> Self {
         Self {
             state,
             outbox: VecDeque::new(),
-            acknowledgement_queue: VecDeque::new(),
-            stalled_since: None,
-            hedge_delay: HedgeDelay::new(now),
-            lag: Lateness::new(now),
-            slowness: Lateness::new(now),
-            acknowledged_at: now,
-            round_trips: [round_trip].into(),
-            round_trip,
-            answer_latency: round_trip + INITIAL_ANSWER_LATENCY,
+            round_trip_us,
+            penalty: PeakDelay::default(),
+            acknowledgement_delay: PeakDelay::default(),
+            answer_time_us: None,
+            round_trips_us: [round_trip_us].into(),
+            replied_at_us: 0,
+            stalled_since_us: None,
             ping: Ping::Queued,
         }
     }
 
-    pub fn get_round_trip(&self) -> Duration {
-        self.round_trip
-    }
-
-    pub fn get_acknowledgement_timeout(&self) -> Duration {
-        self.round_trip + self.hedge_delay.get_delay()
-    }
-
-    /// Returns whether another executor of the same region should be preferred.
-    pub fn is_lagging(&self, now: Instant) -> bool {
-        self.stalled_since.is_some() || self.lag.is_sustained(now)
-    }
-
     /// Returns `None` while the executor is recovering.
-    pub fn get_health(&self, now: Instant) -> Option<Health> {
+    pub fn get_health(&self, now_us: u64) -> Option<Health> {
         self.state.is_ready.then(|| match self.state {
             ServerState { is_stopped: true, .. } => Health::Stopped,
-            ServerState { has_quorum: false, .. } => Health::NoQuorum,
-            _ if self.stalled_since.is_some_and(|since| now >= since + FAILURE_DELAY) => Health::Unresponsive,
-            _ if self.slowness.is_sustained(now) => Health::Slow,
-            _ => Health::Healthy,
+            ServerState { has_quorum: true, .. } if self.get_stall_us(now_us) < MAX_STALL_US => Health::Healthy,
+            _ => Health::Failed,
         })
     }
 
-    pub fn get_progress(&self, sent_at: Instant, is_acknowledged: bool, now: Instant) -> Progress {
-        let timeout = match is_acknowledged {
-            true => self.answer_latency * 3 / 2 + ANSWER_SLACK,
-            false => self.get_acknowledgement_timeout(),
-        };
-        match self.get_health(now) {
-            None | Some(Health::NoQuorum) => Progress::Failed,
-            _ if now < sent_at + timeout => Progress::OnTime,
-            Some(Health::Unresponsive) => Progress::Failed,
-            Some(Health::Healthy | Health::Slow | Health::Stopped) => Progress::Late,
+    /// Returns the executor's score: the predicted time from a send to the intent's first certificate.
+    pub fn get_score_us(&self, now_us: u64) -> u64 {
+        let observed_delay_us = self.penalty.get_delay_us(now_us).max(self.get_stall_us(now_us));
+        self.round_trip_us / 2 + self.get_certificate_delay_us() + observed_delay_us
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_since_us.is_some()
+    }
+
+    pub fn get_acknowledgement_timeout_us(&self, now_us: u64) -> u64 {
+        self.round_trip_us + (2 * self.acknowledgement_delay.get_delay_us(now_us)).max(MIN_ACKNOWLEDGEMENT_MARGIN_US)
+    }
+
+    /// Without samples: the outcome takes as long to return as the request takes to reach a quorum.
+    pub fn get_answer_time_us(&self) -> u64 {
+        self.answer_time_us.unwrap_or(self.round_trip_us + 2 * self.get_certificate_delay_us())
+    }
+
+    fn get_certificate_delay_us(&self) -> u64 {
+        self.state.certificate_delay_us.min(u32::MAX.into())
+    }
+
+    fn get_stall_us(&self, now_us: u64) -> u64 {
+        self.stalled_since_us.map_or(0, |since_us| now_us - since_us)
+    }
+
+    pub fn record_response(&mut self, now_us: u64) {
+        (self.replied_at_us, self.stalled_since_us) = (now_us, None);
+    }
+
+    pub fn record_acknowledgement(&mut self, sent_at_us: u64, now_us: u64) {
+        self.acknowledgement_delay.record_delay((now_us - sent_at_us).saturating_sub(self.round_trip_us), now_us);
+    }
+
+    /// An executor that still responds to other calls is slow, not stalled.
+    pub fn record_overdue_acknowledgement(&mut self, sent_at_us: u64) {
+        let expected_at_us = sent_at_us + self.round_trip_us;
+        if self.replied_at_us <= expected_at_us {
+            self.stalled_since_us.get_or_insert(expected_at_us);
         }
     }
 
-    pub fn record_acknowledgement(&mut self, now: Instant) {
-        (self.acknowledged_at, self.stalled_since) = (now, None);
-    }
-
-    pub fn record_acknowledgement_delay(&mut self, sent_at: Instant, now: Instant) {
-        let delay = (now - sent_at).saturating_sub(self.round_trip);
-        self.hedge_delay.record_delay(delay, now);
-        self.lag.record_acknowledgement(delay > LAG_DELAY, sent_at, now);
-        self.slowness.record_acknowledgement(delay > MAX_HEDGE_DELAY, sent_at, now);
-    }
-
-    /// A link that still acknowledges other intents is slow, not stalled.
-    pub fn record_overdue_acknowledgement(&mut self, now: Instant) {
-        if self.stalled_since.is_none() && now >= self.acknowledged_at + MIN_HEDGE_DELAY {
-            self.stalled_since = Some(now);
-            if let Ping::DueAt(due_at) = &mut self.ping {
-                *due_at = now + STALL_PROBE_DELAY;
-            }
+    /// An answer that is faster than a certificate is that of a known id.
+    pub fn record_answer_time(&mut self, time_us: u64) {
+        if time_us >= self.round_trip_us + self.get_certificate_delay_us() {
+            let sample_us = time_us.min(self.round_trip_us + MAX_DELAY_SAMPLE_US);
+            self.answer_time_us = Some((7 * self.answer_time_us.unwrap_or(sample_us) + sample_us) / 8);
         }
     }
 
-    pub fn record_answer_latency(&mut self, latency: Duration) {
-        let (latency, estimate) = (latency.min(MAX_ANSWER_LATENCY), self.answer_latency);
-        self.answer_latency = if latency > estimate {
-            estimate + (latency - estimate) / 16
-        } else {
-            estimate - (estimate - latency) / 64
-        };
-    }
-
-    pub fn get_ping_due_time(&self) -> Option<Instant> {
-        if let Ping::DueAt(due_at) = self.ping { Some(due_at) } else { None }
+    pub fn get_ping_due_time(&self) -> u64 {
+        if let Ping::DueAt(due_at_us) = self.ping { due_at_us } else { NEVER }
     }
 
     /// Returns whether a ping became due.
-    pub fn queue_due_ping(&mut self, now: Instant) -> bool {
-        let is_due = self.get_ping_due_time().is_some_and(|due_at| now >= due_at);
+    pub fn queue_due_ping(&mut self, now_us: u64) -> bool {
+        let is_due = now_us >= self.get_ping_due_time();
         if is_due {
             self.ping = Ping::Queued;
         }
@@ -170,23 +159,24 @@ impl Link {
     }
 
     /// Returns whether to send a ping now.
-    pub fn take_ping(&mut self, now: Instant) -> bool {
+    pub fn take_ping(&mut self, now_us: u64) -> bool {
         let is_queued = matches!(self.ping, Ping::Queued);
         if is_queued {
-            self.ping = Ping::SentAt(now);
+            self.ping = Ping::SentAt(now_us);
         }
         is_queued
     }
 
-    pub fn record_pong(&mut self, now: Instant) {
-        let Ping::SentAt(sent_at) = self.ping else { return };
-        if self.round_trips.len() == SAMPLE_COUNT {
-            self.round_trips.pop_front();
+    /// Returns when the ping was sent. The first pings of a stream follow each other at once.
+    pub fn record_pong(&mut self, interval_us: u64, now_us: u64) -> Option<u64> {
+        let Ping::SentAt(sent_at_us) = self.ping else { return None };
+        if self.round_trips_us.len() == ROUND_TRIP_SAMPLE_COUNT {
+            self.round_trips_us.pop_front();
         }
-        self.round_trips.push_back(now - sent_at);
-        self.round_trip = self.round_trips.iter().copied().min().expect("a sample was just added");
-        self.stalled_since = None;
-        let interval_ms = if self.round_trips.len() < SAMPLE_COUNT { 0 } else { rand::random_range(PING_INTERVAL_MS) };
-        self.ping = Ping::DueAt(now + Duration::from_millis(interval_ms));
+        self.round_trips_us.push_back(now_us - sent_at_us);
+        self.round_trip_us = self.round_trips_us.iter().copied().min().expect("a sample was just added");
+        let has_all_samples = self.round_trips_us.len() == ROUND_TRIP_SAMPLE_COUNT;
+        self.ping = Ping::DueAt(now_us + if has_all_samples { interval_us } else { 0 });
+        Some(sent_at_us)
     }
 }

@@ -1,97 +1,59 @@
-//! Decides which executor gets which call, and when. It has no I/O and no clock: the driver supplies both.
+//! Decides which executor gets which call, and when. `docs/rust-sdk.md` has the rules, and the Python and TypeScript
+//! SDKs follow the same ones.
 //!
-//! Every copy of an intent has the same bytes, so no decision here can make an intent land twice.
+//! The router has no I/O, no clock and no randomness: equal inputs give equal outputs. Times are microseconds on any
+//! monotonic clock. After an input (`start_call`, `handle_*`), the driver sends [`Router::take_calls`] for each
+//! endpoint of [`Router::take_endpoints_with_output`], drains [`Router::events`], and calls [`Router::handle_timer`] at
+//! [`Router::poll_timeout`].
+//!
+//! Every copy of an intent has the same id, so no decision here can make an intent land twice.
 
-mod backlog;
 mod budget;
-mod delay;
+mod call;
+mod clock;
 mod link;
 mod replies;
-mod resends;
+mod review;
 mod selection;
-#[cfg(test)]
-mod tests;
 
-use std::time::{Duration, Instant};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use hashbrown::HashMap;
 use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_INTENT_BYTES, MAX_MESSAGE_BYTES};
-use quorate_api::proto::ServerState;
-use quorate_api::{ApiError, Call, ErrorCode, IntentStatus, Operation};
-use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
-use tokio::sync::oneshot;
+use quorate_api::proto::ReplyBatch;
+use quorate_api::{ApiError, Call, ErrorCode, IntentStatus};
+use quorate_types::{ExecutorSet, Slot};
 
-use self::backlog::Backlog;
-use self::budget::CopyBudget;
+use self::budget::{Backlog, RetryBudget};
+pub use self::call::NewCall;
+use self::call::OpenCall;
+use self::clock::ClockOffset;
 use self::link::{Health, Link};
-use self::resends::SWEEP_INTERVAL;
-use crate::options::ClientOptions;
 use crate::results::{ClientError, FinalAnswer, Statistics};
 
-const PING_TAG: u64 = 0;
+/// The tag of a ping, which is a call without an operation. An executor acknowledges it.
+pub const PING_TAG: u64 = 0;
+const NEVER: u64 = u64::MAX;
 
-pub(crate) type Completion = oneshot::Sender<Result<FinalAnswer, ClientError>>;
-
-pub(crate) struct NewCall {
-    pub operation: Operation,
-    /// Whether an outage may keep the call in the client. A minority can answer a slot-bound intent, so that is sent.
-    pub is_paced: bool,
-    pub wait_ms: Option<u32>,
-    pub timeout: Duration,
-    /// After this time the call joins the [`Backlog`].
-    pub window: Duration,
-    /// An intent goes there first, if that executor is healthy. A read goes nowhere else.
-    pub endpoint_index: Option<usize>,
-    /// What the observer gets. `None` hides the call from it.
-    pub context: Option<u64>,
-    pub completion: Option<Completion>,
+pub struct RouterSettings {
+    /// By endpoint index.
+    pub regions: Vec<String>,
+    pub home_region: Option<String>,
+    pub max_in_flight_count: usize,
+    /// Sets the first endpoint and the interval between pings, which must differ between clients.
+    pub seed: u64,
 }
 
-pub(crate) enum Notification {
+/// `C` is whatever the driver needs to deliver a call's result.
+pub enum Event<C> {
+    /// Any reply to a call that has a `context`, also one that arrives after the call has finished.
     Reply { context: u64, endpoint_index: usize, reply: Result<IntentStatus, ApiError> },
-    Finish { context: Option<u64>, completion: Option<Completion>, result: Result<FinalAnswer, ClientError> },
+    /// Once for each call.
+    Finish { context: Option<u64>, completion: Option<C>, result: Result<FinalAnswer, ClientError> },
 }
 
-/// What the driver does once it has released the router.
-#[derive(Default)]
-pub(crate) struct Effects {
-    pub endpoints_with_output: ExecutorSet,
-    pub is_timer_earlier: bool,
-    pub notifications: Vec<Notification>,
-}
-
-struct OpenCall {
-    call: NewCall,
-    expires_at: Instant,
-    window_ends_at: Instant,
-    /// The endpoints that have a copy and have not replied. A finished call stays until they have, for the observer.
-    waiting: ExecutorSet,
-    acknowledged: ExecutorSet,
-    /// The endpoints that got a copy since the last backoff.
-    tried: ExecutorSet,
-    sent_at: [Instant; MAX_EXECUTOR_COUNT],
-    /// No copy is sent before this time.
-    resend_at: Instant,
-    backoff_count: u32,
-    /// The last pending reason or error of an intent that an executor may have taken.
-    doubt: Option<String>,
-    last_error: Option<ApiError>,
-    /// `Some` after the one resend that follows an overload: its endpoint.
-    overload_resend: Option<usize>,
-    is_finished: bool,
-}
-
-impl OpenCall {
-    fn is_intent(&self) -> bool {
-        matches!(self.call.operation, Operation::Submit(_))
-    }
-
-    fn get_fixed_endpoint(&self) -> Option<usize> {
-        self.call.endpoint_index.filter(|_| !self.is_intent())
-    }
-}
-
-pub(crate) struct Router {
+pub struct Router<C = ()> {
     /// By endpoint index. `None` while disconnected.
     links: Vec<Option<Link>>,
     /// By endpoint index: why the last stream ended or did not open.
@@ -101,126 +63,110 @@ pub(crate) struct Router {
     home_region: ExecutorSet,
     previous_endpoint: usize,
     /// Boxed, so that growing the table during an outage moves little memory.
-    calls: HashMap<u64, Box<OpenCall>>,
-    /// The calls that are not in the backlog, oldest first. It may hold tags of calls that have ended.
-    live_tags: Vec<u64>,
-    backlog: Backlog,
+    calls: HashMap<u64, Box<OpenCall<C>>>,
+    /// Times and tags. An entry is stale unless its time is its call's `review_at_us`.
+    reviews: BinaryHeap<Reverse<(u64, u64)>>,
+    /// The unfinished calls whose deadline has not passed.
+    live_count: usize,
     unfinished_count: usize,
     max_in_flight_count: usize,
     last_tag: u64,
-    hedge_budget: CopyBudget,
-    overload_budget: CopyBudget,
-    outage_budget: CopyBudget,
-    sweep_at: Option<Instant>,
-    timer_at: Option<Instant>,
-    pub pin_slot: Option<Slot>,
+    budget: RetryBudget,
+    backlog: Backlog,
+    clock_offset: ClockOffset,
+    ping_interval_us: u64,
+    endpoints_with_output: ExecutorSet,
+    pin_slot: Slot,
     pub statistics: Statistics,
-    pub effects: Effects,
+    pub events: Vec<Event<C>>,
 }
 
-impl Router {
-    pub fn new(options: &ClientOptions, first_endpoint: usize, now: Instant) -> Self {
-        let endpoints = &options.endpoints;
-        let list_region = |region: &String| {
-            ExecutorSet::from_count(endpoints.len()).filter(|index| endpoints[index].region == *region)
-        };
+impl<C> Router<C> {
+    pub fn new(RouterSettings { regions, home_region, max_in_flight_count, seed }: &RouterSettings) -> Self {
+        let list_region =
+            |region: &String| ExecutorSet::from_count(regions.len()).filter(|index| regions[index] == *region);
         Self {
-            links: endpoints.iter().map(|_| None).collect(),
-            connection_errors: vec![None; endpoints.len()],
-            regions: endpoints.iter().map(|endpoint| list_region(&endpoint.region)).collect(),
-            home_region: options.region.as_ref().map(list_region).unwrap_or_default(),
-            previous_endpoint: first_endpoint,
+            links: regions.iter().map(|_| None).collect(),
+            connection_errors: vec![None; regions.len()],
+            regions: regions.iter().map(list_region).collect(),
+            home_region: home_region.as_ref().map(list_region).unwrap_or_default(),
+            previous_endpoint: (seed % regions.len() as u64) as usize,
             calls: HashMap::new(),
-            live_tags: Vec::new(),
-            backlog: Backlog::default(),
+            reviews: BinaryHeap::new(),
+            live_count: 0,
             unfinished_count: 0,
-            max_in_flight_count: options.max_in_flight_count,
+            max_in_flight_count: *max_in_flight_count,
             last_tag: PING_TAG,
-            hedge_budget: CopyBudget::new(now),
-            overload_budget: CopyBudget::new(now),
-            outage_budget: CopyBudget::new(now),
-            sweep_at: None,
-            timer_at: None,
-            pin_slot: None,
+            budget: RetryBudget::default(),
+            backlog: Backlog::default(),
+            clock_offset: ClockOffset::default(),
+            ping_interval_us: 1_000 * (2_000 + seed % 4_000),
+            endpoints_with_output: ExecutorSet::EMPTY,
+            pin_slot: 0,
             statistics: Statistics::default(),
-            effects: Effects::default(),
+            events: Vec::new(),
         }
     }
 
-    /// Returns the endpoint that gets the first copy, or `None` if the call waits for a ready executor.
-    pub fn start_call(&mut self, call: NewCall, now: Instant) -> Result<Option<usize>, ApiError> {
+    /// Returns the default pin: the newest slot that the fastest quorum holds.
+    pub fn get_pin_slot(&self) -> Slot {
+        self.pin_slot
+    }
+
+    /// Returns what to add to a time of the wall clock, which reads `unix_time_us` now, to get the cluster's time.
+    pub fn get_clock_correction_ms(&self, unix_time_us: u64, now_us: u64) -> i64 {
+        self.clock_offset.get_correction_ms(unix_time_us, now_us)
+    }
+
+    /// Returns the endpoint that gets the first copy, or `None` if the call waits for an executor.
+    pub fn start_call(&mut self, call: NewCall<C>, now_us: u64) -> Result<Option<usize>, ApiError> {
         let limit = self.max_in_flight_count;
         if self.unfinished_count >= limit {
             let message = format_args!("the client has max_in_flight_count={limit} calls without a result");
             return Err(ErrorCode::RateLimited.with_message(message));
         }
-        let endpoint_index = match (call.endpoint_index, &call.operation) {
-            (Some(index), _) if index >= self.links.len() => {
-                return Err(ApiError::from_field("endpoint index", index, format_args!("below {}", self.links.len())));
-            }
-            (Some(index), Operation::GetIntentId(_)) if self.links[index].is_none() => {
-                return Err(self.explain_unavailability(ExecutorSet::from_index(index)));
-            }
-            (Some(index), Operation::GetIntentId(_)) => Some(index),
-            (Some(index), _) if self.get_health(index, now) == Some(Health::Healthy) => Some(index),
-            _ => self.select_first_endpoint(call.is_paced, now),
-        };
+        let requested_index = call.endpoint_index;
+        if let Some(index) = requested_index.filter(|&index| index >= self.links.len()) {
+            return Err(ApiError::from_field("endpoint index", index, format_args!("below {}", self.links.len())));
+        }
+        let call = OpenCall::new(call, now_us);
+        let fixed_index = call.get_fixed_endpoint();
+        if self.has_permanent_error(now_us) {
+            return Err(self.explain_unavailability(self.list_endpoints()));
+        }
+        if let Some(index) = fixed_index.filter(|&index| self.links[index].is_none()) {
+            return Err(self.explain_unavailability(ExecutorSet::from_index(index)));
+        }
         self.last_tag += 1;
         self.unfinished_count += 1;
+        self.live_count += usize::from(call.is_live);
         self.statistics.call_count += 1;
-        self.hedge_budget.record_call(now);
-        self.overload_budget.record_call(now);
-        self.outage_budget.record_call(now);
-        let open_call = OpenCall {
-            expires_at: now + call.timeout,
-            window_ends_at: now + call.window,
-            call,
-            waiting: ExecutorSet::EMPTY,
-            acknowledged: ExecutorSet::EMPTY,
-            tried: ExecutorSet::EMPTY,
-            sent_at: [now; MAX_EXECUTOR_COUNT],
-            resend_at: now,
-            backoff_count: 0,
-            doubt: None,
-            last_error: None,
-            overload_resend: None,
-            is_finished: false,
-        };
-        self.calls.insert(self.last_tag, Box::new(open_call));
-        self.live_tags.push(self.last_tag);
-        if let Some(index) = endpoint_index {
-            self.queue_copy(self.last_tag, index, now);
+        self.budget.record_call();
+        let tag = self.last_tag;
+        self.calls.insert(tag, Box::new(call));
+        let is_healthy = |&index: &usize| self.get_health(index, now_us) == Some(Health::Healthy);
+        if let Some(index) = fixed_index.or(requested_index.filter(is_healthy)) {
+            self.queue_copy(tag, index, now_us);
+            return Ok(Some(index));
         }
-        let sweep_at = *self.sweep_at.get_or_insert(now + SWEEP_INTERVAL);
-        self.schedule_timer(sweep_at);
-        Ok(endpoint_index)
-    }
-
-    fn list_endpoints(&self) -> ExecutorSet {
-        ExecutorSet::from_count(self.links.len())
-    }
-
-    fn queue_copy(&mut self, tag: u64, index: usize, now: Instant) {
-        let call = self.calls.get_mut(&tag).expect("the caller has just seen the call");
-        call.waiting.insert(index);
-        call.tried.insert(index);
-        call.sent_at[index] = now;
-        // A read has no acknowledgement.
-        if call.is_intent() {
-            call.acknowledged.remove(index)
-        } else {
-            call.acknowledged.insert(index)
+        let index = self.send_to_best_endpoint(tag, now_us);
+        if index.is_none() {
+            self.hold_call(tag);
         }
-        self.links[index].as_mut().expect("only connected endpoints are selected").outbox.push_back(tag);
-        self.effects.endpoints_with_output.insert(index);
+        Ok(index)
     }
 
-    /// Returns the calls of the next message to an endpoint.
-    pub fn take_calls(&mut self, index: usize, now: Instant) -> Vec<Call> {
+    /// Returns the endpoints for which [`Self::take_calls`] has had new calls since the last use of this function.
+    pub fn take_endpoints_with_output(&mut self) -> ExecutorSet {
+        std::mem::take(&mut self.endpoints_with_output)
+    }
+
+    /// Returns the calls of the next message to an endpoint. Call it until it returns none.
+    pub fn take_calls(&mut self, index: usize, now_us: u64) -> Vec<Call> {
         let Some(link) = &mut self.links[index] else { return Vec::new() };
         let mut batch = Vec::with_capacity(link.outbox.len().min(MAX_BATCH_CALL_COUNT));
-        if link.take_ping(now) {
-            batch.push(Call { tag: PING_TAG, wait_ms: None, default_pin_slot: None, operation: None });
+        if link.take_ping(now_us) {
+            batch.push(Call { tag: PING_TAG, ..Call::default() });
         }
         // The margin holds one more intent and the framing of a full batch.
         let mut free_bytes = MAX_MESSAGE_BYTES - 2 * MAX_INTENT_BYTES;
@@ -229,99 +175,66 @@ impl Router {
             && let Some(tag) = link.outbox.pop_front()
         {
             let Some(call) = self.calls.get_mut(&tag) else { continue };
-            call.sent_at[index] = now;
-            if call.is_intent() {
-                link.acknowledgement_queue.push_back((tag, now));
-            }
-            let call = Call {
-                tag,
-                wait_ms: call.call.wait_ms,
-                default_pin_slot: None,
-                operation: Some(call.call.operation.clone()),
-            };
-            free_bytes = free_bytes.saturating_sub(prost::Message::encoded_len(&call));
-            batch.push(call);
-        }
-        if let Some(&(_, sent_at)) = link.acknowledgement_queue.front() {
-            let due_at = sent_at + link.get_acknowledgement_timeout();
-            self.schedule_timer(due_at);
+            call.sent_at_us[index] = now_us;
+            let message = call.to_message(tag);
+            free_bytes = free_bytes.saturating_sub(prost::Message::encoded_len(&message));
+            batch.push(message);
         }
         batch
     }
 
-    pub fn handle_connected(&mut self, index: usize, state: ServerState, round_trip: Duration, now: Instant) {
-        self.links[index] = Some(Link::new(state, round_trip, now));
+    /// `first_batch` is the stream's first response, to a request that was sent at `opened_at_us`.
+    pub fn handle_connected(&mut self, index: usize, first_batch: &ReplyBatch, opened_at_us: u64, now_us: u64) {
+        let state = first_batch.state.unwrap_or_default();
+        self.links[index] = Some(Link::new(state, now_us - opened_at_us));
         self.connection_errors[index] = None;
-        self.effects.endpoints_with_output.insert(index);
-        self.update_pin(now);
-        self.review_live_calls(now);
+        self.endpoints_with_output.insert(index);
+        self.record_cluster_time(index, first_batch.time_ms, opened_at_us, now_us);
+        self.update_pin(now_us);
+        self.review_calls(|call| call.is_live, now_us);
     }
 
-    pub fn handle_disconnected(&mut self, index: usize, error: ApiError, now: Instant) {
+    /// Reports that a stream has ended or did not open.
+    pub fn handle_disconnected(&mut self, index: usize, error: ApiError, now_us: u64) {
         self.connection_errors[index] = Some(error.clone());
         let Some(link) = self.links[index].take() else { return };
         self.statistics.disconnect_count += 1;
-        for tag in link.outbox {
-            self.calls.entry(tag).and_modify(|call| call.waiting.remove(index));
-        }
-        for call in self.calls.values_mut().filter(|call| call.waiting.contains(index)) {
+        let unsent_tags: hashbrown::HashSet<u64> = link.outbox.into_iter().collect();
+        for (tag, call) in self.calls.iter_mut().filter(|(_, call)| call.waiting.contains(index)) {
             call.waiting.remove(index);
-            call.doubt = call.is_intent().then(|| error.to_string());
+            // An executor that ends a stream with an error code has first replied to every call that it took.
+            if call.has_effect() && error.is_transient() && !unsent_tags.contains(tag) {
+                call.indeterminate_reason = Some(error.to_string());
+            }
         }
-        self.update_pin(now);
-        self.review_live_calls(now);
+        self.update_pin(now_us);
+        let is_permanent = self.has_permanent_error(now_us);
+        self.review_calls(|call| call.waiting.is_empty() && (is_permanent || !call.is_backlogged), now_us);
     }
 
     /// Returns the time at which the driver calls [`Self::handle_timer`].
-    pub fn get_timer(&self) -> Option<Instant> {
-        self.timer_at
+    pub fn poll_timeout(&mut self) -> Option<u64> {
+        let ping_at_us = self.links.iter().flatten().map(Link::get_ping_due_time).min().unwrap_or(NEVER);
+        let review_at_us = self.peek_review().map_or(NEVER, |(time_us, _)| time_us);
+        Some(ping_at_us.min(review_at_us).min(self.backlog.get_release_time())).filter(|&time_us| time_us != NEVER)
     }
 
-    fn schedule_timer(&mut self, due_at: Instant) {
-        if self.timer_at.is_none_or(|timer_at| due_at < timer_at) {
-            self.timer_at = Some(due_at);
-            self.effects.is_timer_earlier = true;
+    pub fn handle_timer(&mut self, now_us: u64) {
+        while let Some((_, tag)) = self.peek_review().filter(|&(time_us, _)| time_us <= now_us) {
+            self.reviews.pop();
+            self.get_call_mut(tag).review_at_us = NEVER;
+            self.review_call(tag, now_us);
         }
-    }
-
-    pub fn handle_timer(&mut self, now: Instant) {
-        for index in 0..self.links.len() {
-            while let Some(tag) = self.pop_overdue_acknowledgement(index, now) {
-                self.review_call(tag, now);
-            }
-            if self.links[index].as_mut().is_some_and(|link| link.queue_due_ping(now)) {
-                self.effects.endpoints_with_output.insert(index);
-            }
-        }
-        if self.sweep_at.is_some_and(|sweep_at| now >= sweep_at) {
-            self.sweep_calls(now);
-        }
-        let link_times = self.links.iter().flatten().flat_map(|link| {
-            let oldest = link.acknowledgement_queue.front();
-            [oldest.map(|&(_, sent_at)| sent_at + link.get_acknowledgement_timeout()), link.get_ping_due_time()]
-        });
-        self.timer_at = link_times.chain([self.sweep_at]).flatten().min();
-    }
-
-    fn pop_overdue_acknowledgement(&mut self, index: usize, now: Instant) -> Option<u64> {
-        let link = self.links[index].as_mut()?;
-        loop {
-            let &(tag, sent_at) = link.acknowledgement_queue.front()?;
-            let is_missing =
-                self.calls.get(&tag).is_some_and(|call| (call.waiting - call.acknowledged).contains(index));
-            if is_missing && now < sent_at + link.get_acknowledgement_timeout() {
-                return None;
-            }
-            link.acknowledgement_queue.pop_front();
-            if is_missing {
-                link.record_overdue_acknowledgement(now);
-                return Some(tag);
+        self.release_backlog(now_us);
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if link.as_mut().is_some_and(|link| link.queue_due_ping(now_us)) {
+                self.endpoints_with_output.insert(index);
             }
         }
     }
 
-    pub fn has_ready_endpoint(&self, now: Instant) -> bool {
-        (0..self.links.len()).any(|index| self.get_health(index, now).is_some())
+    pub fn has_ready_endpoint(&self, now_us: u64) -> bool {
+        (0..self.links.len()).any(|index| self.get_health(index, now_us).is_some())
     }
 
     /// Returns whether every endpoint has connected or failed to.
@@ -342,14 +255,54 @@ impl Router {
         error.unwrap_or_else(|| ErrorCode::Unreachable.with_message("no executor has answered"))
     }
 
+    /// Returns whether waiting for an executor is useless, as after the token's revocation.
+    fn has_permanent_error(&self, now_us: u64) -> bool {
+        self.connection_errors.iter().flatten().any(|error| !error.is_transient()) && !self.has_ready_endpoint(now_us)
+    }
+
+    fn get_call_mut(&mut self, tag: u64) -> &mut OpenCall<C> {
+        self.calls.get_mut(&tag).expect("the caller has just seen the call")
+    }
+
+    /// Discards stale entries, and returns the earliest review.
+    fn peek_review(&mut self) -> Option<(u64, u64)> {
+        loop {
+            let &Reverse((time_us, tag)) = self.reviews.peek()?;
+            if self.calls.get(&tag).is_some_and(|call| call.review_at_us == time_us) {
+                return Some((time_us, tag));
+            }
+            self.reviews.pop();
+        }
+    }
+
+    /// Replaces the call's timer. A call is also reviewed at its deadline and at its timeout.
+    fn schedule_review(&mut self, tag: u64, time_us: u64) {
+        let call = self.get_call_mut(tag);
+        let time_us = time_us.min(call.expires_at_us).min(if call.is_live { call.call.deadline_us } else { NEVER });
+        if std::mem::replace(&mut call.review_at_us, time_us) != time_us {
+            self.reviews.push(Reverse((time_us, tag)));
+        }
+    }
+
+    fn queue_copy(&mut self, tag: u64, index: usize, now_us: u64) {
+        let score_us = self.get_link(index).get_score_us(now_us);
+        self.get_call_mut(tag).record_copy(index, score_us, now_us);
+        self.links[index].as_mut().expect("only connected endpoints are selected").outbox.push_back(tag);
+        self.endpoints_with_output.insert(index);
+        self.schedule_review(tag, self.get_hedge_time(&self.calls[&tag], index, now_us));
+    }
+
     fn finish_call(&mut self, tag: u64, result: Result<FinalAnswer, ClientError>) {
         let call = self.calls.get_mut(&tag).expect("the caller has just seen the call");
-        call.is_finished = true;
+        self.live_count -= usize::from(call.is_live);
         self.unfinished_count -= 1;
+        (call.is_finished, call.is_live, call.is_backlogged) = (true, false, false);
         let (context, completion) = (call.call.context, call.call.completion.take());
-        self.effects.notifications.push(Notification::Finish { context, completion, result });
-        if call.waiting.is_empty() {
+        self.events.push(Event::Finish { context, completion, result });
+        if call.waiting.is_empty() || context.is_none() {
             self.calls.remove(&tag);
+        } else {
+            self.schedule_review(tag, NEVER);
         }
     }
 }

@@ -1,40 +1,29 @@
 //! What the router does with a message from an executor.
 
-use std::time::{Duration, Instant};
-
+use quorate_api::limits::MAX_PIN_LEAD_SLOTS;
 use quorate_api::proto::{Reply, ReplyBatch, reply};
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
 
-use super::{Notification, PING_TAG, Router};
+use super::{Event, PING_TAG, Router};
 use crate::results::FinalAnswer;
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-const MAX_BACKOFF_DOUBLING_COUNT: u32 = 4;
-/// Resends after an overload that may be unpaid, as a period of the client's calls. It covers the longest round trip,
-/// after which an accepted resend is refunded.
-const OVERLOAD_BURST: Duration = Duration::from_millis(250);
-
-impl Router {
-    pub fn handle_replies(&mut self, index: usize, batch: ReplyBatch, now: Instant) {
+impl<C> Router<C> {
+    pub fn handle_replies(&mut self, index: usize, batch: ReplyBatch, now_us: u64) {
         let Some(link) = &mut self.links[index] else { return };
-        let previous_health = link.get_health(now);
-        for tag in batch.acknowledged_tags {
-            if tag == PING_TAG {
-                link.record_pong(now);
-                continue;
-            }
-            link.record_acknowledgement(now);
-            let Some(call) = self.calls.get_mut(&tag) else { continue };
-            call.acknowledged.insert(index);
-            link.record_acknowledgement_delay(call.sent_at[index], now);
-            if call.overload_resend == Some(index) {
-                self.overload_budget.refund(1.0);
-            }
-        }
+        let previous_health = link.get_health(now_us);
         link.state = batch.state.unwrap_or(link.state);
-        let (has_health_changed, ping_due_at) = (link.get_health(now) != previous_health, link.get_ping_due_time());
-        if let Some(due_at) = ping_due_at {
-            self.schedule_timer(due_at);
+        // The answer to an acknowledged call does not show that the executor still receives new ones.
+        let was_acknowledged = |reply: &Reply| {
+            self.calls.get(&reply.tag).is_some_and(|call| !call.is_finished && call.acknowledged.contains(index))
+        };
+        if !batch.acknowledged_tags.is_empty() || !batch.replies.iter().all(was_acknowledged) {
+            link.record_response(now_us);
+        }
+        for tag in batch.acknowledged_tags {
+            match tag {
+                PING_TAG => self.handle_pong(index, batch.time_ms, now_us),
+                _ => self.handle_acknowledgement(index, tag, now_us),
+            }
         }
         for Reply { tag, result } in batch.replies {
             let reply = match result {
@@ -42,88 +31,132 @@ impl Router {
                 Some(reply::Result::Error(error)) => Err(error.into()),
                 None => Err(ErrorCode::Unreachable.with_message("the executor's reply is empty")),
             };
-            self.handle_reply(index, tag, reply, now);
+            self.handle_reply(index, tag, reply, now_us);
         }
         if batch.state.is_some() {
-            self.update_pin(now);
+            self.update_pin(now_us);
         }
-        if has_health_changed {
-            self.review_live_calls(now);
+        if self.get_health(index, now_us) != previous_health {
+            self.review_calls(|call| call.is_live, now_us);
         }
     }
 
-    fn handle_reply(&mut self, index: usize, tag: u64, reply: Result<IntentStatus, ApiError>, now: Instant) {
+    fn handle_pong(&mut self, index: usize, time_ms: Option<u64>, now_us: u64) {
         let link = self.links[index].as_mut().expect("handle_replies has checked the link");
+        if let Some(sent_at_us) = link.record_pong(self.ping_interval_us, now_us) {
+            self.record_cluster_time(index, time_ms, sent_at_us, now_us);
+        }
+    }
+
+    /// An executor without a quorum has only its own clock.
+    pub(super) fn record_cluster_time(&mut self, index: usize, time_ms: Option<u64>, sent_at_us: u64, now_us: u64) {
+        let state = self.get_link(index).state;
+        if let Some(time_ms) = time_ms.filter(|_| state.is_ready && state.has_quorum) {
+            self.clock_offset.record_sample(time_ms, sent_at_us, now_us);
+        }
+    }
+
+    fn handle_acknowledgement(&mut self, index: usize, tag: u64, now_us: u64) {
+        let link = self.links[index].as_mut().expect("handle_replies has checked the link");
+        let Some(call) = self.calls.get_mut(&tag).filter(|call| !call.is_finished && call.waiting.contains(index))
+        else {
+            return;
+        };
+        call.acknowledged.insert(index);
+        link.record_acknowledgement(call.sent_at_us[index], now_us);
+        if call.find_newest_copy() == Some(index) {
+            self.schedule_review(tag, self.get_hedge_time(&self.calls[&tag], index, now_us));
+        }
+    }
+
+    fn handle_reply(&mut self, index: usize, tag: u64, reply: Result<IntentStatus, ApiError>, now_us: u64) {
         let Some(call) = self.calls.get_mut(&tag).filter(|call| call.waiting.contains(index)) else { return };
         call.waiting.remove(index);
-        let was_acknowledged = call.acknowledged.contains(index);
-        if !was_acknowledged {
-            link.record_acknowledgement(now);
-        } else if call.is_intent() && matches!(reply, Ok(IntentStatus::Submitted { .. })) {
-            link.record_answer_latency(now - call.sent_at[index]);
-        }
         if let Some(context) = call.call.context {
-            let notification = Notification::Reply { context, endpoint_index: index, reply: reply.clone() };
-            self.effects.notifications.push(notification);
+            self.events.push(Event::Reply { context, endpoint_index: index, reply: reply.clone() });
         }
         if call.is_finished {
-            if call.waiting.is_empty() {
-                self.calls.remove(&tag);
-            }
-            return;
+            return self.review_call(tag, now_us);
         }
         match reply {
-            Ok(IntentStatus::Pending { reason }) if call.is_intent() => {
-                call.doubt = Some(reason.into_owned());
-                self.back_off(tag, now);
+            Ok(IntentStatus::Pending { reason }) if call.has_effect() => {
+                call.indeterminate_reason = Some(reason.into_owned());
+                self.back_off(tag, now_us);
             }
-            Ok(status) => self.finish_call(tag, Ok(FinalAnswer { status, endpoint_index: index })),
-            Err(error) => {
-                // The state that says the same may still be on its way.
-                link.state.is_ready &= !error.has_code(ErrorCode::Recovering);
-                link.state.is_stopped |= error.has_code(ErrorCode::Stopped);
-                let has_no_effect = !was_acknowledged && !error.has_code(ErrorCode::Unreachable);
-                if call.is_intent() && (call.doubt.is_some() || !has_no_effect) {
-                    call.doubt = Some(error.to_string());
+            Ok(status) => {
+                if call.charged.contains(index) {
+                    self.budget.refund_copy();
                 }
-                self.handle_error(tag, error, now);
+                if call.acknowledged.contains(index) && matches!(status, IntentStatus::Submitted { .. }) {
+                    self.record_landing(tag, index, now_us);
+                }
+                self.finish_call(tag, Ok(FinalAnswer { status, endpoint_index: index }));
             }
+            Err(error) => self.handle_error(tag, index, error, now_us),
         }
     }
 
-    fn handle_error(&mut self, tag: u64, error: ApiError, now: Instant) {
+    /// An executor that took the intent earlier and has not answered is slower than it reports, unless the answer came
+    /// so fast that the intent was already under way.
+    fn record_landing(&mut self, tag: u64, index: usize, now_us: u64) {
         let call = &self.calls[&tag];
-        let is_overload = error.has_code(ErrorCode::Overloaded) || error.has_code(ErrorCode::RateLimited);
-        let is_last_copy = call.waiting.is_empty();
-        // Every executor works on every intent, so an overload is likely to be general: one resend, within a budget.
-        let may_resend = is_last_copy
-            && error.is_transient()
-            && call.get_fixed_endpoint().is_none()
-            && !(is_overload && (call.overload_resend.is_some() || call.backoff_count > 0));
-        let candidates = (self.list_endpoints() - call.tried)
-            .filter(|index| may_resend && (!is_overload || self.list_healthy(now).contains(index)));
-        let target = self.select_endpoint(candidates, now);
-        let target = target.filter(|_| !is_overload || self.overload_budget.try_spend(OVERLOAD_BURST, now));
-        let call = self.calls.get_mut(&tag).expect("the call was just read");
-        call.last_error = Some(error.clone());
-        match target {
-            Some(index) => {
-                call.overload_resend = is_overload.then_some(index).or(call.overload_resend);
-                self.statistics.resend_count += 1;
-                self.queue_copy(tag, index, now);
-            }
-            None if !is_last_copy => {}
-            None if call.doubt.is_some() || (may_resend && error.has_code(ErrorCode::Recovering)) => {
-                self.back_off(tag, now);
-            }
-            None => self.finish_call(tag, Err(error.into())),
+        let link = self.links[index].as_mut().expect("handle_replies has checked the link");
+        let answer_time_us = now_us - call.sent_at_us[index];
+        let was_under_way = answer_time_us < link.get_answer_time_us() * 3 / 4;
+        if !call.charged.contains(index) {
+            link.record_answer_time(answer_time_us);
+        }
+        for slow_index in (call.waiting & call.acknowledged).iter().filter(|_| !was_under_way) {
+            let head_start_us = call.sent_at_us[index].saturating_sub(call.sent_at_us[slow_index]);
+            let slow_link = self.links[slow_index].as_mut().expect("only connected endpoints hold copies");
+            slow_link.penalty.record_delay(head_start_us, now_us);
         }
     }
 
-    fn back_off(&mut self, tag: u64, now: Instant) {
+    fn handle_error(&mut self, tag: u64, index: usize, mut error: ApiError, now_us: u64) {
         let call = self.calls.get_mut(&tag).expect("the caller has just seen the call");
-        call.resend_at = now + FIRST_BACKOFF * (1 << call.backoff_count.min(MAX_BACKOFF_DOUBLING_COUNT));
-        call.backoff_count += 1;
-        call.tried = call.waiting;
+        let link = self.links[index].as_mut().expect("handle_replies has checked the link");
+        // The state that says the same may still be on its way.
+        link.state.is_ready &= !error.has_code(ErrorCode::Recovering);
+        link.state.is_stopped |= error.has_code(ErrorCode::Stopped);
+        let is_pin_valid = call.call.pinned_slot.is_some_and(|slot| slot <= self.pin_slot + MAX_PIN_LEAD_SLOTS);
+        if error.has_code(ErrorCode::InvalidPin) && is_pin_valid {
+            error = ErrorCode::Recovering.with_message(format_args!("the executor lags: {}", error.message));
+        }
+        let may_have_effect = call.acknowledged.contains(index) || error.has_code(ErrorCode::Unreachable);
+        if call.has_effect() && (may_have_effect || call.indeterminate_reason.is_some()) {
+            call.indeterminate_reason = Some(error.to_string());
+        }
+        call.last_error = Some(error.clone());
+        if !call.waiting.is_empty() {
+            return self.review_call(tag, now_us);
+        }
+        let may_resend = error.is_transient() && call.get_fixed_endpoint().is_none();
+        let may_wait = call.indeterminate_reason.is_some() || (may_resend && error.has_code(ErrorCode::Recovering));
+        if may_resend && self.try_resend(tag, &error, now_us) {
+            self.statistics.resend_count += 1;
+        } else if may_wait {
+            self.back_off(tag, now_us);
+        } else {
+            self.finish_call(tag, Err(error.into()));
+        }
+    }
+
+    /// Every executor works on every intent, so an overload is likely to be general, and its retries need the budget.
+    fn try_resend(&mut self, tag: u64, error: &ApiError, now_us: u64) -> bool {
+        let call = &self.calls[&tag];
+        if !error.has_code(ErrorCode::Recovering) && !error.has_code(ErrorCode::Stopped) {
+            let alternatives = self.list_alternatives(call.tried, now_us);
+            let score_us = self.find_best_score_us(alternatives, now_us);
+            return score_us.is_some_and(|score_us| now_us + score_us <= call.call.deadline_us)
+                && self.try_send_extra_copy(tag, alternatives, self.get_budget_capacity(), now_us);
+        }
+        let index = self.select_endpoint(self.list_endpoints() - call.tried, now_us);
+        index.inspect(|&index| self.queue_copy(tag, index, now_us)).is_some()
+    }
+
+    fn back_off(&mut self, tag: u64, now_us: u64) {
+        self.get_call_mut(tag).start_backoff(now_us);
+        self.review_call(tag, now_us);
     }
 }

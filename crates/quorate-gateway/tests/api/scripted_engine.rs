@@ -37,6 +37,7 @@ pub enum Script {
 pub struct ScriptedEngine {
     pub state: watch::Sender<EngineState>,
     pub script: Mutex<Script>,
+    pub clock_lead_ms: Mutex<i64>,
     pub requests: Mutex<Vec<(Request, Waiter)>>,
     pub store: OutcomeStore,
     _directory: tempfile::TempDir,
@@ -49,7 +50,14 @@ impl Default for ScriptedEngine {
         let options = StoreOptions { segment_capacity: 4_096, ..StoreOptions::default() };
         let store =
             OutcomeStore::open_with_options(&DataDirectory::open(directory.path(), [0; 16], 0).unwrap(), options);
-        Self { state: watch::Sender::new(READY), script, requests, store: store.unwrap(), _directory: directory }
+        Self {
+            state: watch::Sender::new(READY),
+            clock_lead_ms: Mutex::new(0),
+            script,
+            requests,
+            store: store.unwrap(),
+            _directory: directory,
+        }
     }
 }
 
@@ -119,7 +127,7 @@ impl Engine for ScriptedEngine {
     }
 
     fn get_time_ms(&self) -> u64 {
-        SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
+        (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64 + *self.clock_lead_ms.lock()) as u64
     }
 
     fn watch_state(&self) -> watch::Receiver<EngineState> {

@@ -9,7 +9,7 @@ use quorate_client::{
     Observer, Token,
 };
 use quorate_config::TlsIdentity;
-use quorate_gateway::{EngineState, Reply};
+use quorate_gateway::{Engine, EngineState, Reply};
 use quorate_protocol::{Answer, IntentKey, PendingReason};
 use rustls::pki_types::PrivateKeyDer;
 
@@ -93,6 +93,53 @@ async fn resend_after_a_restart_keeps_the_pin_and_the_deadline() {
     assert!(answer.await.unwrap().status.is_final());
     let requests = fixture.engine.list_requests();
     assert_eq!((requests.len(), &requests[0], client.get_pin_slot()), (2, &requests[1], 1_001));
+}
+
+#[tokio::test]
+async fn trigger_time_is_corrected_to_the_clusters_clock_without_extending_the_deadline() {
+    for clock_lead_ms in [5_000, -5_000] {
+        let fixture = Fixture::start();
+        *fixture.engine.clock_lead_ms.lock() = clock_lead_ms;
+        let client = Client::connect(fixture.get_client_options()).await.unwrap();
+        let earliest_ms = fixture.engine.get_time_ms();
+        let fired = client.fire(&create_intent("a"), FireOptions::default()).unwrap();
+        assert!((earliest_ms - 2_000..=fixture.engine.get_time_ms()).contains(&fired.triggered_at_ms), "{fired:?}");
+        wait_until(async || fixture.engine.list_requests().len() == 1).await;
+        assert_eq!(fixture.engine.list_requests()[0].deadline_ms, fired.triggered_at_ms + 300);
+    }
+}
+
+#[tokio::test]
+async fn stale_default_pin_is_replaced() {
+    let fixture = Fixture::start();
+    let client = Client::connect(fixture.get_client_options()).await.unwrap();
+    // The client's tasks run on this thread, so they have not read the new state.
+    fixture.engine.state.send_replace(EngineState { pin_slot: 1_006, newest_slot: 1_006, ..READY });
+    client.submit(&create_intent("a")).await.unwrap();
+    assert_eq!(fixture.engine.list_requests()[0].pinned_slot, 1_006);
+}
+
+#[tokio::test]
+async fn settle_returns_the_outcome_and_submits_nothing() {
+    let fixture = Fixture::start();
+    let client = Client::connect(fixture.get_client_options()).await.unwrap();
+    let answer = client.submit(&create_intent("a")).await;
+    assert_eq!(client.settle("a").await, answer);
+    assert!(matches!(client.settle("b").await.unwrap().status, IntentStatus::Refused { .. }));
+    assert_eq!(fixture.engine.list_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn revoked_token_fails_at_once() {
+    let mut fixture = Fixture::start();
+    let client = Client::connect(ClientOptions { timeout: Duration::from_secs(3_600), ..fixture.get_client_options() });
+    let client = client.await.unwrap();
+    fixture.tokens.records.clear();
+    fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
+    wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
+    for _ in 0..10 {
+        assert_eq!(get_rejection_code(client.submit(&create_intent("a")).await), "unauthenticated");
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ from .errors import ConfigError, InDoubtError, QuorateError, RejectedError
 from .executor_client import ExecutorClient
 from .intent import Action, Address, Custom, Instructions, Intent, Liquidation, Rebalance, compute_intent_key
 from .options import ClientOptions, Endpoint
-from .routing.router import Statistics
+from .routing.scheduler import Statistics
 
 __all__ = [
     "Action",

@@ -21,6 +21,16 @@ class Submitted:
     voters: tuple[str, ...]
     is_conflict: bool
     """The action that ran under this id differs from this request's."""
+    execution_error: str | None = None
+    """If the ledger executed the transaction with an error: the JSON text of Solana's `meta.err`."""
+    fee_lamports: int | None = None
+    solana_slot: int | None = None
+    """On Solana, where `slot` is the block height."""
+
+    @property
+    def has_failed(self) -> bool:
+        """The transaction paid its fee and used up the id, but had no other effect."""
+        return self.execution_error is not None
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +77,9 @@ def decode_reply(reply: Reply, executor_names: Sequence[str]) -> Answer | Reject
                 submitted.pinned_slot if submitted.HasField("pinned_slot") else None,
                 list_voters(submitted.voter_mask),
                 submitted.conflict,
+                submitted.execution_error if submitted.has_failed else None,
+                submitted.fee_lamports if submitted.HasField("fee_lamports") else None,
+                submitted.solana_slot if submitted.HasField("solana_slot") else None,
             )
         case "refused":
             return Refused(answer.refused.reason, answer.refused.detail or None)

@@ -4,18 +4,18 @@ import asyncio
 import contextlib
 import copy
 import itertools
-from collections.abc import Callable
+import time
 from functools import partial
 from typing import Any, Self
 
 from .answers import Answer, FinalAnswer
 from .driver import Driver, get_time_ms
-from .encoding import encode_read, encode_submit
+from .encoding import check_type, check_unsigned, encode_read, encode_settle, encode_submit, parse_intent_id
 from .errors import QuorateError, RejectedError
 from .intent import Intent
 from .options import ClientOptions
-from .routing.call import Call
-from .routing.router import Statistics
+from .routing.call import Call, Kind
+from .routing.scheduler import Statistics
 
 # Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 CONNECT_GRACE_PERIOD_MS = 1_000
@@ -51,14 +51,29 @@ class Client:
         return self._driver.router.table.pin_slot
 
     def get_statistics(self) -> Statistics:
-        return copy.copy(self._driver.router.statistics)
+        return copy.copy(self._driver.router.scheduler.statistics)
 
     def submit(self, intent: Intent) -> asyncio.Future[FinalAnswer]:
         """Sends `intent` in the event loop's next iteration, and returns a future of its final answer.
 
         The future fails with `RejectedError` or `InDoubtError`. Cancelling it does not cancel the intent.
         """
-        return self._start_call(lambda tag: encode_submit(tag, intent, self.pin_slot), intent, self._options.timeout_ms)
+        future: asyncio.Future[FinalAnswer] = self._driver.loop.create_future()
+        try:
+            self._driver.start_call(*self._create_submit_call(intent, future))
+        except RejectedError as error:
+            future.set_exception(error)
+        return future
+
+    async def settle(self, intent_id: str) -> FinalAnswer:
+        """Returns the final answer for an id without starting it. Call it after a crash, or after `InDoubtError`.
+
+        An id that no executor has started is refused for good, with the reason `not_started`.
+        """
+        tag = next(self._tags)
+        encoded = encode_settle(tag, intent_id)
+        answer: FinalAnswer = await self._start_id_call(tag, encoded, "settle", intent_id, self._options.timeout_ms)
+        return answer
 
     async def get_intent(self, intent_id: str, *, wait_ms: int = 5_000, executor: str | None = None) -> Answer:
         """Reads an intent from the nearest executor, or only from the one named `executor`.
@@ -67,15 +82,14 @@ class Client:
         `RejectedError` with the code `unknown_intent`.
         """
         index = None if executor is None else self._options.find_endpoint_index(executor)
-        wait_ms = min(wait_ms, MAX_WAIT_MS)
-        answer: Answer = await self._start_call(
-            lambda tag: encode_read(tag, intent_id, wait_ms), None, wait_ms + READ_MARGIN_MS, index
-        )
+        tag, wait_ms = next(self._tags), min(check_unsigned("wait_ms", wait_ms, 32), MAX_WAIT_MS)
+        encoded = encode_read(tag, intent_id, wait_ms)
+        answer: Answer = await self._start_id_call(tag, encoded, "read", intent_id, wait_ms + READ_MARGIN_MS, index)
         return answer
 
     async def close(self) -> None:
         """Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`."""
-        await self._driver.close(create_closed_error())
+        await self._driver.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -83,29 +97,33 @@ class Client:
     async def __aexit__(self, *exception_details: object) -> None:
         await self.close()
 
-    def _start_call(
-        self,
-        encode_call: Callable[[int], bytes],
-        intent: Intent | None,
-        timeout_ms: float,
-        fixed_index: int | None = None,
+    def _create_submit_call(self, intent: Intent, future: asyncio.Future[Any]) -> tuple[Call, float]:
+        """Fixes the time and the pin, so that every copy is the same request. Returns the call and the present time."""
+        check_type("intent", intent, Intent)
+        router, tag, now, unix_time_ms = self._driver.router, next(self._tags), get_time_ms(), time.time() * 1000
+        local_time_ms = int(unix_time_ms)
+        if intent.triggered_at_ms is not None:
+            local_time_ms = check_unsigned("triggered_at_ms", intent.triggered_at_ms, 63)
+        triggered_at_ms = max(0, local_time_ms + router.clock_offset.get_correction_ms(unix_time_ms, now))
+        bound_slot = parse_intent_id(intent.intent_id)
+        named_slot = bound_slot if intent.pinned_slot is None else intent.pinned_slot
+        default_pin_slot = router.table.pin_slot if named_slot is None else None
+        encoded = encode_submit(tag, intent, triggered_at_ms, default_pin_slot)
+        deadline = now + (intent.window_ms or DEFAULT_WINDOW_MS) - max(0, unix_time_ms - local_time_ms)
+        on_finish = partial(resolve_future, future)
+        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish, bound_slot is not None)
+        if bound_slot in (None, named_slot):
+            call.pinned_slot = default_pin_slot if named_slot is None else named_slot
+        return call, now
+
+    def _start_id_call(
+        self, tag: int, encoded: bytes, kind: Kind, intent_id: str, timeout_ms: float, fixed_index: int | None = None
     ) -> asyncio.Future[Any]:
-        """`intent` is None for a read."""
-        future = self._driver.loop.create_future()
-        try:
-            if self._driver.is_closed:
-                raise create_closed_error()
-            if len(self._driver.router.calls) >= (limit := self._options.max_in_flight_count):
-                message = f"the client has max_in_flight_count={limit} calls without a result"
-                raise RejectedError(429, "rate_limited", message)
-            tag, now = next(self._tags), get_time_ms()
-            encoded, on_finish = encode_call(tag), partial(resolve_future, future)
-            window_ms = timeout_ms if intent is None else intent.window_ms or DEFAULT_WINDOW_MS
-            call = Call(tag, encoded, intent is not None, now + timeout_ms, now + window_ms, on_finish, fixed_index)
-            call.is_slot_bound = intent is not None and intent.intent_id.startswith("@")
-            self._driver.start_call(call, now)
-        except RejectedError as error:
-            future.set_exception(error)
+        """The call is hedged like an intent with the default window."""
+        future, now = self._driver.loop.create_future(), get_time_ms()
+        call = Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeout_ms, partial(resolve_future, future))
+        call.is_slot_bound, call.fixed_index = intent_id.startswith("@"), fixed_index
+        self._driver.start_call(call, now)
         return future
 
     async def _wait_until_ready(self) -> None:
@@ -115,7 +133,7 @@ class Client:
         while True:
             now = get_time_ms()
             is_settled = table.has_tried_all_endpoints() or now >= grace_ends_at
-            if is_settled and table.list_ready(now):
+            if is_settled and table.list_ready():
                 return
             error = table.explain_unavailability()
             if now >= deadline or (is_settled and not error.is_transient):
@@ -124,10 +142,6 @@ class Client:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(((grace_ends_at if now < grace_ends_at else deadline) - now) / 1000):
                     await changed.wait()
-
-
-def create_closed_error() -> RejectedError:
-    return RejectedError(400, "client_closed", "the client is closed")
 
 
 def resolve_future(future: asyncio.Future[Any], result: Answer | QuorateError) -> None:

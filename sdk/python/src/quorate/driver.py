@@ -14,13 +14,9 @@ from .answers import decode_reply
 from .errors import RejectedError, create_unreachable_error
 from .options import ClientOptions
 from .routing.call import Call
-from .routing.link_table import LinkTable
 from .routing.router import Router
-from .transport import TRANSPORT_ERRORS, Transport, receive_message, wait_before_reconnect
+from .transport import TRANSPORT_ERRORS, ReconnectBackoff, Transport, receive_message
 from .v1.executor_pb2 import ReplyBatch
-
-# The extra delay before a reconnect after an error such as a revoked token.
-PERMANENT_ERROR_DELAY_S = 1
 
 logger = logging.getLogger(__name__)
 
@@ -29,15 +25,19 @@ def get_time_ms() -> float:
     return time.monotonic() * 1000
 
 
+def create_closed_error() -> RejectedError:
+    return RejectedError(400, "client_closed", "the client is closed")
+
+
 class Driver:
     def __init__(self, options: ClientOptions) -> None:
         self.loop = asyncio.get_running_loop()
         regions = [endpoint.region for endpoint in options.endpoints]
         transports = [Transport(endpoint, options) for endpoint in options.endpoints]
         self._output_events = [asyncio.Event() for _ in regions]
-        # Many clients that each fire rarely must not all start with the same executor.
-        table = LinkTable(regions, options.region, random.randrange(len(regions)))
-        self.router = Router(table, lambda index: self._output_events[index].set(), get_time_ms())
+        seed = random.getrandbits(32)
+        self.router = Router(regions, options.region, seed, lambda index: self._output_events[index].set())
+        self._max_in_flight_count = options.max_in_flight_count
         # Set when a stream has opened, ended or reported a new state.
         self.connections_changed = asyncio.Event()
         self.is_closed = False
@@ -46,12 +46,20 @@ class Driver:
         self._tasks = [self.loop.create_task(self._run_endpoint(*entry)) for entry in enumerate(transports)]
 
     def start_call(self, call: Call, now: float) -> None:
-        self.router.start_call(call, now)
-        self._update_timer()
+        """Raises `RejectedError` if the call cannot start."""
+        if self.is_closed:
+            raise create_closed_error()
+        if len(self.router.scheduler.calls) >= (limit := self._max_in_flight_count):
+            raise RejectedError(
+                429, "rate_limited", f"the client has max_in_flight_count={limit} calls without a result"
+            )
+        self.router.scheduler.start_call(call, now)
+        self._set_timer(self.router.get_timer() if call.is_backlogged else call.review_at)
 
-    async def close(self, error: RejectedError) -> None:
+    async def close(self) -> None:
         self.is_closed = True
-        self.router.abort_calls(error)
+        for call in list(self.router.scheduler.calls.values()):
+            self.router.scheduler.expire_call(call, create_closed_error())
         for task in self._tasks:
             task.cancel()
         if self._timer is not None:
@@ -59,12 +67,15 @@ class Driver:
         await asyncio.wait(self._tasks)
 
     def _update_timer(self) -> None:
+        self._set_timer(self.router.get_timer())
+
+    def _set_timer(self, timer_at: float) -> None:
         """The timer serves hedges, resends and pings. No first copy waits for it."""
-        if self.router.timer_at < self._timer_at and not self.is_closed:
+        if timer_at < self._timer_at and not self.is_closed:
             if self._timer is not None:
                 self._timer.cancel()
-            self._timer_at = self.router.timer_at
-            self._timer = self.loop.call_later((self._timer_at - get_time_ms()) / 1000, self._defer_timer)
+            self._timer_at = timer_at
+            self._timer = self.loop.call_later(max(0, timer_at - get_time_ms()) / 1000, self._defer_timer)
 
     def _defer_timer(self) -> None:
         """After a stall of the event loop, acknowledgements wait in the sockets, and must not count as overdue.
@@ -81,10 +92,11 @@ class Driver:
 
     async def _run_endpoint(self, index: int, transport: Transport) -> None:
         """Keeps one stream to an endpoint open. grpclib drops a cancellation that coincides with a stream's end."""
+        backoff = ReconnectBackoff()
         while not self.is_closed:
             try:
                 async with transport.open_stream("StreamIntents", ReplyBatch) as stream:
-                    await self._run_stream(index, stream)
+                    await self._run_stream(index, stream, backoff)
             except RejectedError as error:
                 failure = error
             except Exception as error:
@@ -94,16 +106,16 @@ class Driver:
             self.router.handle_disconnected(index, failure, get_time_ms())
             self._update_timer()
             self.connections_changed.set()
-            await wait_before_reconnect()
-            if not failure.is_transient and not self.is_closed:
-                await asyncio.sleep(PERMANENT_ERROR_DELAY_S)
+            if not self.is_closed:
+                await asyncio.sleep(backoff.get_next_delay_s(failure))
 
-    async def _run_stream(self, index: int, stream: Stream[bytes, ReplyBatch]) -> None:
+    async def _run_stream(self, index: int, stream: Stream[bytes, ReplyBatch], backoff: ReconnectBackoff) -> None:
         opened_at = get_time_ms()
         first_batch = await receive_message(stream)
         executor_names = list(first_batch.hello.executor_names)
-        now = get_time_ms()
-        self.router.handle_connected(index, first_batch.state, now - opened_at, now)
+        self.router.handle_connected(index, first_batch, opened_at, get_time_ms())
+        self._update_timer()
+        backoff.reset_delay()
         self.connections_changed.set()
         sender = self.loop.create_task(self._send_batches(index, stream))
         try:
@@ -114,10 +126,9 @@ class Driver:
 
     def _handle_batch(self, index: int, batch: ReplyBatch, executor_names: Sequence[str]) -> None:
         replies = [(reply.tag, decode_reply(reply, executor_names)) for reply in batch.replies]
-        state = batch.state if batch.HasField("state") else None
-        self.router.handle_batch(index, batch.acknowledged_tags, replies, state, get_time_ms())
+        self.router.handle_batch(index, batch, replies, get_time_ms())
         self._update_timer()
-        if state is not None:
+        if batch.HasField("state"):
             self.connections_changed.set()
 
     async def _send_batches(self, index: int, stream: Stream[bytes, ReplyBatch]) -> None:
@@ -128,6 +139,5 @@ class Driver:
             while True:
                 has_output.clear()
                 while batch := self.router.take_batch(index, get_time_ms()):
-                    self._update_timer()
                     await stream.send_message(b"".join(batch))
                 await has_output.wait()

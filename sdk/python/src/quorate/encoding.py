@@ -1,8 +1,9 @@
 """Encodes each call once, as a `CallBatch` of one call. Protobuf reads a concatenation of those as one batch."""
 
+import base64
 import re
-import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from typing import Any, TypeVar
 
 from solders.instruction import Instruction
 from solders.pubkey import Pubkey
@@ -18,27 +19,26 @@ SLOT_BOUND_ID = re.compile(r"@(0|[1-9][0-9]*):.", re.DOTALL)
 PING_TAG = 0
 ENCODED_PING = CallBatch(calls=[Call(tag=PING_TAG)]).SerializeToString()
 
+Value = TypeVar("Value")
+
 
 def encode_read(tag: int, intent_id: str, wait_ms: int) -> bytes:
     parse_intent_id(intent_id)
-    wait_ms = check_unsigned("wait_ms", wait_ms, 32)
     return CallBatch(calls=[Call(tag=tag, wait_ms=wait_ms, get_intent_id=intent_id)]).SerializeToString()
 
 
-def encode_submit(tag: int, intent: Intent, default_pin_slot: int) -> bytes:
-    """Fixes the time and the pin, so that every copy is the same request."""
-    bound_slot = parse_intent_id(intent.intent_id)
+def encode_settle(tag: int, intent_id: str) -> bytes:
+    parse_intent_id(intent_id)
+    return CallBatch(calls=[Call(tag=tag, settle_intent_id=intent_id)]).SerializeToString()
+
+
+def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_slot: int | None) -> bytes:
+    """The caller has validated the id."""
     batch = CallBatch()
-    message = batch.calls.add(tag=tag).submit
-    message.intent_id = intent.intent_id
+    message = batch.calls.add(tag=tag, default_pin_slot=default_pin_slot).submit
+    message.intent_id, message.triggered_at_ms = intent.intent_id, triggered_at_ms
     if intent.pinned_slot is not None:
         message.pinned_slot = check_unsigned("pinned_slot", intent.pinned_slot, 64)
-    else:
-        message.pinned_slot = default_pin_slot if bound_slot is None else bound_slot
-    if intent.triggered_at_ms is not None:
-        message.triggered_at_ms = check_unsigned("triggered_at_ms", intent.triggered_at_ms, 64)
-    else:
-        message.triggered_at_ms = time.time_ns() // 1_000_000
     if intent.window_ms is not None:
         message.window_ms = check_unsigned("window_ms", intent.window_ms, 32)
     if intent.compute_unit_limit is not None:
@@ -47,7 +47,7 @@ def encode_submit(tag: int, intent: Intent, default_pin_slot: int) -> bytes:
         message.compute_unit_price = check_unsigned("compute_unit_price", intent.compute_unit_price, 64)
     if intent.fee_payer is not None:
         message.fee_payer = encode_address("fee_payer", intent.fee_payer)
-    message.dry_run = intent.dry_run
+    message.dry_run = check_type("dry_run", intent.dry_run, bool)
     write_action(message, intent.action)
     if (byte_count := message.ByteSize()) > MAX_INTENT_BYTES:
         description = f"intent: expected at most {MAX_INTENT_BYTES} encoded bytes, got {byte_count}"
@@ -84,16 +84,16 @@ def write_action(message: intent_pb2.Intent, action: Action) -> None:
         case Rebalance():
             strategy = message.rebalance
             strategy.portfolio = encode_address("portfolio", action.portfolio)
-            for mint, weight_bps in action.target_weights_bps.items():
+            for mint, weight_bps in check_mapping("target_weights_bps", action.target_weights_bps).items():
                 strategy.target_weights.add(
                     mint=encode_address("target_weights_bps", mint),
                     weight_bps=check_unsigned("target_weights_bps", weight_bps, 32),
                 )
         case Custom():
             strategy = message.custom
-            strategy.strategy = action.strategy
+            strategy.strategy = check_type("strategy", action.strategy, str)
             strategy.addresses.extend(encode_addresses("addresses", action.addresses))
-            strategy.parameters = action.parameters
+            strategy.parameters = check_type("parameters", action.parameters, bytes)
         case _:
             raise create_field_error("action", action, "Liquidation, Rebalance, Instructions or Custom")
     if action.version is not None:
@@ -102,9 +102,10 @@ def write_action(message: intent_pb2.Intent, action: Action) -> None:
 
 def write_instructions(message: intent_pb2.Instructions, action: Instructions) -> None:
     message.lookup_tables.extend(encode_addresses("lookup_tables", action.lookup_tables))
-    for instruction in action.instructions:
+    for instruction in check_list("instructions", action.instructions):
         if not isinstance(instruction, Instruction):
-            raise create_field_error("instructions", instruction, "a solders Instruction")
+            write_json_instruction(message.instructions.add(), instruction)
+            continue
         add_account = message.instructions.add(
             program_id=bytes(instruction.program_id), data=instruction.data
         ).accounts.add
@@ -112,8 +113,26 @@ def write_instructions(message: intent_pb2.Instructions, action: Instructions) -
             add_account(pubkey=bytes(account.pubkey), is_signer=account.is_signer, is_writable=account.is_writable)
 
 
+def write_json_instruction(message: intent_pb2.Instruction, instruction: Any) -> None:
+    if not isinstance(instruction, Mapping):
+        raise create_field_error("instructions", instruction, "a solders Instruction, or an aggregator's JSON object")
+    check_keys("instructions", instruction, ("programId", "accounts", "data"))
+    message.program_id = encode_address("programId", instruction["programId"])
+    try:
+        message.data = base64.b64decode(check_type("data", instruction["data"], str), validate=True)
+    except ValueError:
+        raise create_field_error("data", instruction["data"], "base64 text") from None
+    for account in check_list("accounts", instruction["accounts"]):
+        check_keys("accounts", check_mapping("accounts", account), ("pubkey", "isSigner", "isWritable"))
+        message.accounts.add(
+            pubkey=encode_address("pubkey", account["pubkey"]),
+            is_signer=check_type("isSigner", account["isSigner"], bool),
+            is_writable=check_type("isWritable", account["isWritable"], bool),
+        )
+
+
 def encode_addresses(field: str, addresses: Iterable[Address]) -> list[bytes]:
-    return [encode_address(field, address) for address in addresses]
+    return [encode_address(field, address) for address in check_list(field, addresses)]
 
 
 def encode_address(field: str, address: Address) -> bytes:
@@ -127,3 +146,28 @@ def check_unsigned(field: str, value: int, bit_count: int) -> int:
     if not isinstance(value, int) or isinstance(value, bool) or not 0 <= value < 1 << bit_count:
         raise create_field_error(field, value, f"an unsigned {bit_count}-bit integer")
     return value
+
+
+def check_type(field: str, value: object, expected_type: type[Value]) -> Value:
+    if not isinstance(value, expected_type):
+        raise create_field_error(field, value, f"a value of type {expected_type.__name__}")
+    return value
+
+
+def check_list(field: str, value: Iterable[Value]) -> Iterable[Value]:
+    if not isinstance(value, list | tuple) and (
+        isinstance(value, str | bytes | Mapping) or not isinstance(value, Iterable)
+    ):
+        raise create_field_error(field, value, "a list")
+    return value
+
+
+def check_mapping(field: str, value: object) -> Mapping[Any, Any]:
+    if not isinstance(value, Mapping):
+        raise create_field_error(field, value, "a mapping")
+    return value
+
+
+def check_keys(field: str, value: Mapping[Any, Any], expected_keys: tuple[str, ...]) -> None:
+    if value.keys() != set(expected_keys):
+        raise create_field_error(field, list(value), f"exactly the keys {', '.join(expected_keys)}")

@@ -33,7 +33,7 @@ class RejectedError(QuorateError):
 class InDoubtError(QuorateError):
     """No final answer arrived, and an executor may have taken the intent.
 
-    Submit or read the same id again; never fire the action under a new id. `reason` is the last pending reason or
+    Settle the id; never fire the action under a new id. `reason` is the last pending reason or
     error, or `no_reply`.
     """
 

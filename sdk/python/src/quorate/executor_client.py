@@ -1,15 +1,24 @@
 """Calls to one executor: the outcome stream, status, explanations and the emergency stop."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
 
 from google.protobuf.message import Message
 
+from .encoding import check_list, check_type
 from .errors import RejectedError, create_unreachable_error
 from .options import ClientOptions
-from .transport import Response, Transport, receive_message, wait_before_reconnect
-from .v1.executor_pb2 import ExplainIntentRequest, GetStatusRequest, SetStoppedRequest, StreamOutcomesRequest
-from .v1.status_pb2 import ExecutorStatus, Explanation, OutcomePage, StopState
+from .transport import ReconnectBackoff, Response, Transport, receive_message
+from .v1.executor_pb2 import (
+    ExplainIntentRequest,
+    FindOutcomesRequest,
+    GetStatusRequest,
+    SetStoppedRequest,
+    StreamOutcomesRequest,
+)
+from .v1.status_pb2 import ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StoredOutcome
+
+MAX_FIND_COUNT = 1_000
 
 
 class ExecutorClient:
@@ -26,28 +35,48 @@ class ExecutorClient:
     async def explain_intent(self, intent_id: str) -> Explanation:
         return await self._call_method("ExplainIntent", ExplainIntentRequest(intent_id=intent_id), Explanation)
 
+    async def find_outcomes(self, intent_ids: Sequence[str]) -> list[StoredOutcome]:
+        """Returns the outcomes that this executor has stored for `intent_ids`, in their order. It asks no peer."""
+        ids, outcomes = [check_type("intent_ids", entry, str) for entry in check_list("intent_ids", intent_ids)], []
+        for start in range(0, len(ids), MAX_FIND_COUNT):
+            request = FindOutcomesRequest(intent_ids=ids[start : start + MAX_FIND_COUNT])
+            outcomes += list((await self._call_method("FindOutcomes", request, FoundOutcomes)).outcomes)
+        return outcomes
+
     async def set_stopped(self, is_stopped: bool) -> StopState:
         """Applies or lifts this executor's emergency stop."""
         return await self._call_method("SetStopped", SetStoppedRequest(is_stopped=is_stopped), StopState)
 
-    async def subscribe_outcomes(self, cursor: str = "earliest") -> AsyncGenerator[OutcomePage, None]:
+    async def subscribe_outcomes(
+        self,
+        cursor: str = "earliest",
+        *,
+        since_ms: int | None = None,
+        until_ms: int | None = None,
+        token: str | None = None,
+    ) -> AsyncGenerator[OutcomePage, None]:
         """Yields this executor's outcomes in the order of its store, without gaps or repeats across reconnects.
 
         `cursor` is "earliest", "latest", or the `next_cursor` of a page from this executor. A page may be empty. The
-        generator reconnects for as long as the executor is down or recovering.
+        generator reconnects for as long as the executor is down or recovering. With a filter, it yields only the
+        outcomes from `since_ms` up to but excluding `until_ms`, in Unix time, and of the API token named `token`.
         """
+        backoff = ReconnectBackoff()
         while True:
-            request = StreamOutcomesRequest(cursor=cursor).SerializeToString()
+            request = StreamOutcomesRequest(
+                cursor=cursor, since_ms=since_ms, until_ms=until_ms, token=token
+            ).SerializeToString()
             try:
                 async with self._transport.open_stream("StreamOutcomes", OutcomePage, request) as stream:
                     while True:
                         page = await receive_message(stream)
                         cursor = page.next_cursor
+                        backoff.reset_delay()
                         yield page
             except RejectedError as error:
                 if not error.is_transient:
                     raise
-            await wait_before_reconnect()
+                await asyncio.sleep(backoff.get_next_delay_s(error))
 
     async def _call_method(self, method: str, request: Message, response_type: type[Response]) -> Response:
         try:

@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
+from typing import Any
 
 from solders.instruction import Instruction
 from solders.pubkey import Pubkey
@@ -33,7 +34,8 @@ class Rebalance:
 class Instructions:
     """The bot's own instructions. With a lookup table, the transaction has a version 0 message."""
 
-    instructions: Sequence[Instruction]
+    instructions: Sequence[Instruction | Mapping[str, Any]]
+    """Each is a solders `Instruction`, or an aggregator's JSON with `programId`, `accounts` and base64 `data`."""
     lookup_tables: Sequence[Address] = ()
 
 
@@ -59,7 +61,7 @@ class Intent:
     action: Action
     _: KW_ONLY
     triggered_at_ms: int | None = None
-    """Unix time. Defaults to the time of `Client.submit`."""
+    """Unix time on this machine's clock. Defaults to the time of `Client.submit`."""
     window_ms: int | None = None
     """Nothing is sent to the ledger after `triggered_at_ms + window_ms`. Defaults to 300."""
     pinned_slot: int | None = None

@@ -35,7 +35,7 @@ class ClientOptions:
     ca_pem: str | None = field(default=None, repr=False)
     """The authority that signed the executors' certificates. Required for `https` endpoints."""
     region: str | None = None
-    """The region in which the bot runs. None selects the region with the shortest measured round trip."""
+    """The region in which the bot runs. Its executors are preferred unless another is clearly faster."""
     timeout_ms: float = 30_000
     """How long the client follows an intent, and how long `connect` waits for a ready executor."""
     max_in_flight_count: int = 50_000

@@ -21,8 +21,10 @@ from .options import ClientOptions, Endpoint, parse_url
 CONNECT_TIMEOUT_S = 2
 KEEP_ALIVE_INTERVAL_S = 2.5
 HTTP2_WINDOW_BYTES = 16 << 20
-# Random, so that all bots do not reconnect at once.
-RECONNECT_DELAY_RANGE_S = (0.05, 0.1)
+FIRST_RECONNECT_DELAY_S = 0.1
+MAX_RECONNECT_DELAY_S = 1
+# After an error that only an operator can correct, such as a revoked token.
+PERMANENT_ERROR_DELAY_S = 5
 CODE_TRAILER = "quorate-error-code"
 HTTP_STATUSES = {
     Status.INVALID_ARGUMENT: 400,
@@ -126,5 +128,14 @@ def create_tls_context(ca_pem: str | None) -> ssl.SSLContext:
     return context
 
 
-async def wait_before_reconnect() -> None:
-    await asyncio.sleep(random.uniform(*RECONNECT_DELAY_RANGE_S))
+class ReconnectBackoff:
+    def __init__(self) -> None:
+        self.reset_delay()
+
+    def reset_delay(self) -> None:
+        self._delay_s = 0.0
+
+    def get_next_delay_s(self, error: RejectedError) -> float:
+        """Doubles the delay. The result is random, so that all bots do not arrive at once."""
+        self._delay_s = min(max(2 * self._delay_s, FIRST_RECONNECT_DELAY_S), MAX_RECONNECT_DELAY_S)
+        return random.uniform(0.5, 1) * (self._delay_s if error.is_transient else PERMANENT_ERROR_DELAY_S)

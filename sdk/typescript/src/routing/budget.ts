@@ -1,44 +1,63 @@
-/** The limit on extra copies, which keeps a general overload from multiplying the traffic. */
+/** The limits on extra copies, which keep an overload or an outage from multiplying the traffic. */
 
-/** Each new call pays for this share of an extra copy. */
-const COPIES_PER_CALL = 0.1;
-/** Time pays as well, so that a client with a low rate always has copies. */
-const COPIES_PER_MS = 0.002;
-/** The call rate that is assumed at least, so that a client's first burst can be hedged. */
-const MIN_CALLS_PER_MS = 0.5;
-const RATE_PERIOD_MS = 250;
+import type { Call } from "./call.js";
 
-/** A leaky bucket whose size follows the client's rate. */
-export class CopyBudget {
-  #unpaidCount = 0;
-  #paidAt: number;
-  #periodStartedAt: number;
-  #callCount = 0;
-  #previousCallCount = 0;
+/** This many new calls restore one copy. */
+const CALLS_PER_COPY = 10;
+/** The budget is full again after this time without a copy. */
+const RESET_PERIOD_MS = 2_000;
+/** The largest backlog since it was last empty is resent within this time, so the rate follows the client's own. */
+const BACKLOG_PERIOD_MS = 10_000;
+const MAX_BACKLOG_INTERVAL_MS = 100;
+/** How far a late timer may catch up. */
+const MAX_BACKLOG_BURST_MS = 20;
 
-  constructor(now: number) {
-    this.#paidAt = this.#periodStartedAt = now;
+/** A token bucket for hedges and retries. A copy that brings the answer is refunded, so only useless copies drain it. */
+export class RetryBudget {
+  /** In units of one call. */
+  #usedTokenCount = 0;
+  #spentAt = -Infinity;
+
+  recordCall(): void {
+    this.#usedTokenCount = Math.max(0, this.#usedTokenCount - 1);
   }
 
-  recordCall(now: number): void {
-    if (now >= this.#periodStartedAt + RATE_PERIOD_MS) {
-      [this.#periodStartedAt, this.#previousCallCount, this.#callCount] = [now, this.#callCount, 0];
-    }
-    this.#callCount += 1;
-    this.refundCopies(COPIES_PER_CALL);
+  refundCopy(): void {
+    this.#usedTokenCount = Math.max(0, this.#usedTokenCount - CALLS_PER_COPY);
   }
 
-  refundCopies(copyCount: number): void {
-    this.#unpaidCount = Math.max(this.#unpaidCount - copyCount, 0);
+  /** Takes one copy from a bucket that holds `capacity` copies. */
+  trySpend(capacity: number, now: number): boolean {
+    if (now >= this.#spentAt + RESET_PERIOD_MS) this.#usedTokenCount = 0;
+    if (this.#usedTokenCount + CALLS_PER_COPY > capacity * CALLS_PER_COPY) return false;
+    this.#usedTokenCount += CALLS_PER_COPY;
+    this.#spentAt = now;
+    return true;
+  }
+}
+
+/** The calls past their deadline that need a copy. They still need an answer, but must not delay those that can land. */
+export class Backlog {
+  /** It may hold calls that have left the backlog. */
+  readonly calls = new Set<Call>();
+  #maxLength = 0;
+  #releaseAt = -Infinity;
+
+  pushCall(call: Call): void {
+    this.#maxLength = this.calls.size > 0 ? Math.max(this.#maxLength, this.calls.size + 1) : 1;
+    this.calls.add(call);
   }
 
-  /** Returns false, and spends nothing, if the unpaid copies already equal the calls of `burstMs`. */
-  spendCopy(burstMs: number, now: number): boolean {
-    this.refundCopies((now - this.#paidAt) * COPIES_PER_MS);
-    this.#paidAt = now;
-    const callsPerMs = Math.max(Math.max(this.#callCount, this.#previousCallCount) / RATE_PERIOD_MS, MIN_CALLS_PER_MS);
-    const isAllowed = this.#unpaidCount < callsPerMs * burstMs;
-    if (isAllowed) this.#unpaidCount += 1;
-    return isAllowed;
+  getReleaseTime(): number {
+    return this.calls.size > 0 ? this.#releaseAt : Infinity;
+  }
+
+  recordRelease(now: number): void {
+    const intervalMs = Math.min(BACKLOG_PERIOD_MS / this.#maxLength, MAX_BACKLOG_INTERVAL_MS);
+    this.#releaseAt = Math.max(this.#releaseAt, now - MAX_BACKLOG_BURST_MS) + intervalMs;
+  }
+
+  postponeRelease(now: number): void {
+    this.#releaseAt = now + MAX_BACKLOG_INTERVAL_MS;
   }
 }

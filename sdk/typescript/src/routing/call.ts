@@ -1,85 +1,71 @@
-/** An intent or a read that has no result yet, and the rule for hedging it. */
+/** A call that has no result yet. */
 
 import type { Answer } from "../answers.js";
 import type { QuorateError, RejectedError } from "../errors.js";
-import { MIN_HEDGE_DELAY_MS } from "./delay.js";
-import type { Link } from "./link.js";
 
 const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_DOUBLING_COUNT = 4;
-/** Hedges for mere lateness that may be unpaid, as a period of the client's calls. */
-const LATE_HEDGE_BURST_MS = 100;
-/** The same for a failed executor. Lateness cannot use up this larger share, which covers all calls in flight. */
-const FAILURE_HEDGE_BURST_MS = 750;
-/** Lateness alone never makes more copies than this. Three executors include a healthy one under two faults. */
-const MAX_LATE_COPY_COUNT = 3;
+
+/** A read ends with any answer. The others are followed until the answer is final. */
+export type Kind = "submit" | "settle" | "read";
 
 export interface Copy {
+  readonly index: number;
   sentAt: number;
+  /** The executor's score at that time. */
+  readonly scoreMs: number;
   isAcknowledged: boolean;
+  /** The retry budget paid for it. */
+  readonly isCharged: boolean;
 }
 
 export class Call {
-  /** The copies without a reply. */
-  readonly waiting = new Map<Link, Copy>();
-  /** The endpoints that got a copy since the last backoff. */
-  triedIndexes: number[] = [];
-  /** A minority can answer such an intent, so an outage does not keep it in the client. */
+  /** The copies without a reply, oldest first. */
+  waiting: Copy[] = [];
+  /** A bit mask of the endpoints that got a copy since the last backoff. */
+  tried = 0;
+  /** A minority can answer for a slot-bound id, so an outage does not keep such a call in the client. */
   isSlotBound = false;
-  resendAt = 0;
+  /** The intent's pin, named or not. It tells an invalid pin from an executor that lags. */
+  pinnedSlot: number | undefined;
+  /** The only endpoint that a read may go to. */
+  fixedIndex: number | undefined;
+  reviewAt = Infinity;
+  resendAt = -Infinity;
   backoffCount = 0;
-  /** The last pending reason or error of an intent that an executor may have taken. */
-  doubt: string | undefined;
+  /** The last pending reason or error of a call that an executor may have taken. */
+  indeterminateReason: string | undefined;
   lastError: RejectedError | undefined;
-  /** The endpoint of the one resend that follows an overload. */
-  overloadResendIndex: number | undefined;
+  /** The call is unfinished, and its deadline has not passed. */
+  isLive = false;
+  isBacklogged = false;
 
   constructor(
     readonly tag: number,
-    /** Every copy has these bytes, so no routing decision can make an intent land twice. */
     readonly encoded: Uint8Array,
-    readonly isIntent: boolean,
+    readonly kind: Kind,
+    readonly deadline: number,
     readonly expiresAt: number,
-    /** After this time the call joins the backlog. */
-    readonly windowEndsAt: number,
     readonly onFinish: (result: Answer | QuorateError) => void,
-    /** The only endpoint that a read may go to. */
-    readonly fixedIndex?: number,
   ) {}
+
+  findCopy(index: number): Copy | undefined {
+    return this.waiting.find((copy) => copy.index === index);
+  }
+
+  removeCopy(index: number): Copy | undefined {
+    const copy = this.findCopy(index);
+    if (copy) this.waiting = this.waiting.filter((other) => other !== copy);
+    return copy;
+  }
+
+  getWaitingMask(): number {
+    return this.waiting.reduce((mask, copy) => mask | (1 << copy.index), 0);
+  }
 
   startBackoff(now: number): void {
     this.resendAt = now + (FIRST_BACKOFF_MS << Math.min(this.backoffCount, MAX_BACKOFF_DOUBLING_COUNT));
     this.backoffCount += 1;
-    this.triedIndexes = [...this.waiting.keys()].map((link) => link.index);
-  }
-
-  /** Returns the share of the budget that a hedge may use, or undefined if the call needs no hedge. */
-  findHedgeBurstMs(now: number): number | undefined {
-    let onTimeCount = 0;
-    let failedCount = 0;
-    let hasAcknowledgedCopy = false;
-    let hasUnacknowledgedFailure = false;
-    let areOnTimeCopiesFar = true;
-    for (const [link, { sentAt, isAcknowledged }] of this.waiting) {
-      const progress = link.getProgress(sentAt, isAcknowledged, now);
-      hasAcknowledgedCopy ||= isAcknowledged;
-      if (progress === "on-time") {
-        onTimeCount += 1;
-        areOnTimeCopiesFar &&= !isAcknowledged && link.roundTripMs > MIN_HEDGE_DELAY_MS;
-      } else if (progress === "failed") {
-        failedCount += 1;
-        hasUnacknowledgedFailure ||= !isAcknowledged;
-      }
-    }
-    if (onTimeCount === this.waiting.size) return undefined;
-    if (failedCount === this.waiting.size) return FAILURE_HEDGE_BURST_MS;
-    const triedCount = this.triedIndexes.length;
-    // An executor that acknowledged is alive, so its late answer gets one hedge, and none after a `pending`.
-    const maxCopyCount = hasAcknowledgedCopy ? 2 : MAX_LATE_COPY_COUNT;
-    const isLate = onTimeCount === 0 && this.backoffCount === 0 && triedCount - failedCount < maxCopyCount;
-    // If the only other copy went far, learning that its executor has failed too would take most of the window.
-    const needsSecondCopy =
-      onTimeCount > 0 && hasUnacknowledgedFailure && areOnTimeCopiesFar && triedCount < MAX_LATE_COPY_COUNT;
-    return isLate || needsSecondCopy ? LATE_HEDGE_BURST_MS : undefined;
+    this.tried = this.getWaitingMask();
   }
 }

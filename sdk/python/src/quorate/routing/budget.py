@@ -1,39 +1,66 @@
-"""The limit on extra copies, which keeps a general overload from multiplying the traffic."""
+"""The limits on extra copies, which keep an overload or an outage from multiplying the traffic."""
 
-# Each new call pays for this share of an extra copy.
-COPIES_PER_CALL = 0.1
-# Time pays as well, so that a client with a low rate always has copies.
-COPIES_PER_MS = 0.002
-# The call rate that is assumed at least, so that a client's first burst can be hedged.
-MIN_CALLS_PER_MS = 0.5
-RATE_PERIOD_MS = 250
+from collections import deque
+from math import inf
+
+from .call import Call
+
+# This many new calls restore one copy.
+CALLS_PER_COPY = 10
+# The budget is full again after this time without a copy.
+RESET_PERIOD_MS = 2_000
+# The largest backlog since it was last empty is resent within this time, so the rate follows the client's own.
+BACKLOG_PERIOD_MS = 10_000
+MAX_BACKLOG_INTERVAL_MS = 100
+# How far a late timer may catch up.
+MAX_BACKLOG_BURST_MS = 20
 
 
-class CopyBudget:
-    """A leaky bucket whose size follows the client's rate."""
+class RetryBudget:
+    """A token bucket for hedges and retries. A copy that brings the answer is refunded."""
 
-    def __init__(self, now: float) -> None:
-        self._unpaid_count = 0.0
-        self._paid_at = now
-        self._period_started_at = now
-        self._call_count = 0
-        self._previous_call_count = 0
+    def __init__(self) -> None:
+        # In units of one call.
+        self._used_token_count = 0
+        self._spent_at = -inf
 
-    def record_call(self, now: float) -> None:
-        if now >= self._period_started_at + RATE_PERIOD_MS:
-            self._period_started_at, self._previous_call_count, self._call_count = now, self._call_count, 0
-        self._call_count += 1
-        if self._unpaid_count:
-            self.refund_copies(COPIES_PER_CALL)
+    def record_call(self) -> None:
+        if self._used_token_count:
+            self._used_token_count -= 1
 
-    def refund_copies(self, copy_count: float) -> None:
-        self._unpaid_count = max(self._unpaid_count - copy_count, 0.0)
+    def refund_copy(self) -> None:
+        self._used_token_count = max(0, self._used_token_count - CALLS_PER_COPY)
 
-    def spend_copy(self, burst_ms: float, now: float) -> bool:
-        """Returns False, and spends nothing, if the unpaid copies already equal the calls of `burst_ms`."""
-        self.refund_copies((now - self._paid_at) * COPIES_PER_MS)
-        self._paid_at = now
-        calls_per_ms = max(max(self._call_count, self._previous_call_count) / RATE_PERIOD_MS, MIN_CALLS_PER_MS)
-        is_allowed = self._unpaid_count < calls_per_ms * burst_ms
-        self._unpaid_count += is_allowed
-        return is_allowed
+    def try_spend(self, capacity: int, now: float) -> bool:
+        """Takes one copy from a bucket that holds `capacity` copies."""
+        if now >= self._spent_at + RESET_PERIOD_MS:
+            self._used_token_count = 0
+        if self._used_token_count + CALLS_PER_COPY > capacity * CALLS_PER_COPY:
+            return False
+        self._used_token_count += CALLS_PER_COPY
+        self._spent_at = now
+        return True
+
+
+class Backlog:
+    """The calls past their deadline that need a copy. They need an answer, but must not delay those that can land."""
+
+    def __init__(self) -> None:
+        # It may hold calls that have left the backlog.
+        self.calls: deque[Call] = deque()
+        self._max_length = 0
+        self._release_at = -inf
+
+    def push_call(self, call: Call) -> None:
+        self._max_length = max(self._max_length, len(self.calls) + 1) if self.calls else 1
+        self.calls.append(call)
+
+    def get_release_time(self) -> float:
+        return self._release_at if self.calls else inf
+
+    def record_release(self, now: float) -> None:
+        interval_ms = min(BACKLOG_PERIOD_MS / self._max_length, MAX_BACKLOG_INTERVAL_MS)
+        self._release_at = max(self._release_at, now - MAX_BACKLOG_BURST_MS) + interval_ms
+
+    def postpone_release(self, now: float) -> None:
+        self._release_at = now + MAX_BACKLOG_INTERVAL_MS

@@ -1,145 +1,115 @@
-"""What a client knows of its stream to one executor."""
+"""What a client knows of one executor."""
 
-import math
-import random
 from collections import deque
-from enum import Enum, IntEnum, auto
+from enum import IntEnum
+from math import inf
 
 from ..v1.executor_pb2 import ServerState
-from .delay import MAX_HEDGE_DELAY_MS, MIN_HEDGE_DELAY_MS, HedgeDelay, Lateness
+from .call import Call
 
-# Sustained delays of this length are a reason to prefer another executor of the same region.
-LAG_DELAY_MS = 20
-# A stall of this length is a failure: new calls then go to a farther region if need be.
-FAILURE_DELAY_MS = 20
-# Random, because all bots reconnect at once after a restart and would then ping at once.
-PING_INTERVAL_RANGE_MS = (2_000, 6_000)
-# A stalled link gets no calls to acknowledge, so the reply to a ping this much later also ends a stall.
-STALL_PROBE_DELAY_MS = 250
+# An acknowledgement is overdue at least this long after the round trip.
+MIN_ACKNOWLEDGEMENT_MARGIN_MS = 3
+# A stall of this length is a failure.
+MAX_STALL_MS = 100
 # The round trip is the minimum of this many samples.
-SAMPLE_COUNT = 4
-INITIAL_ANSWER_LATENCY_MS = 200
-# Longer waits come from outages, and say nothing about the next answer.
-MAX_ANSWER_LATENCY_MS = 1_000
-ANSWER_SLACK_MS = 20
+ROUND_TRIP_SAMPLE_COUNT = 4
+# Longer delays come from outages, and say nothing about the next call.
+MAX_DELAY_SAMPLE_MS = 300
+HALF_LIFE_MS = 1_000
 
 
 class Health(IntEnum):
-    """How suitable a link is for a call. Lower is better, and a recovering executor gets no calls."""
+    """How suitable an executor is for a call. Lower is better."""
 
-    HEALTHY = auto()
-    SLOW = auto()
-    UNRESPONSIVE = auto()
-    NO_QUORUM = auto()
-    STOPPED = auto()
-    RECOVERING = auto()
+    HEALTHY = 0
+    FAILED = 1
+    """It has no quorum, or has stalled for `MAX_STALL_MS`."""
+    STOPPED = 2
+    RECOVERING = 3
 
 
-class Progress(Enum):
-    ON_TIME = auto()
-    LATE = auto()
-    """The reply is overdue, which load alone can cause."""
-    FAILED = auto()
-    """The executor is known to be in trouble."""
+class PeakDelay:
+    """The longest recent delay, which halves each `HALF_LIFE_MS`."""
+
+    def __init__(self) -> None:
+        self._delay_ms = self._recorded_at = 0.0
+
+    def record_delay(self, delay_ms: float, now: float) -> None:
+        if delay_ms > self.get_delay_ms(now):
+            self._delay_ms, self._recorded_at = min(delay_ms, MAX_DELAY_SAMPLE_MS), now
+
+    def get_delay_ms(self, now: float) -> float:
+        return self._delay_ms and self._delay_ms * 0.5 ** int((now - self._recorded_at) / HALF_LIFE_MS)
 
 
 class Link:
-    def __init__(self, index: int, state: ServerState, round_trip_ms: float, now: float) -> None:
-        """`round_trip_ms` is the time that the stream took to open."""
+    def __init__(self, index: int, state: ServerState, round_trip_ms: float) -> None:
         self.index = index
-        self.set_state(state)
-        # Tags of the calls to send.
-        self.outbox: deque[int] = deque()
-        # Tags and send times of the intents whose acknowledgement is not due yet, oldest first.
-        self.acknowledgement_queue: deque[tuple[int, float]] = deque()
-        self.stalled_since: float | None = None
+        self.update_state(state)
+        self.outbox: deque[Call] = deque()
         self.round_trip_ms = round_trip_ms
-        self.ping_due_at = math.inf
+        # How much later a hedge started and still answered first.
+        self.penalty = PeakDelay()
+        # The time to an acknowledgement, less the round trip.
+        self.acknowledgement_delay = PeakDelay()
+        # When an acknowledgement was due, if the executor has not responded since.
+        self.stalled_since: float | None = None
+        # Infinite while a ping is queued or under way.
+        self.ping_due_at = inf
         self.is_ping_queued = True
-        self._ping_sent_at: float | None = None
-        self._acknowledged_at = now
-        self._hedge_delay = HedgeDelay(now)
-        # Delays over LAG_DELAY_MS, and over MAX_HEDGE_DELAY_MS.
-        self._lag, self._slowness = Lateness(), Lateness()
-        self._round_trips_ms = deque([round_trip_ms], SAMPLE_COUNT)
-        # Follows the upper range of the time to a final answer.
-        self._answer_latency_ms = round_trip_ms + INITIAL_ANSWER_LATENCY_MS
+        self.ping_sent_at = 0.0
+        # The moving average of the time to a `submitted` answer.
+        self._answer_time_ms: float | None = None
+        self._round_trips_ms = deque([round_trip_ms], ROUND_TRIP_SAMPLE_COUNT)
+        self._responded_at = -inf
 
-    def set_state(self, state: ServerState) -> None:
-        self.pin_slot = state.pin_slot
-        if not state.is_ready:
-            self.reported_health = Health.RECOVERING
-        elif state.is_stopped:
-            self.reported_health = Health.STOPPED
-        else:
-            self.reported_health = Health.HEALTHY if state.has_quorum else Health.NO_QUORUM
+    def update_state(self, state: ServerState) -> None:
+        self.pin_slot, self.certificate_delay_ms = state.pin_slot, state.certificate_delay_us / 1000
+        self.is_ready, self.has_quorum, self.is_stopped = state.is_ready, state.has_quorum, state.is_stopped
 
     def get_health(self, now: float) -> Health:
-        if self.stalled_since is not None and now >= self.stalled_since + FAILURE_DELAY_MS:
-            return max(self.reported_health, Health.UNRESPONSIVE)
-        if self._slowness.is_sustained(now):
-            return max(self.reported_health, Health.SLOW)
-        return self.reported_health
+        if not self.is_ready:
+            return Health.RECOVERING
+        if self.is_stopped:
+            return Health.STOPPED
+        if self.has_quorum and (self.stalled_since is None or now - self.stalled_since < MAX_STALL_MS):
+            return Health.HEALTHY
+        return Health.FAILED
 
-    def is_lagging(self, now: float) -> bool:
-        """Returns whether another executor of the same region should be preferred."""
-        return self.stalled_since is not None or self._lag.is_sustained(now)
+    def is_responsive(self) -> bool:
+        """Whether the executor may get a hedge or a retry."""
+        return self.is_ready and self.has_quorum and not self.is_stopped and self.stalled_since is None
 
-    def get_reply_timeout_ms(self, is_acknowledged: bool) -> float:
-        if is_acknowledged:
-            return self._answer_latency_ms * 1.5 + ANSWER_SLACK_MS
-        return self.round_trip_ms + self._hedge_delay.get_delay_ms()
+    def get_score_ms(self, now: float) -> float:
+        """Returns the predicted time from a send to the intent's first certificate."""
+        observed_delay_ms = self.penalty.get_delay_ms(now)
+        if self.stalled_since is not None:
+            observed_delay_ms = max(observed_delay_ms, now - self.stalled_since)
+        return self.round_trip_ms / 2 + self.certificate_delay_ms + observed_delay_ms
 
-    def get_acknowledgement_due_time(self) -> float:
-        queue = self.acknowledgement_queue
-        return queue[0][1] + self.get_reply_timeout_ms(False) if queue else math.inf
+    def get_acknowledgement_timeout_ms(self, now: float) -> float:
+        return self.round_trip_ms + max(2 * self.acknowledgement_delay.get_delay_ms(now), MIN_ACKNOWLEDGEMENT_MARGIN_MS)
 
-    def get_progress(self, sent_at: float, is_acknowledged: bool, now: float) -> Progress:
-        if self.reported_health in (Health.RECOVERING, Health.NO_QUORUM):
-            return Progress.FAILED
-        if now < sent_at + self.get_reply_timeout_ms(is_acknowledged):
-            return Progress.ON_TIME
-        return Progress.FAILED if self.get_health(now) is Health.UNRESPONSIVE else Progress.LATE
+    def get_answer_time_ms(self) -> float:
+        """Without samples: the outcome takes as long to return as the request takes to reach a quorum."""
+        return self._answer_time_ms or self.round_trip_ms + 2 * self.certificate_delay_ms
 
-    def record_acknowledgement(self, now: float) -> None:
-        self._acknowledged_at, self.stalled_since = now, None
+    def record_response(self, now: float) -> None:
+        self._responded_at, self.stalled_since = now, None
 
-    def record_acknowledgement_delay(self, sent_at: float, now: float) -> None:
-        delay_ms = now - sent_at - self.round_trip_ms
-        self._hedge_delay.record_delay(delay_ms, now)
-        self._lag.record_acknowledgement(delay_ms > LAG_DELAY_MS, sent_at, now)
-        self._slowness.record_acknowledgement(delay_ms > MAX_HEDGE_DELAY_MS, sent_at, now)
+    def record_overdue_acknowledgement(self, sent_at: float) -> None:
+        """An executor that still responds to other calls is slow, not stalled."""
+        if self.stalled_since is None and self._responded_at <= sent_at + self.round_trip_ms:
+            self.stalled_since = sent_at + self.round_trip_ms
 
-    def record_overdue_acknowledgement(self, now: float) -> None:
-        """A link that still acknowledges other intents is slow, not stalled."""
-        if self.stalled_since is None and now >= self._acknowledged_at + MIN_HEDGE_DELAY_MS:
-            self.stalled_since = now
-            if self.ping_due_at != math.inf:
-                self.ping_due_at = now + STALL_PROBE_DELAY_MS
+    def record_answer_time(self, time_ms: float) -> None:
+        """An answer that is faster than a certificate is that of a known id."""
+        if time_ms >= self.round_trip_ms + self.certificate_delay_ms:
+            sample_ms = min(time_ms, self.round_trip_ms + MAX_DELAY_SAMPLE_MS)
+            self._answer_time_ms = (7 * (self._answer_time_ms or sample_ms) + sample_ms) / 8
 
-    def record_answer_latency(self, latency_ms: float) -> None:
-        difference_ms = min(latency_ms, MAX_ANSWER_LATENCY_MS) - self._answer_latency_ms
-        self._answer_latency_ms += difference_ms / (16 if difference_ms > 0 else 64)
-
-    def queue_due_ping(self, now: float) -> bool:
-        """Returns whether a ping became due."""
-        if now < self.ping_due_at:
-            return False
-        self.ping_due_at, self.is_ping_queued = math.inf, True
-        return True
-
-    def take_ping(self, now: float) -> bool:
-        """Returns whether to send a ping now."""
-        if not self.is_ping_queued:
-            return False
-        self.is_ping_queued, self._ping_sent_at = False, now
-        return True
-
-    def record_pong(self, now: float) -> None:
-        if self._ping_sent_at is None:
-            return
-        self._round_trips_ms.append(now - self._ping_sent_at)
+    def record_pong(self, interval_ms: float, now: float) -> None:
+        """The first pings of a stream follow each other at once."""
+        self._round_trips_ms.append(now - self.ping_sent_at)
         self.round_trip_ms = min(self._round_trips_ms)
-        self.stalled_since = self._ping_sent_at = None
-        has_all_samples = len(self._round_trips_ms) == SAMPLE_COUNT
-        self.ping_due_at = now + (random.uniform(*PING_INTERVAL_RANGE_MS) if has_all_samples else 0)
+        self.ping_due_at = now + (interval_ms if len(self._round_trips_ms) == ROUND_TRIP_SAMPLE_COUNT else 0)

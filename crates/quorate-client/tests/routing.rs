@@ -1,0 +1,309 @@
+//! Runs the scenarios of `sdk/routing-scenarios.toml`, and tests what only the Rust router has.
+
+use std::collections::BTreeMap;
+
+use quorate_api::limits::{MAX_INTENT_BYTES, MAX_MESSAGE_BYTES};
+use quorate_api::proto::{self, CallBatch, Reply, ReplyBatch, ServerState, intent_answer, reply};
+use quorate_api::{Call, ErrorCode, IntentStatus, Operation};
+use quorate_client::ClientError;
+use quorate_client::router::{Event, NewCall, PING_TAG, Router, RouterSettings};
+use serde::Deserialize;
+
+const STEP_US: u64 = 125;
+const WINDOW_US: u64 = 300_000;
+
+#[derive(Deserialize)]
+struct Suite {
+    regions: Vec<String>,
+    round_trips_ms: BTreeMap<String, Vec<f64>>,
+    certificate_delays_ms: Vec<f64>,
+    http_statuses: BTreeMap<String, u32>,
+    scenarios: BTreeMap<String, Scenario>,
+}
+
+#[derive(Deserialize)]
+struct Scenario {
+    region: String,
+    steps: Vec<Step>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Step {
+    endpoints: Option<Vec<usize>>,
+    behavior: Option<String>,
+    delay_ms: f64,
+    quorum_delay_ms: f64,
+    state: Option<State>,
+    link: Option<String>,
+    kind: String,
+    fire_count: usize,
+    interval_ms: Option<f64>,
+    advance_ms: f64,
+    expected: toml::Table,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct State {
+    pin_slot: Option<u64>,
+    has_quorum: Option<bool>,
+    certificate_delay_us: Option<u64>,
+}
+
+#[derive(Default)]
+struct Executor {
+    round_trip_us: u64,
+    certificate_delay_us: u64,
+    behavior: String,
+    delay_us: u64,
+    quorum_delay_us: u64,
+    copy_count: usize,
+    unread_calls: Vec<Call>,
+}
+
+struct Harness<'a> {
+    suite: &'a Suite,
+    router: Router,
+    now_us: u64,
+    executors: Vec<Executor>,
+    batches_by_arrival: BTreeMap<u64, Vec<(usize, ReplyBatch)>>,
+    /// By tag, from 1: when the call was fired, and when its first certificate forms.
+    intents: Vec<(u64, Option<u64>)>,
+    results: BTreeMap<String, usize>,
+    replying_endpoints: Vec<usize>,
+}
+
+fn load_suite() -> Suite {
+    toml::from_str(include_str!("../../../sdk/routing-scenarios.toml")).unwrap()
+}
+
+fn convert_to_us(duration_ms: f64) -> u64 {
+    (duration_ms * 1_000.0) as u64
+}
+
+impl Executor {
+    fn create_state_batch(&self, state: &State) -> ReplyBatch {
+        let state = ServerState {
+            pin_slot: state.pin_slot.unwrap_or(100),
+            is_ready: true,
+            has_quorum: state.has_quorum.unwrap_or(true),
+            certificate_delay_us: state.certificate_delay_us.unwrap_or(self.certificate_delay_us),
+            ..Default::default()
+        };
+        ReplyBatch { state: Some(state), ..Default::default() }
+    }
+}
+
+impl<'a> Harness<'a> {
+    fn new(suite: &'a Suite, region: &str) -> Self {
+        let (regions, home_region) = (suite.regions.clone(), Some(region.to_owned()));
+        let executors = suite.round_trips_ms[region].iter().zip(&suite.certificate_delays_ms);
+        let executors = executors.map(|(&round_trip_ms, &delay_ms)| Executor {
+            round_trip_us: convert_to_us(round_trip_ms),
+            certificate_delay_us: convert_to_us(delay_ms),
+            behavior: "submit".into(),
+            ..Default::default()
+        });
+        let mut harness = Self {
+            suite,
+            router: Router::new(&RouterSettings { regions, home_region, max_in_flight_count: 100_000, seed: 4 }),
+            now_us: 1_000_000,
+            executors: executors.collect(),
+            batches_by_arrival: BTreeMap::new(),
+            intents: Vec::new(),
+            results: BTreeMap::new(),
+            replying_endpoints: Vec::new(),
+        };
+        harness.apply_step(&Step { link: Some("connect".into()), advance_ms: 1_000.0, ..Default::default() });
+        harness
+    }
+
+    fn fire_call(&mut self, kind: &str, byte_count: usize) {
+        let operation = match kind {
+            "read" => Operation::GetIntentId("a".into()),
+            "settle" => Operation::SettleIntentId("a".into()),
+            _ => Operation::Submit(vec![0; byte_count].into()),
+        };
+        let call = NewCall::new(operation, self.now_us + WINDOW_US, 5_000_000);
+        match self.router.start_call(NewCall { pinned_slot: Some(100), context: Some(0), ..call }, self.now_us) {
+            Ok(_) => self.intents.push((self.now_us, None)),
+            Err(error) => *self.results.entry(error.code.into()).or_default() += 1,
+        }
+    }
+
+    fn apply_step(&mut self, step: &Step) {
+        for index in step.endpoints.clone().unwrap_or((0..self.executors.len()).collect()) {
+            let (executor, now_us) = (&mut self.executors[index], self.now_us);
+            if let Some(behavior) = &step.behavior {
+                executor.behavior.clone_from(behavior);
+                executor.delay_us = convert_to_us(step.delay_ms);
+                executor.quorum_delay_us = convert_to_us(step.quorum_delay_ms);
+            }
+            if let Some(state) = &step.state {
+                self.router.handle_replies(index, executor.create_state_batch(state), now_us);
+            }
+            match step.link.as_deref() {
+                Some("connect") => {
+                    let batch = executor.create_state_batch(&State::default());
+                    self.router.handle_connected(index, &batch, now_us - executor.round_trip_us, now_us);
+                }
+                Some(link) => {
+                    let code = if link == "revoke" { ErrorCode::Unauthenticated } else { ErrorCode::Unreachable };
+                    self.router.handle_disconnected(index, code.with_message("test"), now_us);
+                }
+                None => {}
+            }
+        }
+        for _ in 0..step.fire_count {
+            self.fire_call(&step.kind, 1);
+            self.advance_time(step.interval_ms.unwrap_or(1.0));
+        }
+        self.advance_time(step.advance_ms);
+    }
+
+    fn advance_time(&mut self, duration_ms: f64) {
+        for _ in 0..convert_to_us(duration_ms) / STEP_US {
+            (0..self.executors.len()).for_each(|index| self.serve_endpoint(index));
+            self.now_us += STEP_US;
+            for (index, batch) in self.batches_by_arrival.remove(&self.now_us).unwrap_or_default() {
+                self.router.handle_replies(index, batch, self.now_us);
+            }
+            if self.router.poll_timeout().is_some_and(|time_us| time_us <= self.now_us) {
+                self.router.handle_timer(self.now_us);
+            }
+        }
+        for event in self.router.events.drain(..) {
+            let label = match event {
+                Event::Reply { endpoint_index, .. } => {
+                    self.replying_endpoints.push(endpoint_index);
+                    continue;
+                }
+                Event::Finish { result: Ok(answer), .. } => IntentStatus::NAMES[answer.status.to_index()].into(),
+                Event::Finish { result: Err(ClientError::Rejected(error)), .. } => error.code.into(),
+                Event::Finish { result: Err(ClientError::InDoubt { reason }), .. } => format!("in doubt: {reason}"),
+            };
+            *self.results.entry(label).or_default() += 1;
+        }
+    }
+
+    fn serve_endpoint(&mut self, index: usize) {
+        let (executor, calls) = (&mut self.executors[index], self.router.take_calls(index, self.now_us));
+        executor.copy_count += calls.iter().filter(|call| call.tag != PING_TAG).count();
+        executor.unread_calls.extend(calls);
+        if executor.behavior == "paused" {
+            return;
+        }
+        let mut send_batch = |delay_us, acknowledged_tags, replies| {
+            let arrivals = self.batches_by_arrival.entry(self.now_us + executor.round_trip_us + delay_us).or_default();
+            arrivals.push((index, ReplyBatch { acknowledged_tags, replies, ..Default::default() }));
+        };
+        for Call { tag, operation, .. } in executor.unread_calls.drain(..) {
+            let create_replies = |result| vec![Reply { tag, result: Some(result) }];
+            if tag == PING_TAG {
+                send_batch(0, vec![tag], vec![]);
+                continue;
+            }
+            if let Some(&http_status) = self.suite.http_statuses.get(&executor.behavior) {
+                let error = proto::Error { http_status, code: executor.behavior.clone(), message: "test".into() };
+                send_batch(0, vec![], create_replies(reply::Result::Error(error)));
+                continue;
+            }
+            if matches!(operation, Some(Operation::Submit(_))) {
+                send_batch(executor.delay_us, vec![tag], vec![]);
+            }
+            let delay_us = executor.delay_us + executor.quorum_delay_us + executor.certificate_delay_us;
+            let status = match executor.behavior.as_str() {
+                "submit" => {
+                    let time_us = self.now_us + executor.round_trip_us / 2 + delay_us;
+                    let certified_at_us = &mut self.intents[tag as usize - 1].1;
+                    *certified_at_us = Some(certified_at_us.map_or(time_us, |earlier_us| earlier_us.min(time_us)));
+                    let submitted = proto::Submitted { signature: vec![0; 64].into(), ..Default::default() };
+                    intent_answer::Status::Submitted(submitted)
+                }
+                "pending" => intent_answer::Status::Pending(proto::Pending { reason: "no_quorum".into() }),
+                _ => continue,
+            };
+            let answer = reply::Result::Answer(proto::IntentAnswer { status: Some(status) });
+            send_batch(delay_us + executor.certificate_delay_us, vec![], create_replies(answer));
+        }
+    }
+
+    /// Returns the expectations that do not hold, with the actual values.
+    fn list_failures(&self, expected: &toml::Table) -> Vec<String> {
+        let copy_counts: Vec<_> = self.executors.iter().map(|executor| executor.copy_count).collect();
+        let latencies_us = self.intents.iter().filter_map(|(fired_at_us, time_us)| Some((*time_us)? - fired_at_us));
+        let landed_count = latencies_us.clone().filter(|&latency_us| latency_us <= WINDOW_US).count();
+        let check_value = |(key, expected): (&String, &toml::Value)| {
+            let actual = match key.as_str() {
+                "copy_counts" => toml::Value::try_from(&copy_counts),
+                "max_copy_count" => toml::Value::try_from(copy_counts.iter().sum::<usize>()),
+                "results" => toml::Value::try_from(&self.results),
+                "hedge_count" => toml::Value::try_from(self.router.statistics.hedge_count),
+                "pin_slot" => toml::Value::try_from(self.router.get_pin_slot()),
+                "missed_count" => toml::Value::try_from(self.intents.len() - landed_count),
+                "max_latency_ms" => toml::Value::try_from(latencies_us.clone().max().unwrap().div_ceil(1_000)),
+                _ => panic!("unknown key {key:?}"),
+            };
+            let actual = actual.unwrap();
+            let is_met = if key.starts_with("max_") {
+                actual.as_integer() <= expected.as_integer()
+            } else {
+                actual == *expected
+            };
+            (!is_met).then(|| format!("{key}: expected {expected}, got {actual}"))
+        };
+        expected.iter().filter_map(check_value).collect()
+    }
+}
+
+#[test]
+fn shared_scenarios_pass() {
+    let (suite, mut failures) = (load_suite(), Vec::new());
+    for (name, scenario) in &suite.scenarios {
+        let mut harness = Harness::new(&suite, &scenario.region);
+        for (index, step) in scenario.steps.iter().enumerate() {
+            harness.apply_step(step);
+            let step_failures = harness.list_failures(&step.expected);
+            failures.extend(step_failures.iter().map(|failure| format!("{name}, step {index}: {failure}")));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn batches_stay_within_the_limits_of_the_server() {
+    let suite = load_suite();
+    let mut harness = Harness::new(&suite, "ap");
+    (0..3_100).for_each(|index| harness.fire_call("submit", if index < 3_000 { 100 } else { MAX_INTENT_BYTES }));
+    let take_batch = || Some(harness.router.take_calls(4, harness.now_us)).filter(|calls| !calls.is_empty());
+    let batches: Vec<_> = std::iter::from_fn(take_batch).map(|calls| CallBatch { calls }).collect();
+    assert_eq!(batches.iter().map(|batch| batch.calls.len()).sum::<usize>(), 3_100);
+    assert_eq!(batches.iter().map(|batch| batch.calls.len()).max(), Some(1_024));
+    assert!(batches.iter().all(|batch| prost::Message::encoded_len(batch) <= MAX_MESSAGE_BYTES));
+}
+
+#[test]
+fn reply_after_the_result_is_still_reported() {
+    let suite = load_suite();
+    let mut harness = Harness::new(&suite, "us");
+    let pause = Step { endpoints: Some(vec![0]), behavior: Some("paused".into()), ..Default::default() };
+    harness.apply_step(&Step { fire_count: 1, advance_ms: 1_000.0, ..pause });
+    harness.apply_step(&Step { behavior: Some("submit".into()), advance_ms: 100.0, ..Default::default() });
+    assert_eq!((harness.replying_endpoints, harness.results["submitted"]), (vec![1, 0], 1));
+}
+
+#[test]
+fn clock_is_corrected_by_the_bound_that_cannot_extend_a_deadline() {
+    const CLUSTER_TIME_MS: u64 = 1_800_000_000_000;
+    let settings = RouterSettings { regions: vec!["us".into()], home_region: None, max_in_flight_count: 1, seed: 0 };
+    let mut router = Router::<()>::new(&settings);
+    let executor = Executor::default();
+    let batch = ReplyBatch { time_ms: Some(CLUSTER_TIME_MS), ..executor.create_state_batch(&State::default()) };
+    // The executor read its clock 0 to 80 ms ago.
+    router.handle_connected(0, &batch, 0, 80_000);
+    for (offset_ms, expected_ms) in [(-500, 500), (-11, 11), (-10, 0), (40, 0), (91, 0), (92, -92), (3_000, -3_000)] {
+        let unix_time_us = CLUSTER_TIME_MS.strict_add_signed(offset_ms) * 1_000;
+        assert_eq!(router.get_clock_correction_ms(unix_time_us, 80_000), expected_ms, "offset_ms={offset_ms}");
+    }
+}
