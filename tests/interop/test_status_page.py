@@ -16,6 +16,10 @@ from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
 
 TIMEOUT_S = 30
 MEMO_PROGRAM = "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr"
+MEMO_ACTION = {
+    "kind": "instructions",
+    "instructions": [{"program_id": MEMO_PROGRAM, "accounts": [], "data": "aGVsbG8="}],
+}
 MARKUP_ID = '<img src=x onerror="document.title=1">/../a?b#c&%41 é'
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
@@ -106,10 +110,8 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
     expect(find_figure(page, "Quorum margin")).to_have_text("2")
 
     # The latency covers only requests that this executor received.
-    memo = {"program_id": MEMO_PROGRAM, "accounts": [], "data": "aGVsbG8="}
-    action = {"kind": "instructions", "instructions": [memo]}
     repeat_until(
-        lambda intent_id: cluster.submit_intent({"intent_id": intent_id, "action": action, "window_ms": 1500}),
+        lambda intent_id: cluster.submit_intent({"intent_id": intent_id, "action": MEMO_ACTION, "window_ms": 1500}),
         lambda: (
             find_figure(page, "Submitted/s").inner_text()[0] in "123456789"
             and find_figure(page, "Answer p99").inner_text().startswith("≤")
@@ -127,9 +129,8 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
 
 
 def test_last_minute_includes_the_time_before_sign_in(page: Page, cluster: Cluster) -> None:
-    assert (
-        submit_example(cluster, "late", "--triggered-at-ms", str(int(time.time() - 30) * 1000))["status"] == "refused"
-    )
+    intent = {"intent_id": "late", "action": MEMO_ACTION, "triggered_at_ms": int(time.time() - 30) * 1000}
+    assert cluster.submit_intent(intent)["status"] == "refused"
     time.sleep(2)
     sign_in(page, cluster.description["api_token"])
     row = page.locator("#refusals tr", has_text="window_passed")

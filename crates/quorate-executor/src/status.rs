@@ -109,7 +109,7 @@ impl StatusSources<'_> {
             configuration_hash: (!self.coordinator.get_view().inactive.contains(peer))
                 .then(|| hex::encode(status.heartbeat.health.configuration_hash)),
             slot_lag: (!status.is_silent).then(|| newest_slot.saturating_sub(status.heartbeat.newest_slot)),
-            clock_offset_ms: status.clock_offset_us.map(to_ms),
+            clock_offset_ms: status.clock_offset_us.filter(|_| !status.is_silent).map(to_ms),
             round_trip_ms: status
                 .round_trip_us
                 .filter(|_| !status.is_silent)

@@ -99,9 +99,9 @@ impl ClusterStatus {
         for status in &self.executors {
             list_values(status).into_iter().for_each(|value| groups.entry(value).or_default().push(&status.name));
         }
-        let has_all = |names: &[&str]| names.len() == self.executors.len() + self.failures.len();
+        let has_all = |names: &[&str]| names.len() == self.executors.len();
         groups.into_iter().map(move |(value, names)| {
-            format!("{value}\t{}", if has_all(&names) { "all".to_owned() } else { names.join(", ") })
+            format!("{}\t{value}", if has_all(&names) { "all that answered".to_owned() } else { names.join(", ") })
         })
     }
 }
@@ -147,11 +147,11 @@ impl fmt::Display for ClusterStatus {
             .iter()
             .map(|Problem { code, description, executors }| format!("{code}\t{}\t{description}", executors.join(", ")));
         write_table(formatter, "PROBLEM\tEXECUTORS\tMEANING", problem_rows)?;
-        write_table(formatter, "NOTE\tEXECUTORS", self.group_executors(list_notes))?;
+        write_table(formatter, "EXECUTORS\tNOTE", self.group_executors(list_notes))?;
         let header =
             "EXECUTOR\tSTATE\tVERSION\tMARGIN\tSLOT\tLAG\tCLOCK\tLEDGER\tOPEN\tSUBMITTED\tREFUSED\tOUTVOTED\tALARMS";
         write_table(formatter, header, self.list_executor_rows())?;
-        write_table(formatter, "CONFIGURATION\tEXECUTORS", self.group_executors(list_configuration))?;
+        write_table(formatter, "EXECUTORS\tCONFIGURATION", self.group_executors(list_configuration))?;
         let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";
         write_table(formatter, header, self.list_link_rows())?;
         write_failures(formatter, &self.failures)

@@ -116,7 +116,7 @@ async fn differing_limits_lower_the_margin_without_a_restart() {
     assert_eq!(list_executors(&status, "configuration_differs"), ["us-east-1", "us-east-2"]);
     assert_eq!(status["quorum_margin"], 0);
     let text = cluster.run_command(&["status"]).1;
-    assert!(text.lines().any(|line| line.starts_with("limits ") && line.ends_with(" us-east-1, us-east-2")), "{text}");
+    assert!(text.lines().any(|line| line.starts_with("us-east-1, us-east-2  ") && line.contains(" limits ")), "{text}");
     assert_eq!(cluster.post_intent(0, &create_memo_intent("forbidden"), 5_000).await.0, 403);
     assert_eq!(cluster.submit(2, &create_memo_intent("three-voters")).await["status"], "submitted");
 
