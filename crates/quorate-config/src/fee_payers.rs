@@ -1,7 +1,7 @@
 //! The fee payers, and which of them pays for a request that names none.
 //!
 //! The default is a function of the request's pinned slot, so every executor switches at the same request, whenever
-//! it was restarted with the new key. See `journal/fee-payer-rotation.md`.
+//! it loaded the new key. See `journal/fee-payer-rotation.md`.
 
 use std::path::{Path, PathBuf};
 

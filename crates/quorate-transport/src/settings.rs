@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use quorate_protocol::{ExecutorIndex, Slot};
+use quorate_protocol::ExecutorIndex;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 /// When a link sends each datagram twice. Duplicates use only spare capacity in every mode.
@@ -26,8 +26,6 @@ pub struct LinkSettings {
     pub public_keys: Vec<[u8; 32]>,
     /// The names and values of the settings that must be equal on both ends of a link.
     pub required_values: Vec<(String, String)>,
-    /// Each default fee payer's address and first slot. Two executors' schedules must overlap and agree where they do.
-    pub default_fee_payers: Vec<(String, Slot)>,
     /// The largest UDP payload.
     pub max_datagram_bytes: usize,
     pub redundancy: Redundancy,
@@ -51,7 +49,6 @@ impl LinkSettings {
             secret_key: get_secret_key(own_index),
             public_keys: (0..executor_count).map(derive_public_key).collect(),
             required_values: Vec::new(),
-            default_fee_payers: Vec::new(),
             max_datagram_bytes: 1372,
             redundancy: Redundancy::default(),
         }

@@ -48,10 +48,9 @@ fn descriptor_matches_the_golden_vector() {
         sender_key: [0xbb; 32],
         receiver_key: [0xcc; 32],
         required_values: vec![("a".to_owned(), "8".to_owned())],
-        default_fee_payers: vec![("b".to_owned(), 3)],
     };
     let [id, sender, receiver] = ["aa".repeat(16), "bb".repeat(32), "cc".repeat(32)];
-    let expected = format!("{id}050102{sender}{receiver}010161013801016203");
+    let expected = format!("{id}050102{sender}{receiver}0101610138");
     assert_eq!(hex::encode(descriptor.to_bytes()), expected);
     assert_eq!(Descriptor::parse(&hex::decode(expected).unwrap()), Some(descriptor));
 }

@@ -38,8 +38,6 @@ fn create_link_settings(config: &ExecutorConfig) -> anyhow::Result<LinkSettings>
         ("settings.max_blockhash_age", settings.max_blockhash_age.to_string()),
     ];
     let required_values = required_values.into_iter().chain(config.ledger.list_shared_values());
-    let defaults =
-        config.fee_payers.iter().filter_map(|entry| Some((entry.address.to_string(), entry.default_from_slot?)));
     let ip_and_udp_header_bytes = if config.listen.peer.is_ipv4() { 28 } else { 48 };
     Ok(LinkSettings {
         cluster_id: config.cluster_id.0,
@@ -47,7 +45,6 @@ fn create_link_settings(config: &ExecutorConfig) -> anyhow::Result<LinkSettings>
         secret_key: *config.load_peer_key()?.expose_secret(),
         public_keys: config.executors.iter().map(|member| member.peer_public_key.0).collect(),
         required_values: required_values.map(|(name, value)| (name.to_owned(), value)).collect(),
-        default_fee_payers: defaults.collect(),
         max_datagram_bytes: settings.transport.mtu_bytes - ip_and_udp_header_bytes,
         redundancy: match settings.transport.redundancy {
             Redundancy::Adaptive => quorate_transport::Redundancy::Adaptive,

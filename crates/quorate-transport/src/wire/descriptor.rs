@@ -5,8 +5,8 @@
 
 use std::fmt::Debug;
 
+use quorate_protocol::ExecutorIndex;
 use quorate_protocol::wire::{decode_value, encode_value};
-use quorate_protocol::{ExecutorIndex, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::LinkSettings;
@@ -20,7 +20,6 @@ pub struct Descriptor {
     pub sender_key: [u8; 32],
     pub receiver_key: [u8; 32],
     pub required_values: Vec<(String, String)>,
-    pub default_fee_payers: Vec<(String, Slot)>,
 }
 
 impl Descriptor {
@@ -34,7 +33,6 @@ impl Descriptor {
             sender_key: settings.public_keys[settings.own_index],
             receiver_key: settings.public_keys[peer],
             required_values: settings.required_values.clone(),
-            default_fee_payers: settings.default_fee_payers.clone(),
         }
     }
 
@@ -62,31 +60,10 @@ impl Descriptor {
             check_equal("the name of a required setting", &local.0, &remote.0)?;
             check_equal(&local.0, &local.1, &remote.1)?;
         }
-        check_equal("the number of required settings", self.required_values.len(), remote.required_values.len())?;
-        let (local, remote) = (&self.default_fee_payers, &remote.default_fee_payers);
-        if local == remote || differ_only_at_ends(local, remote) {
-            return Ok(());
-        }
-        Err(describe_difference("the default fee_payer (address, default_from_slot)", local, remote))
+        check_equal("the number of required settings", self.required_values.len(), remote.required_values.len())
     }
 }
 
-/// Returns whether two schedules overlap and are equal where they do. That permits a rolling change, in which one
-/// executor already has a future default or has dropped a past one.
-fn differ_only_at_ends(first: &[(String, Slot)], second: &[(String, Slot)]) -> bool {
-    let is_within = |slot: Slot, schedule: &[(String, Slot)]| {
-        schedule.iter().any(|entry| entry.1 <= slot) && schedule.iter().any(|entry| entry.1 >= slot)
-    };
-    let has_no_conflict = |one: &[(String, Slot)], other: &[(String, Slot)]| {
-        one.iter().all(|entry| other.contains(entry) || !is_within(entry.1, other))
-    };
-    first.iter().any(|entry| second.contains(entry)) && has_no_conflict(first, second) && has_no_conflict(second, first)
-}
-
 fn check_equal<T: PartialEq + Debug>(name: &str, local: T, remote: T) -> Result<(), String> {
-    if local == remote { Ok(()) } else { Err(describe_difference(name, local, remote)) }
-}
-
-fn describe_difference<T: Debug>(name: &str, local: T, remote: T) -> String {
-    format!("{name} differs: {local:?} here, {remote:?} at the peer")
+    if local == remote { Ok(()) } else { Err(format!("{name} differs: {local:?} here, {remote:?} at the peer")) }
 }

@@ -134,8 +134,19 @@ async fn get_lowest_followed_slot(deployment: &Deployment) -> u64 {
     deployment.collect_statuses().await.iter().map(|status| status.followed_slot).min().unwrap()
 }
 
+/// Copies the configuration to one executor at a time, and waits until it is in force there.
+async fn reload_configurations(deployment: &Deployment) {
+    let get_hash =
+        async |index: usize| deployment.collect_statuses().await.swap_remove(index).configuration.unwrap().hash;
+    for index in 0..EXECUTOR_NAMES.len() {
+        let previous_hash = get_hash(index).await;
+        deployment.copy_configuration(index);
+        wait_until("the executor reloads its keys", async || get_hash(index).await != previous_hash).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn fee_payer_is_rotated_at_one_pinned_slot() {
+async fn fee_payer_is_rotated_at_one_pinned_slot_without_a_restart() {
     let mut deployment = Deployment::start().await;
     let bot = Bot::start("bot", deployment.load_client_options("bot")).await;
 
@@ -143,23 +154,29 @@ async fn fee_payer_is_rotated_at_one_pinned_slot() {
     let listing = deployment.run_quorate("fee-payer list");
     let addresses: Vec<_> = listing.lines().map(|line| line.split(' ').next().unwrap()).collect();
     let [old_address, new_address] = addresses[..] else { panic!("{listing}") };
-    let started_at = std::time::Instant::now();
-    deployment.restart_executors().await;
+    let operator = "--config cluster/clients/operator/client.toml";
+    let set_default = format!("fee-payer set-default {new_address} {operator} --delay-s 15");
+    assert!(deployment.run_quorate_expecting(1, &set_default).contains("lacks the key"));
+    reload_configurations(&deployment).await;
 
-    // The second rolling restart takes about as long as the first.
-    let delay_s = 2 * started_at.elapsed().as_secs() + 2;
-    let slot = deployment.collect_statuses().await[0].newest_slot;
-    deployment.run_quorate(&format!("fee-payer set-default {new_address} --current-slot {slot} --delay-s {delay_s}"));
+    deployment.run_quorate(&set_default);
     let listing = deployment.run_quorate("fee-payer list");
     let switch_slot: u64 = listing.split_whitespace().last().unwrap().parse().unwrap();
-    deployment.restart_executors().await;
+    let retire = format!("fee-payer retire {old_address} {operator}");
+    assert!(deployment.run_quorate_expecting(1, &retire).contains("lacks the default"));
+    reload_configurations(&deployment).await;
 
     let last_landing_slot = switch_slot + LIFETIME_SLOTS;
     let description = format!("every executor has followed the ledger past slot {last_landing_slot}");
     wait_until(&description, async || get_lowest_followed_slot(&deployment).await > last_landing_slot).await;
-    let slot = get_lowest_followed_slot(&deployment).await;
-    deployment.run_quorate(&format!("fee-payer retire {old_address} --current-slot {slot}"));
-    deployment.restart_executors().await;
+    deployment.run_quorate(&retire);
+    reload_configurations(&deployment).await;
+    assert!(!deployment.run_quorate("status").contains(old_address));
+
+    // An executor that starts with the new keys joins peers that started with the old ones.
+    deployment.stop_executor(0).await;
+    deployment.start_executor(0);
+    deployment.wait_until_healthy().await;
 
     let history = bot.stop().await;
     assert_zero_misses(&deployment, &history).await;

@@ -69,16 +69,11 @@ fn rekeying_loses_nothing() {
     assert!(simulation.links[0].sessions.get_sessions().next().unwrap().sent_count < 1000);
 }
 
-fn set_fee_payers(settings: &mut LinkSettings, schedule: &[(&str, u64)]) {
-    settings.default_fee_payers = schedule.iter().map(|&(address, slot)| (address.to_owned(), slot)).collect();
-}
-
 #[test]
 fn both_sides_name_a_difference_and_exchange_nothing() {
     let mut settings = create_settings();
     for settings in &mut settings {
         settings.required_values = vec![("settings.lifetime_slots".to_owned(), "8".to_owned())];
-        set_fee_payers(settings, &[("first", 0)]);
     }
     let modify = |change: &dyn Fn(&mut LinkSettings)| {
         let mut modified = settings[1].clone();
@@ -90,7 +85,6 @@ fn both_sides_name_a_difference_and_exchange_nothing() {
         (modify(&|settings| settings.required_values[0].1 = "9".to_owned()), "settings.lifetime_slots differs"),
         (modify(&|settings| settings.required_values.clear()), "number of required settings differs"),
         (modify(&|settings| settings.public_keys[0] = [9; 32]), "peer_public_key differs"),
-        (modify(&|settings| set_fee_payers(settings, &[("second", 0)])), "default fee_payer"),
         (settings[2].clone(), "index differs"),
     ];
     for (modified, expected) in cases {
@@ -116,30 +110,6 @@ fn a_peer_without_the_secret_key_gets_no_session() {
     simulation.run_load(500, 1);
     assert!(simulation.get_statistics(0).rejection.unwrap().contains("failed authentication"));
     assert_eq!(simulation.delivered, [[], []]);
-}
-
-#[test]
-fn fee_payers_may_differ_only_as_in_a_rolling_change() {
-    let mut settings = create_settings();
-    let (old, new) = (("old", 0), ("new", 500));
-    let cases: [(&[_], &[_], bool); 6] = [
-        (&[old], &[old], true),
-        (&[old], &[old, new], true),
-        (&[old, new], &[new], true),
-        (&[old], &[new], false),
-        (&[old, new], &[old, ("other", 500)], false),
-        (&[old, new], &[old, ("new", 600)], false),
-    ];
-    for (first, second, expected) in cases {
-        set_fee_payers(&mut settings[0], first);
-        set_fee_payers(&mut settings[1], second);
-        let simulation = Simulation::connect(&settings);
-        assert_eq!(
-            [0, 1].map(|side| simulation.get_statistics(side).is_connected),
-            [expected; 2],
-            "{first:?} {second:?}"
-        );
-    }
 }
 
 #[test]
