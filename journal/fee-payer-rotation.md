@@ -32,3 +32,13 @@ The operator must finish the rolling restart before the chosen slot. The handsha
 know the ledger's slot. A late executor builds other bytes and is outvoted, which is safe. `quorate fee-payer` takes the
 current slot and a delay instead of a raw slot number, so that the slot is in the future, and it refuses to retire a
 default whose transactions can still land.
+
+## Without restarts
+
+The rotation above took 15 restarts. Executors now read their file every second and replace limits and keys as one value.
+That broke the handshake's comparison of schedules: a link's descriptor is fixed when the process starts, so after a
+rotation a restarted executor (new key only) and its running peers (old key only, as of their start) would have refused
+each other. The comparison is removed; commit fdfd5ff has it. Heartbeats carry a hash of the configuration for `status`.
+
+`set-default` and `retire` took the slot on trust. They now ask every executor for it, and check that the previous step is
+in force there. `cargo test -p quorate --test operations fee_payer` rotates under load with no restart and no miss.

@@ -1,11 +1,11 @@
-//! Generates the tables of `docs/refusals.md` and `docs/metrics.md`, and fails if a page is stale.
+//! Generates the tables of `docs/refusals.md`, `docs/metrics.md` and `docs/operations.md`, and fails if a page is stale.
 //!
 //! `UPDATE_DOCS=1 cargo test -p quorate-gateway references` rewrites the pages.
 
 use std::fmt::Write;
 
 use quorate_api::ErrorCode;
-use quorate_protocol::RefusalReason;
+use quorate_protocol::{Condition, RefusalReason};
 
 use crate::fixture::{Fixture, create_intent};
 
@@ -40,6 +40,13 @@ fn refusal_reference_is_current() {
         writeln!(errors, "| `{}` | {} | {} |", code.to_code(), code.to_http_status(), code.to_description()).unwrap();
     }
     check_page("refusals.md", &[("| refusal | cause |", refusals), ("| error | HTTP status | cause |", errors)]);
+}
+
+#[test]
+fn problem_reference_is_current() {
+    let rows =
+        Condition::ALL.iter().map(|problem| format!("| `{}` | {} |\n", problem.to_code(), problem.to_description()));
+    check_page("operations.md", &[("| problem | meaning |", rows.collect())]);
 }
 
 #[tokio::test]
