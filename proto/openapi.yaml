@@ -14,6 +14,7 @@ paths:
       summary: Fire an intent and wait for its outcome. Scope `submit`.
       parameters:
         - $ref: "#/components/parameters/WaitMs"
+        - $ref: "#/components/parameters/WaitFor"
       requestBody:
         required: true
         content:
@@ -37,6 +38,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IntentId"
         - $ref: "#/components/parameters/WaitMs"
+        - $ref: "#/components/parameters/WaitFor"
       responses:
         "200": { $ref: "#/components/responses/FinalAnswer" }
         "202": { $ref: "#/components/responses/PendingAnswer" }
@@ -54,6 +56,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IntentId"
         - $ref: "#/components/parameters/WaitMs"
+        - $ref: "#/components/parameters/WaitFor"
       responses:
         "200": { $ref: "#/components/responses/FinalAnswer" }
         "202": { $ref: "#/components/responses/PendingAnswer" }
@@ -279,6 +282,11 @@ components:
       name: wait_ms
       in: query
       schema: { type: integer, minimum: 0, maximum: 60000, default: 5000 }
+    WaitFor:
+      name: wait_for
+      in: query
+      description: On Solana, `signature` and `confirmed` end the wait with a 202 as soon as `provisional` has that much.
+      schema: { enum: [signature, confirmed, final], default: final }
   responses:
     FinalAnswer:
       description: The answer is final.
@@ -488,6 +496,16 @@ components:
         status: { const: certified }
         pinned_slot: { type: integer, minimum: 0 }
         voters: { type: array, items: { type: string } }
+        simulation:
+          description: What the transaction would do. Null on the simulated ledger, and if the node is busy or does not answer.
+          type: [object, "null"]
+          additionalProperties: false
+          properties:
+            has_failed: { type: boolean }
+            execution_error: { type: [string, "null"] }
+            compute_units: { type: integer, minimum: 0 }
+            logs: { type: array, items: { type: string } }
+            solana_slot: { type: integer, minimum: 0 }
     Pending:
       type: object
       additionalProperties: false
@@ -495,7 +513,23 @@ components:
       properties:
         intent_id: { $ref: "#/components/schemas/IntentId" }
         status: { const: pending }
-        reason: { enum: [in_progress, awaiting_expiry, no_quorum] }
+        reason: { enum: [in_progress, awaiting_expiry, awaiting_finality, no_quorum] }
+        provisional:
+          description: Not final. The intent can still be refused, or land in another block with another result.
+          type: object
+          additionalProperties: false
+          required: [signature, confirmed]
+          properties:
+            signature: { type: string }
+            confirmed:
+              type: [object, "null"]
+              additionalProperties: false
+              properties:
+                slot: { type: integer, minimum: 0 }
+                has_failed: { type: boolean }
+                execution_error: { type: [string, "null"] }
+                fee_lamports: { type: [integer, "null"] }
+                solana_slot: { type: [integer, "null"] }
     Error:
       type: object
       additionalProperties: false

@@ -6,8 +6,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed={PROTO_DIRECTORY}");
     let descriptors = protox::compile(["quorate/v1/executor.proto"], [PROTO_DIRECTORY])?;
     let mut builder = tonic_prost_build::configure().bytes(".").extern_path(".quorate.v1.Call", "crate::Call");
-    // The messages of status.proto are also the HTTP API's JSON shapes.
-    let status_files = descriptors.file.iter().filter(|file| file.name().ends_with("status.proto"));
+    // The messages of these files are also the HTTP API's JSON shapes.
+    let status_files = descriptors
+        .file
+        .iter()
+        .filter(|file| ["status.proto", "preview.proto"].iter().any(|name| file.name().ends_with(name)));
     for message in status_files.flat_map(|file| &file.message_type) {
         let path = format!(".quorate.v1.{}", message.name());
         builder = builder.btree_map(&path).type_attribute(&path, "#[derive(serde::Serialize, serde::Deserialize)]");

@@ -106,3 +106,48 @@ def test_version_0_transaction_lands_once_its_lookup_table_is_rooted(cluster: Cl
     transaction = check_landing(cluster, cluster.submit_intent(action))
     assert transaction["version"] == 0 and len(transaction["meta"]["loadedAddresses"]["writable"]) == 40
     assert [node.get_balance(recipient) for recipient in recipients[:40]] == [SOL] * 40
+
+
+def test_signature_and_confirmed_result_come_before_the_final_answer(cluster: Cluster) -> None:
+    # A transfer below the rent minimum fails, so the confirmed result has an error to show.
+    action = build_action([build_transfer(cluster.fee_payer, create_address(), 1)])
+    signed = cluster.submit_intent(action, "wait_ms=60000&wait_for=signature")
+    assert signed["status"] == "pending"
+    path = f"/v1/intents/{signed['intent_id']}?wait_ms=60000"
+    _, confirmed = cluster.call_api(1, f"{path}&wait_for=confirmed")
+    _, final = cluster.call_api(2, path)
+    check_landing(cluster, final)
+    assert signed["provisional"]["signature"] == final["signature"] and "provisional" not in final
+    # Alpenglow finalizes a block as it confirms it.
+    if cluster.node.get_height("finalized") + 8 < cluster.node.get_height():
+        assert (confirmed["status"], confirmed["reason"]) == ("pending", "awaiting_finality")
+    result = confirmed["provisional"]["confirmed"] if confirmed["status"] == "pending" else confirmed
+    keys = ["slot", "solana_slot", "has_failed", "execution_error", "fee_lamports"]
+    assert [result[key] for key in keys] == [final[key] for key in keys] and final["has_failed"]
+
+
+def test_dry_run_is_simulated_and_moves_nothing(cluster: Cluster) -> None:
+    recipient = create_address()
+
+    def simulate_transfer(lamports: int) -> Json:
+        action = build_action([build_transfer(cluster.fee_payer, recipient, lamports)])
+        answer = cluster.submit_intent(action, dry_run=True)
+        assert answer["status"] == "certified"
+        return dict(answer["simulation"])
+
+    success, failure = simulate_transfer(SOL), simulate_transfer(1)
+    assert not success["has_failed"] and success["compute_units"] > 0
+    assert f"Program {SYSTEM_PROGRAM} success" in success["logs"]
+    assert failure["has_failed"] and "InsufficientFundsForRent" in failure["execution_error"]
+    height = cluster.node.get_height()
+    wait_until("a sent copy would have landed", lambda: cluster.node.get_height() > height + 4)
+    assert cluster.node.get_balance(recipient) == 0
+
+
+def test_status_serves_and_shows_the_fee_payer_balance(cluster: Cluster) -> None:
+    def has_balance() -> bool:
+        balances = cluster.call_api(0, "/v1/status")[1]["ledger"]["fee_payer_balances"]
+        return bool(balances == {str(cluster.fee_payer): cluster.node.get_balance(cluster.fee_payer)})
+
+    wait_until("the balance is current", has_balance)
+    cluster.run_command("status")

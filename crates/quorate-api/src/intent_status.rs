@@ -37,7 +37,12 @@ pub enum IntentStatus {
     /// Not final. Ask again, and never fire the action under a new id.
     Pending { reason: Cow<'static, str> },
     /// Final for a dry run: a quorum built equal bytes, and nothing was sent.
-    Certified { pinned_slot: Slot, voters: ExecutorSet },
+    Certified {
+        pinned_slot: Slot,
+        voters: ExecutorSet,
+        /// On Solana: what the transaction would do.
+        simulation: Option<Box<proto::Simulation>>,
+    },
 }
 
 impl IntentStatus {
@@ -67,7 +72,9 @@ impl IntentStatus {
                     }
                 }
             }
-            Answer::DryRunCertified { pinned_slot, voters } => Self::Certified { pinned_slot, voters },
+            Answer::DryRunCertified { pinned_slot, voters } => {
+                Self::Certified { pinned_slot, voters, simulation: None }
+            }
             Answer::Pending(reason) => Self::Pending { reason: reason.to_code().into() },
             Answer::Unknown => return None,
         })
@@ -118,8 +125,8 @@ impl IntentStatus {
             }),
             Self::Refused { reason, detail: Some(detail) } => json!({"reason": reason, "detail": detail}),
             Self::Refused { reason, detail: None } | Self::Pending { reason } => json!({"reason": reason}),
-            Self::Certified { pinned_slot, voters } => {
-                json!({"pinned_slot": pinned_slot, "voters": list_names(*voters, executor_names)})
+            Self::Certified { pinned_slot, voters, simulation } => {
+                json!({"pinned_slot": pinned_slot, "voters": list_names(*voters, executor_names), "simulation": simulation})
             }
         };
         json["intent_id"] = intent_id.into();
@@ -193,8 +200,9 @@ impl From<IntentStatus> for proto::IntentAnswer {
                 Status::Refused(proto::Refused { reason: reason.into_owned(), detail })
             }
             IntentStatus::Pending { reason } => Status::Pending(proto::Pending { reason: reason.into_owned() }),
-            IntentStatus::Certified { pinned_slot, voters } => {
-                Status::Certified(proto::Certified { pinned_slot, voter_mask: voters.0.into() })
+            IntentStatus::Certified { pinned_slot, voters, simulation } => {
+                let simulation = simulation.map(|simulation| *simulation);
+                Status::Certified(proto::Certified { pinned_slot, voter_mask: voters.0.into(), simulation })
             }
         };
         Self { status: Some(status) }
@@ -220,9 +228,11 @@ impl TryFrom<proto::IntentAnswer> for IntentStatus {
             },
             Status::Refused(refused) => Self::Refused { reason: refused.reason.into(), detail: refused.detail },
             Status::Pending(pending) => Self::Pending { reason: pending.reason.into() },
-            Status::Certified(certified) => {
-                Self::Certified { pinned_slot: certified.pinned_slot, voters: decode_voters(certified.voter_mask)? }
-            }
+            Status::Certified(certified) => Self::Certified {
+                pinned_slot: certified.pinned_slot,
+                voters: decode_voters(certified.voter_mask)?,
+                simulation: certified.simulation.map(Box::new),
+            },
         })
     }
 }

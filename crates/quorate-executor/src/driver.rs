@@ -12,7 +12,8 @@ use quorate_ledger::Submission;
 use quorate_protocol::node::{ControlInput, Driver, LedgerStatus, Node, Reply, ShardInput, StoreStatus, Ticket};
 use quorate_protocol::wire::LogRecord;
 use quorate_protocol::{
-    BuildError, BuildResults, CertifiedTransaction, Event, IntentKey, LedgerDelay, Lookup, Outcome, Request, Slot,
+    BuildError, BuildResults, CertifiedTransaction, Event, IntentKey, LedgerDelay, Lookup, Outcome, Request, Signature,
+    Slot,
 };
 use quorate_storage::{Probe, RecordBatch};
 use quorate_transaction::ActiveBuilder;
@@ -24,6 +25,7 @@ use crate::disk::Disk;
 use crate::event_log::{Counters, EventLog};
 use crate::failure::unwrap_or_exit;
 use crate::ledger::LedgerState;
+use crate::provisional::ProvisionalTable;
 use crate::queues::Queues;
 
 const STORE_FAILURE: &str = "the outcome store failed";
@@ -34,6 +36,7 @@ pub struct ProcessDriver {
     pub queues: Arc<Queues>,
     pub disk: Disk,
     pub ledger: LedgerState,
+    pub provisional: ProvisionalTable,
     pub alarms: Alarms,
     pub configuration: ActiveConfiguration,
     pub builder: Arc<ActiveBuilder>,
@@ -180,6 +183,13 @@ impl Driver for ProcessDriver {
         });
         let get_cluster_time_us = || get_monotonic_us().saturating_add_signed(clock_offset_us);
         let unsent = self.ledger.send_transactions(&submissions.collect::<Vec<_>>(), &get_cluster_time_us);
+        if self.ledger.lacks_receipts() {
+            for transaction in transactions {
+                let signature =
+                    Signature(*transaction.get_bytes()[1..].first_chunk().expect("a transaction is signed"));
+                self.provisional.record_transaction(transaction.get_key(), &signature, None);
+            }
+        }
         unsent.into_iter().map(|(key, failure)| (key, failure.to_code())).collect()
     }
 

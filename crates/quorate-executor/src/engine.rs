@@ -1,7 +1,7 @@
 //! The executor as the gateway sees it.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
@@ -9,14 +9,17 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Waiter};
 use quorate_protocol::node::NodeState;
 use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
-use quorate_storage::OutcomeStore;
+use quorate_storage::{OutcomeStore, Probe};
 use tokio::sync::watch;
 
 use crate::driver::ProcessNode;
 use crate::explain::explain_intent;
+use crate::simulation::Simulator;
 
 pub struct ExecutorEngine {
     pub node: Arc<ProcessNode>,
+    /// Started by the first dry run that needs it.
+    pub simulator: OnceLock<Simulator>,
     pub config: Arc<ExecutorConfig>,
     pub state_sender: watch::Sender<NodeState>,
     pub health: Arc<Mutex<Judgement>>,
@@ -27,6 +30,12 @@ impl ExecutorEngine {
     fn get_store(&self) -> &OutcomeStore {
         &self.node.get_driver().disk.store
     }
+
+    fn subscribe_to_provisional(&self, key: IntentKey, waiter: &Waiter) {
+        if !matches!(self.get_store().probe(key), Probe::Found(_)) {
+            self.node.get_driver().provisional.add_waiter(key, waiter);
+        }
+    }
 }
 
 fn get_timeout_us(waiter: &Waiter) -> u64 {
@@ -35,13 +44,22 @@ fn get_timeout_us(waiter: &Waiter) -> u64 {
 
 impl Engine for ExecutorEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
-        self.node.submit(batch.drain(..).map(|(request, waiter)| {
+        let has_previews = self.node.get_driver().ledger.lacks_receipts();
+        self.node.submit(batch.drain(..).map(|(request, mut waiter)| {
+            if has_previews && request.flags.is_dry_run {
+                waiter = self.simulator.get_or_init(|| Simulator::start(&self.node)).wrap_waiter(&request, waiter);
+            } else if has_previews {
+                self.subscribe_to_provisional(request.key, &waiter);
+            }
             let timeout_us = get_timeout_us(&waiter);
             (request, waiter, timeout_us)
         }));
     }
 
     fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
+        if self.node.get_driver().ledger.lacks_receipts() {
+            self.subscribe_to_provisional(key, &waiter);
+        }
         let timeout_us = get_timeout_us(&waiter);
         self.node.query(key, bound_slot, waiter, timeout_us);
     }

@@ -65,6 +65,7 @@ pub fn run_executor(
     let (lookup_sender, lookup_receiver) = crossbeam_channel::unbounded();
     let driver = ProcessDriver {
         ledger: LedgerState::new(ledger, disk.directory.clone(), config.settings.max_blockhash_age)?,
+        provisional: Default::default(),
         alarms: Alarms::open(disk.directory.clone())?,
         configuration: ActiveConfiguration::new(config_path, ExecutorConfig::clone(&config), strategies),
         queues,
@@ -92,6 +93,7 @@ pub fn run_executor(
     });
     let engine = Arc::new(ExecutorEngine {
         node: Arc::clone(&node),
+        simulator: Default::default(),
         config,
         state_sender,
         health,

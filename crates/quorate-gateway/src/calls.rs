@@ -1,5 +1,6 @@
 //! One client's calls that wait for the engine. A gRPC stream and a single HTTP request use the same table.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,18 +8,20 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 use quorate_api::limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS};
+use quorate_api::proto::Provisional;
 use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus};
 use quorate_config::Scope;
-use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, Request};
+use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, Request};
 use slab::Slab;
 
 use crate::admission::Admission;
-use crate::engine::{Reply, ReplySink, Waiter};
+use crate::engine::{Preview, Reply, ReplySink, Waiter};
 use crate::service::Service;
 use crate::tokens::Usage;
 
 pub(crate) enum CallEvent {
     Acknowledged,
+    Provisional(Provisional),
     Finished(Result<IntentStatus, ApiError>),
 }
 
@@ -42,6 +45,7 @@ impl IdOperation {
 struct ReplyQueue {
     /// At most two replies per waiting call.
     replies: Vec<(u64, Reply)>,
+    previews: Vec<(u64, IntentKey, Preview)>,
     waker: Option<Waker>,
 }
 
@@ -54,8 +58,18 @@ struct Sink {
 
 impl ReplySink for Sink {
     fn push(&self, id: u64, reply: Reply) {
+        self.update_queue(|queue| queue.replies.push((id, reply)));
+    }
+
+    fn push_preview(&self, id: u64, key: IntentKey, preview: Preview) {
+        self.update_queue(|queue| queue.previews.push((id, key, preview)));
+    }
+}
+
+impl Sink {
+    fn update_queue(&self, update: impl FnOnce(&mut ReplyQueue)) {
         let mut queue = self.queue.lock();
-        queue.replies.push((id, reply));
+        update(&mut queue);
         let waker = queue.waker.take();
         drop(queue);
         if let Some(waker) = waker {
@@ -83,6 +97,8 @@ struct WaitingCall {
 pub(crate) struct CallTable {
     sink: Arc<Sink>,
     calls: Slab<WaitingCall>,
+    /// The newest preview of each waiting call that has one.
+    previews: HashMap<u64, Preview>,
     batch: Vec<(Request, Waiter)>,
     replies: Vec<(u64, Reply)>,
 }
@@ -90,7 +106,7 @@ pub(crate) struct CallTable {
 impl CallTable {
     pub fn new(usage: Arc<Usage>) -> Self {
         let sink = Arc::new(Sink { queue: Mutex::default(), usage, waiting_call_count: AtomicUsize::new(0) });
-        Self { sink, calls: Slab::new(), batch: Vec::new(), replies: Vec::new() }
+        Self { sink, calls: Slab::new(), previews: HashMap::new(), batch: Vec::new(), replies: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -153,12 +169,20 @@ impl CallTable {
 
     /// Passes each reply that has arrived to `handle_event` with its call's tag. The next reply wakes `waker`.
     pub fn drain_replies(&mut self, service: &Service, waker: &Waker, mut handle_event: impl FnMut(u64, CallEvent)) {
-        {
+        let previews = {
             let mut queue = self.sink.queue.lock();
             std::mem::swap(&mut queue.replies, &mut self.replies);
             if !queue.waker.as_ref().is_some_and(|registered| registered.will_wake(waker)) {
                 queue.waker = Some(waker.clone());
             }
+            std::mem::take(&mut queue.previews)
+        };
+        for (id, key, preview) in previews {
+            let Some(call) = self.calls.get(id as usize).filter(|call| call.key == key) else { continue };
+            if let Preview::Provisional(provisional) = &preview {
+                handle_event(call.tag, CallEvent::Provisional(provisional.clone()));
+            }
+            self.previews.insert(id, preview);
         }
         if self.replies.is_empty() {
             return;
@@ -166,7 +190,7 @@ impl CallTable {
         let (time_ms, previous_count) = (service.engine.get_time_ms(), self.calls.len());
         for (id, reply) in self.replies.drain(..) {
             let WaitingCall { tag, triggered_at_ms, key, is_dry_run } = self.calls[id as usize];
-            let result = match reply {
+            let mut result = match reply {
                 Reply::Accepted => {
                     handle_event(tag, CallEvent::Acknowledged);
                     continue;
@@ -184,6 +208,11 @@ impl CallTable {
                     ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))
                 }),
             };
+            if !self.previews.is_empty()
+                && let (Some(preview), Ok(status)) = (self.previews.remove(&id), &mut result)
+            {
+                apply_preview(status, preview);
+            }
             if let Ok(status) = &result {
                 service.metrics.record_answer(status, triggered_at_ms.map(|start| time_ms.saturating_sub(start)));
             }
@@ -193,6 +222,18 @@ impl CallTable {
         let finished_count = previous_count - self.calls.len();
         self.sink.waiting_call_count.fetch_sub(finished_count, Relaxed);
         self.sink.usage.waiting_call_count.fetch_sub(finished_count, Relaxed);
+    }
+}
+
+fn apply_preview(status: &mut IntentStatus, preview: Preview) {
+    match (status, preview) {
+        (IntentStatus::Certified { simulation, .. }, Preview::Simulation(result)) => *simulation = Some(result.into()),
+        (IntentStatus::Pending { reason }, Preview::Provisional(Provisional { confirmed: Some(_), .. }))
+            if reason != PendingReason::NoQuorum.to_code() =>
+        {
+            *reason = PendingReason::AwaitingFinality.to_code().into();
+        }
+        _ => {}
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use quorate_api::proto::{ExecutorStatus, Explanation};
+use quorate_api::proto::{ExecutorStatus, Explanation, Provisional, Simulation};
 pub use quorate_protocol::node::{NodeState as EngineState, Rejection, Reply};
 use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
 use quorate_storage::OutcomeStore;
@@ -66,4 +66,13 @@ impl Waiter {
 pub trait ReplySink: Send + Sync {
     /// Never blocks on I/O. Only the first reply since the connection last drained the sink wakes it.
     fn push(&self, id: u64, reply: Reply);
+
+    /// Passes `preview` to the call `id` ahead of later replies, if that still waits and is one for `key`.
+    fn push_preview(&self, id: u64, key: IntentKey, preview: Preview);
+}
+
+/// What a call learns of its transaction besides the answer.
+pub enum Preview {
+    Provisional(Provisional),
+    Simulation(Simulation),
 }

@@ -24,6 +24,7 @@ use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::stream::IntentStream;
 use crate::tokens::Caller;
+use crate::wait::Wait;
 
 /// An outcome stream sends a page at least this often, empty if need be, and checks its token each time.
 const OUTCOME_PAGE_INTERVAL: Duration = Duration::from_secs(5);
@@ -80,17 +81,29 @@ impl Executor for GrpcService {
         let (caller, SubmitIntentRequest { intent, wait_ms }) = self.authorize(request, Scope::Submit)?;
         let intent = intent.ok_or_else(|| ErrorCode::MalformedRequest.with_message("missing field `intent`"));
         let intent = intent.and_then(Intent::try_from).map_err(|error| self.report_error(error))?;
-        self.respond(self.service.submit_intent(&caller, &intent, wait_ms).await)
+        self.respond(
+            self.service.submit_intent(&caller, &intent, Wait::for_outcome(wait_ms)).await.map(|result| result.status),
+        )
     }
 
     async fn get_intent(&self, request: Request<GetIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, GetIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Read)?;
-        self.respond(self.service.call_by_id(&caller, IdOperation::Get, &intent_id, wait_ms).await)
+        self.respond(
+            self.service
+                .call_by_id(&caller, IdOperation::Get, &intent_id, Wait::for_outcome(wait_ms))
+                .await
+                .map(|result| result.status),
+        )
     }
 
     async fn settle_intent(&self, request: Request<SettleIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, SettleIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Submit)?;
-        self.respond(self.service.call_by_id(&caller, IdOperation::Settle, &intent_id, wait_ms).await)
+        self.respond(
+            self.service
+                .call_by_id(&caller, IdOperation::Settle, &intent_id, Wait::for_outcome(wait_ms))
+                .await
+                .map(|result| result.status),
+        )
     }
 
     async fn get_temporary_signer(

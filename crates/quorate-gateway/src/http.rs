@@ -15,7 +15,7 @@ use quorate_api::limits::{MAX_JSON_BODY_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
     ClearedAlarms, ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StreamOutcomesRequest,
 };
-use quorate_api::{ApiError, ErrorCode, IntentStatus, parse_intent_json};
+use quorate_api::{ApiError, ErrorCode, parse_intent_json};
 use quorate_config::Scope;
 use serde::Deserialize;
 use serde_json::json;
@@ -26,6 +26,7 @@ use crate::history::Sample;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::tokens::Caller;
+use crate::wait::{CallResult, Wait};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const UNREAD_BODY_CODES: [ErrorCode; 5] = [
@@ -131,12 +132,6 @@ fn authorize(Extension(authentication): Extension<Authentication>, scope: Scope)
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct WaitParameters {
-    wait_ms: Option<u32>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct OutcomeParameters {
     cursor: Option<String>,
     since_ms: Option<u64>,
@@ -189,21 +184,25 @@ async fn authorize_with_body(
     }
 }
 
-fn create_answer(service: &Service, intent_id: &str, status: &IntentStatus) -> Response {
+fn create_answer(service: &Service, intent_id: &str, CallResult { status, provisional }: CallResult) -> Response {
     let http_status = if status.is_final() { StatusCode::OK } else { StatusCode::ACCEPTED };
-    (http_status, Json(status.to_json(intent_id, &service.settings.executor_names))).into_response()
+    let mut json = status.to_json(intent_id, &service.settings.executor_names);
+    if let Some(provisional) = provisional {
+        json["provisional"] = serde_json::json!(provisional);
+    }
+    (http_status, Json(json)).into_response()
 }
 
 async fn submit_intent(
     State(service): State<Arc<Service>>,
     authentication: Extension<Authentication>,
-    parameters: Result<Query<WaitParameters>, QueryRejection>,
+    parameters: Result<Query<Wait>, QueryRejection>,
     body: Body,
 ) -> Result<Response, HttpError> {
     let (caller, body) = authorize_with_body(authentication, Scope::Submit, body).await?;
     let intent = parse_intent_json(&body)?;
-    let status = service.submit_intent(&caller, &intent, parameters?.wait_ms).await?;
-    Ok(create_answer(&service, &intent.intent_id, &status))
+    let result = service.submit_intent(&caller, &intent, parameters?.0).await?;
+    Ok(create_answer(&service, &intent.intent_id, result))
 }
 
 async fn call_by_id(
@@ -211,12 +210,12 @@ async fn call_by_id(
     authentication: Extension<Authentication>,
     operation: IdOperation,
     intent_id: Result<Path<String>, PathRejection>,
-    parameters: Result<Query<WaitParameters>, QueryRejection>,
+    parameters: Result<Query<Wait>, QueryRejection>,
 ) -> Result<Response, HttpError> {
     let caller = authorize(authentication, operation.get_scope())?;
     let Path(intent_id) = intent_id?;
-    let status = service.call_by_id(&caller, operation, &intent_id, parameters?.wait_ms).await?;
-    Ok(create_answer(&service, &intent_id, &status))
+    let result = service.call_by_id(&caller, operation, &intent_id, parameters?.0).await?;
+    Ok(create_answer(&service, &intent_id, result))
 }
 
 async fn get_temporary_signer(

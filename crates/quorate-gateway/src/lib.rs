@@ -23,12 +23,14 @@ mod status_page;
 mod stream;
 mod tokens;
 mod unadmitted;
+mod wait;
 
 pub use cursor::OutcomeCursor;
-pub use engine::{Engine, EngineState, Rejection, Reply, ReplySink, Waiter};
+pub use engine::{Engine, EngineState, Preview, Rejection, Reply, ReplySink, Waiter};
+pub use quorate_api::format_signature;
 pub use quorate_api::proto::{
-    Configuration, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus, Mismatch, PeerStatus,
-    Problem, TimelineEvent,
+    Configuration, Confirmation, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus, Mismatch,
+    PeerStatus, Problem, Provisional, Simulation, TimelineEvent,
 };
 pub use server::{Gateway, GatewayError, serve};
 pub use settings::GatewaySettings;

@@ -20,6 +20,7 @@ use crate::names::Names;
 use crate::server_state::StatePublisher;
 use crate::settings::GatewaySettings;
 use crate::tokens::{Caller, TokenTable};
+use crate::wait::{CallResult, Wait, WaitFor};
 
 /// Status, explanations and outcome pages may use this many threads at once.
 const MAX_BLOCKING_CALL_COUNT: usize = 4;
@@ -88,16 +89,11 @@ impl Service {
         }
     }
 
-    pub async fn submit_intent(
-        &self,
-        caller: &Caller,
-        intent: &Intent,
-        wait_ms: Option<u32>,
-    ) -> Result<IntentStatus, ApiError> {
+    pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.stage_intent(&self.prepare_admission(), 0, intent, wait_ms)?;
+        calls.stage_intent(&self.prepare_admission(), 0, intent, wait.wait_ms)?;
         calls.flush_intents(self);
-        self.wait_for_result(calls).await
+        self.wait_for_result(calls, wait.wait_for).await
     }
 
     pub async fn call_by_id(
@@ -105,24 +101,30 @@ impl Service {
         caller: &Caller,
         operation: IdOperation,
         intent_id: &str,
-        wait_ms: Option<u32>,
-    ) -> Result<IntentStatus, ApiError> {
+        wait: Wait,
+    ) -> Result<CallResult, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.start_id_call(self, &self.prepare_admission(), operation, 0, intent_id, wait_ms)?;
-        self.wait_for_result(calls).await
+        calls.start_id_call(self, &self.prepare_admission(), operation, 0, intent_id, wait.wait_ms)?;
+        self.wait_for_result(calls, wait.wait_for).await
     }
 
-    async fn wait_for_result(&self, mut calls: CallTable) -> Result<IntentStatus, ApiError> {
-        poll_fn(|context| {
+    async fn wait_for_result(&self, mut calls: CallTable, wait_for: WaitFor) -> Result<CallResult, ApiError> {
+        let mut provisional = None;
+        let status = poll_fn(|context| {
             let mut poll = Poll::Pending;
-            calls.drain_replies(self, context.waker(), |_, event| {
-                if let CallEvent::Finished(result) = event {
-                    poll = Poll::Ready(result);
+            calls.drain_replies(self, context.waker(), |_, event| match event {
+                CallEvent::Acknowledged => {}
+                CallEvent::Provisional(newest) => {
+                    if let Some(reason) = wait_for.find_pending_reason(provisional.insert(newest)) {
+                        poll = Poll::Ready(Ok(IntentStatus::Pending { reason: reason.to_code().into() }));
+                    }
                 }
+                CallEvent::Finished(result) => poll = Poll::Ready(result),
             });
             poll
         })
-        .await
+        .await?;
+        Ok(CallResult { provisional: provisional.filter(|_| !status.is_final()), status })
     }
 
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {

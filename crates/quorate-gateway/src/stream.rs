@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use futures::{Stream, StreamExt};
 use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_DEFAULT_PIN_LAG_SLOTS};
-use quorate_api::proto::{CallBatch, Hello, Reply, ReplyBatch, ServerState, reply};
+use quorate_api::proto::{CallBatch, Hello, ProvisionalReply, Reply, ReplyBatch, ServerState, reply};
 use quorate_api::{ApiError, Call, ErrorCode, Intent, IntentStatus, Operation};
 use quorate_config::{Scope, TokenHash};
 use tokio::task::coop;
@@ -157,9 +157,14 @@ impl Stream for IntentStream {
         calls.flush_intents(service);
         calls.drain_replies(service, context.waker(), |tag, event| match event {
             CallEvent::Acknowledged => output.acknowledged_tags.push(tag),
+            CallEvent::Provisional(provisional) => {
+                output.provisional_replies.push(ProvisionalReply { tag, provisional: Some(provisional) });
+            }
             CallEvent::Finished(result) => output.replies.push(create_reply(service, tag, result)),
         });
-        let has_replies = !output.acknowledged_tags.is_empty() || !output.replies.is_empty();
+        let has_replies = !output.acknowledged_tags.is_empty()
+            || !output.replies.is_empty()
+            || !output.provisional_replies.is_empty();
         if has_replies || has_state_changed {
             let state = convert_state(&service.get_engine_state());
             if std::mem::replace(&mut stream.sent_state, state) != state {

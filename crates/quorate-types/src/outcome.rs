@@ -176,6 +176,8 @@ pub enum PendingReason {
     InProgress,
     /// Signed bytes may still land, so the answer waits for their expiry slot.
     AwaitingExpiry,
+    /// The transaction is in a confirmed block, which is not final yet.
+    AwaitingFinality,
     /// Too few executors are reachable.
     NoQuorum,
 }
@@ -185,6 +187,7 @@ impl PendingReason {
         match self {
             Self::InProgress => "in_progress",
             Self::AwaitingExpiry => "awaiting_expiry",
+            Self::AwaitingFinality => "awaiting_finality",
             Self::NoQuorum => "no_quorum",
         }
     }

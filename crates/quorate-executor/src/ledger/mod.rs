@@ -71,6 +71,26 @@ impl LedgerState {
         })
     }
 
+    /// Passes each confirmed block to `handle_block`, and may repeat or omit some. Returns at once on a ledger whose
+    /// blocks have no such stage.
+    pub fn follow_confirmed_blocks(&self, mut handle_block: impl FnMut(Block)) -> anyhow::Result<()> {
+        // The state and block subscriptions report the failures that matter.
+        while let Some(subscription) = self.connection.subscribe_confirmed_blocks().transpose() {
+            subscription.into_iter().flat_map(|blocks| blocks.messages).flatten().for_each(&mut handle_block);
+            std::thread::sleep(RESUBSCRIBE_DELAY);
+        }
+        Ok(())
+    }
+
+    pub fn get_connection(&self) -> &dyn LedgerConnection {
+        &*self.connection
+    }
+
+    /// Returns whether only blocks show a landing.
+    pub fn lacks_receipts(&self) -> bool {
+        self.delay.load().lacks_receipts
+    }
+
     /// Passes each message to `handle_message` until that returns a value. Calls `subscribe` again whenever the
     /// subscription fails.
     fn run_subscription<T, R>(

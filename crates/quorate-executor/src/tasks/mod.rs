@@ -37,6 +37,7 @@ impl Tasks {
             let driver = tasks.node.get_driver();
             driver.configuration.reload_continuously(&driver.builder)
         });
+        tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())
@@ -78,6 +79,20 @@ impl Tasks {
         self.node.get_driver().ledger.run_link(|landings| {
             landings.iter().for_each(|&(key, slot)| batches.push(key.to_prefix(), ShardInput::Receipt { key, slot }));
             self.node.send_to_shards(&mut batches);
+        })
+    }
+
+    fn record_confirmations(&self) -> anyhow::Result<()> {
+        let driver = self.node.get_driver();
+        driver.ledger.follow_confirmed_blocks(|block| {
+            let builder = driver.builder.load();
+            for entry in
+                block.transactions.iter().filter(|entry| builder.get_fee_payer_addresses().contains(&entry.fee_payer))
+            {
+                if let Some(key) = entry.intent_key {
+                    driver.provisional.record_transaction(key, &entry.signature, Some((block.slot, entry.execution)));
+                }
+            }
         })
     }
 

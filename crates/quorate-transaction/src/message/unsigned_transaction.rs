@@ -17,6 +17,11 @@ pub struct UnsignedTransaction {
 }
 
 impl UnsignedTransaction {
+    /// Returns the transaction with zeros for its signatures.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Returns the bytes that each signer signs.
     pub fn get_message(&self) -> &[u8] {
         &self.bytes[1 + usize::from(self.bytes[0]) * SIGNATURE_BYTES..]

@@ -77,17 +77,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let names = client.get_executor_names();
     let (text, exit_code) = match &status {
-        IntentStatus::Submitted { signature, slot, voters, is_conflict, .. } => {
+        IntentStatus::Submitted { signature, slot, voters, is_conflict, execution_error, .. } => {
+            let failure = execution_error.as_ref().map_or_else(String::new, |error| format!(", and failed: {error}"));
             let (signature, voters) = (format_signature(signature), list_names(*voters, names).join(", "));
             let (conflict, exit_code) = match is_conflict {
                 true => ("\nconflict: another action ran under this id", CONFLICT_EXIT_CODE),
                 false => ("", 0),
             };
-            (format!("submitted in slot {slot}\nsignature: {signature}\nvoters: {voters}{conflict}"), exit_code)
+            (
+                format!("submitted in slot {slot}{failure}\nsignature: {signature}\nvoters: {voters}{conflict}"),
+                exit_code,
+            )
         }
-        IntentStatus::Certified { pinned_slot, voters } => {
+        IntentStatus::Certified { pinned_slot, voters, simulation } => {
+            let simulation = simulation.as_ref().map_or_else(String::new, |simulation| {
+                let result = simulation.execution_error.as_deref().unwrap_or("success");
+                let logs: String = simulation.logs.iter().map(|line| format!("\n  {}", line.escape_debug())).collect();
+                format!("\nsimulation: {result}, {} compute units{logs}", simulation.compute_units)
+            });
             let voters = list_names(*voters, names).join(", ");
-            (format!("certified at pinned slot {pinned_slot}, and not sent\nvoters: {voters}"), 0)
+            (format!("certified at pinned slot {pinned_slot}, and not sent\nvoters: {voters}{simulation}"), 0)
         }
         IntentStatus::Refused { reason, detail: Some(detail) } => {
             (format!("refused: {reason}: {detail}"), REFUSED_EXIT_CODE)

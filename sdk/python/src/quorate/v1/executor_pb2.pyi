@@ -1,4 +1,5 @@
 from quorate.v1 import intent_pb2 as _intent_pb2
+from quorate.v1 import preview_pb2 as _preview_pb2
 from quorate.v1 import status_pb2 as _status_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
@@ -31,18 +32,28 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ..., default_pin_slot: _Optional[int] = ...) -> None: ...
 
 class ReplyBatch(_message.Message):
-    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms")
+    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms", "provisional_replies")
     ACKNOWLEDGED_TAGS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    PROVISIONAL_REPLIES_FIELD_NUMBER: _ClassVar[int]
     acknowledged_tags: _containers.RepeatedScalarFieldContainer[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     state: ServerState
     hello: Hello
     time_ms: int
-    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ...) -> None: ...
+    provisional_replies: _containers.RepeatedCompositeFieldContainer[ProvisionalReply]
+    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ..., provisional_replies: _Optional[_Iterable[_Union[ProvisionalReply, _Mapping]]] = ...) -> None: ...
+
+class ProvisionalReply(_message.Message):
+    __slots__ = ("tag", "provisional")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    provisional: _preview_pb2.Provisional
+    def __init__(self, tag: _Optional[int] = ..., provisional: _Optional[_Union[_preview_pb2.Provisional, _Mapping]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("tag", "answer", "error")

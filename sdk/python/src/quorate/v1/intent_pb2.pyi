@@ -1,3 +1,4 @@
+from quorate.v1 import preview_pb2 as _preview_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -149,12 +150,14 @@ class Pending(_message.Message):
     def __init__(self, reason: _Optional[str] = ...) -> None: ...
 
 class Certified(_message.Message):
-    __slots__ = ("pinned_slot", "voter_mask")
+    __slots__ = ("pinned_slot", "voter_mask", "simulation")
     PINNED_SLOT_FIELD_NUMBER: _ClassVar[int]
     VOTER_MASK_FIELD_NUMBER: _ClassVar[int]
+    SIMULATION_FIELD_NUMBER: _ClassVar[int]
     pinned_slot: int
     voter_mask: int
-    def __init__(self, pinned_slot: _Optional[int] = ..., voter_mask: _Optional[int] = ...) -> None: ...
+    simulation: _preview_pb2.Simulation
+    def __init__(self, pinned_slot: _Optional[int] = ..., voter_mask: _Optional[int] = ..., simulation: _Optional[_Union[_preview_pb2.Simulation, _Mapping]] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("http_status", "code", "message")

@@ -9,6 +9,8 @@ import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegen
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Error, Intent, IntentAnswer, IntentAnswerSchema } from "./intent_pb.js";
 import { file_quorate_v1_intent } from "./intent_pb.js";
+import type { Provisional } from "./preview_pb.js";
+import { file_quorate_v1_preview } from "./preview_pb.js";
 import type { ClearedAlarmsSchema, ExecutorStatusSchema, ExplanationSchema, FoundOutcomesSchema, OutcomePageSchema, StopStateSchema } from "./status_pb.js";
 import { file_quorate_v1_status } from "./status_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -17,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/executor.proto.
  */
 export const file_quorate_v1_executor: GenFile = /*@__PURE__*/
-  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCLRAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIABIdChBkZWZhdWx0X3Bpbl9zbG90GAYgASgESAKIAQFCCwoJb3BlcmF0aW9uQgoKCF93YWl0X21zQhMKEV9kZWZhdWx0X3Bpbl9zbG90IrcBCgpSZXBseUJhdGNoEhkKEWFja25vd2xlZGdlZF90YWdzGAEgAygEEiIKB3JlcGxpZXMYAiADKAsyES5xdW9yYXRlLnYxLlJlcGx5EiYKBXN0YXRlGAMgASgLMhcucXVvcmF0ZS52MS5TZXJ2ZXJTdGF0ZRIgCgVoZWxsbxgEIAEoCzIRLnF1b3JhdGUudjEuSGVsbG8SFAoHdGltZV9tcxgFIAEoBEgAiAEBQgoKCF90aW1lX21zIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJ3CgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiSgoTU2V0dGxlSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkcKEEdldEludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyIuChlHZXRUZW1wb3JhcnlTaWduZXJSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCSIiCg9UZW1wb3JhcnlTaWduZXISDwoHYWRkcmVzcxgBIAEoCSIpChRFeHBsYWluSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkinQEKFVN0cmVhbU91dGNvbWVzUmVxdWVzdBITCgZjdXJzb3IYASABKAlIAIgBARIVCghzaW5jZV9tcxgCIAEoBEgBiAEBEhUKCHVudGlsX21zGAMgASgESAKIAQESEgoFdG9rZW4YBCABKAlIA4gBAUIJCgdfY3Vyc29yQgsKCV9zaW5jZV9tc0ILCglfdW50aWxfbXNCCAoGX3Rva2VuIikKE0ZpbmRPdXRjb21lc1JlcXVlc3QSEgoKaW50ZW50X2lkcxgBIAMoCSISChBHZXRTdGF0dXNSZXF1ZXN0IhQKEkNsZWFyQWxhcm1zUmVxdWVzdCInChFTZXRTdG9wcGVkUmVxdWVzdBISCgppc19zdG9wcGVkGAEgASgIMsAGCghFeGVjdXRvchJCCg1TdHJlYW1JbnRlbnRzEhUucXVvcmF0ZS52MS5DYWxsQmF0Y2gaFi5xdW9yYXRlLnYxLlJlcGx5QmF0Y2goATABEkkKDFN1Ym1pdEludGVudBIfLnF1b3JhdGUudjEuU3VibWl0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkkKDFNldHRsZUludGVudBIfLnF1b3JhdGUudjEuU2V0dGxlSW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyElgKEkdldFRlbXBvcmFyeVNpZ25lchIlLnF1b3JhdGUudjEuR2V0VGVtcG9yYXJ5U2lnbmVyUmVxdWVzdBobLnF1b3JhdGUudjEuVGVtcG9yYXJ5U2lnbmVyEkMKCUdldEludGVudBIcLnF1b3JhdGUudjEuR2V0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkoKDUV4cGxhaW5JbnRlbnQSIC5xdW9yYXRlLnYxLkV4cGxhaW5JbnRlbnRSZXF1ZXN0GhcucXVvcmF0ZS52MS5FeHBsYW5hdGlvbhJOCg5TdHJlYW1PdXRjb21lcxIhLnF1b3JhdGUudjEuU3RyZWFtT3V0Y29tZXNSZXF1ZXN0GhcucXVvcmF0ZS52MS5PdXRjb21lUGFnZTABEkoKDEZpbmRPdXRjb21lcxIfLnF1b3JhdGUudjEuRmluZE91dGNvbWVzUmVxdWVzdBoZLnF1b3JhdGUudjEuRm91bmRPdXRjb21lcxJFCglHZXRTdGF0dXMSHC5xdW9yYXRlLnYxLkdldFN0YXR1c1JlcXVlc3QaGi5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzEkIKClNldFN0b3BwZWQSHS5xdW9yYXRlLnYxLlNldFN0b3BwZWRSZXF1ZXN0GhUucXVvcmF0ZS52MS5TdG9wU3RhdGUSSAoLQ2xlYXJBbGFybXMSHi5xdW9yYXRlLnYxLkNsZWFyQWxhcm1zUmVxdWVzdBoZLnF1b3JhdGUudjEuQ2xlYXJlZEFsYXJtc2IGcHJvdG8z", [file_quorate_v1_intent, file_quorate_v1_status]);
+  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCLRAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIABIdChBkZWZhdWx0X3Bpbl9zbG90GAYgASgESAKIAQFCCwoJb3BlcmF0aW9uQgoKCF93YWl0X21zQhMKEV9kZWZhdWx0X3Bpbl9zbG90IvIBCgpSZXBseUJhdGNoEhkKEWFja25vd2xlZGdlZF90YWdzGAEgAygEEiIKB3JlcGxpZXMYAiADKAsyES5xdW9yYXRlLnYxLlJlcGx5EiYKBXN0YXRlGAMgASgLMhcucXVvcmF0ZS52MS5TZXJ2ZXJTdGF0ZRIgCgVoZWxsbxgEIAEoCzIRLnF1b3JhdGUudjEuSGVsbG8SFAoHdGltZV9tcxgFIAEoBEgAiAEBEjkKE3Byb3Zpc2lvbmFsX3JlcGxpZXMYDyADKAsyHC5xdW9yYXRlLnYxLlByb3Zpc2lvbmFsUmVwbHlCCgoIX3RpbWVfbXMiTQoQUHJvdmlzaW9uYWxSZXBseRILCgN0YWcYASABKAQSLAoLcHJvdmlzaW9uYWwYAiABKAsyFy5xdW9yYXRlLnYxLlByb3Zpc2lvbmFsIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJ3CgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiSgoTU2V0dGxlSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkcKEEdldEludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyIuChlHZXRUZW1wb3JhcnlTaWduZXJSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCSIiCg9UZW1wb3JhcnlTaWduZXISDwoHYWRkcmVzcxgBIAEoCSIpChRFeHBsYWluSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkinQEKFVN0cmVhbU91dGNvbWVzUmVxdWVzdBITCgZjdXJzb3IYASABKAlIAIgBARIVCghzaW5jZV9tcxgCIAEoBEgBiAEBEhUKCHVudGlsX21zGAMgASgESAKIAQESEgoFdG9rZW4YBCABKAlIA4gBAUIJCgdfY3Vyc29yQgsKCV9zaW5jZV9tc0ILCglfdW50aWxfbXNCCAoGX3Rva2VuIikKE0ZpbmRPdXRjb21lc1JlcXVlc3QSEgoKaW50ZW50X2lkcxgBIAMoCSISChBHZXRTdGF0dXNSZXF1ZXN0IhQKEkNsZWFyQWxhcm1zUmVxdWVzdCInChFTZXRTdG9wcGVkUmVxdWVzdBISCgppc19zdG9wcGVkGAEgASgIMsAGCghFeGVjdXRvchJCCg1TdHJlYW1JbnRlbnRzEhUucXVvcmF0ZS52MS5DYWxsQmF0Y2gaFi5xdW9yYXRlLnYxLlJlcGx5QmF0Y2goATABEkkKDFN1Ym1pdEludGVudBIfLnF1b3JhdGUudjEuU3VibWl0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkkKDFNldHRsZUludGVudBIfLnF1b3JhdGUudjEuU2V0dGxlSW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyElgKEkdldFRlbXBvcmFyeVNpZ25lchIlLnF1b3JhdGUudjEuR2V0VGVtcG9yYXJ5U2lnbmVyUmVxdWVzdBobLnF1b3JhdGUudjEuVGVtcG9yYXJ5U2lnbmVyEkMKCUdldEludGVudBIcLnF1b3JhdGUudjEuR2V0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkoKDUV4cGxhaW5JbnRlbnQSIC5xdW9yYXRlLnYxLkV4cGxhaW5JbnRlbnRSZXF1ZXN0GhcucXVvcmF0ZS52MS5FeHBsYW5hdGlvbhJOCg5TdHJlYW1PdXRjb21lcxIhLnF1b3JhdGUudjEuU3RyZWFtT3V0Y29tZXNSZXF1ZXN0GhcucXVvcmF0ZS52MS5PdXRjb21lUGFnZTABEkoKDEZpbmRPdXRjb21lcxIfLnF1b3JhdGUudjEuRmluZE91dGNvbWVzUmVxdWVzdBoZLnF1b3JhdGUudjEuRm91bmRPdXRjb21lcxJFCglHZXRTdGF0dXMSHC5xdW9yYXRlLnYxLkdldFN0YXR1c1JlcXVlc3QaGi5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzEkIKClNldFN0b3BwZWQSHS5xdW9yYXRlLnYxLlNldFN0b3BwZWRSZXF1ZXN0GhUucXVvcmF0ZS52MS5TdG9wU3RhdGUSSAoLQ2xlYXJBbGFybXMSHi5xdW9yYXRlLnYxLkNsZWFyQWxhcm1zUmVxdWVzdBoZLnF1b3JhdGUudjEuQ2xlYXJlZEFsYXJtc2IGcHJvdG8z", [file_quorate_v1_intent, file_quorate_v1_preview, file_quorate_v1_status]);
 
 /**
  * At most 1,024 calls and 256 KiB.
@@ -141,6 +143,13 @@ export type ReplyBatch = Message<"quorate.v1.ReplyBatch"> & {
    * @generated from field: optional uint64 time_ms = 5;
    */
   timeMs?: bigint;
+
+  /**
+   * For calls that still wait. They precede `replies`, and a call can get none, or one more than once.
+   *
+   * @generated from field: repeated quorate.v1.ProvisionalReply provisional_replies = 15;
+   */
+  provisionalReplies: ProvisionalReply[];
 };
 
 /**
@@ -149,6 +158,28 @@ export type ReplyBatch = Message<"quorate.v1.ReplyBatch"> & {
  */
 export const ReplyBatchSchema: GenMessage<ReplyBatch> = /*@__PURE__*/
   messageDesc(file_quorate_v1_executor, 2);
+
+/**
+ * @generated from message quorate.v1.ProvisionalReply
+ */
+export type ProvisionalReply = Message<"quorate.v1.ProvisionalReply"> & {
+  /**
+   * @generated from field: uint64 tag = 1;
+   */
+  tag: bigint;
+
+  /**
+   * @generated from field: quorate.v1.Provisional provisional = 2;
+   */
+  provisional?: Provisional;
+};
+
+/**
+ * Describes the message quorate.v1.ProvisionalReply.
+ * Use `create(ProvisionalReplySchema)` to create a new message.
+ */
+export const ProvisionalReplySchema: GenMessage<ProvisionalReply> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_executor, 3);
 
 /**
  * @generated from message quorate.v1.Reply
@@ -182,7 +213,7 @@ export type Reply = Message<"quorate.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 3);
+  messageDesc(file_quorate_v1_executor, 4);
 
 /**
  * @generated from message quorate.v1.ServerState
@@ -225,7 +256,7 @@ export type ServerState = Message<"quorate.v1.ServerState"> & {
  * Use `create(ServerStateSchema)` to create a new message.
  */
 export const ServerStateSchema: GenMessage<ServerState> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 4);
+  messageDesc(file_quorate_v1_executor, 5);
 
 /**
  * @generated from message quorate.v1.Hello
@@ -249,7 +280,7 @@ export type Hello = Message<"quorate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 5);
+  messageDesc(file_quorate_v1_executor, 6);
 
 /**
  * @generated from message quorate.v1.SubmitIntentRequest
@@ -271,7 +302,7 @@ export type SubmitIntentRequest = Message<"quorate.v1.SubmitIntentRequest"> & {
  * Use `create(SubmitIntentRequestSchema)` to create a new message.
  */
 export const SubmitIntentRequestSchema: GenMessage<SubmitIntentRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 6);
+  messageDesc(file_quorate_v1_executor, 7);
 
 /**
  * @generated from message quorate.v1.SettleIntentRequest
@@ -293,7 +324,7 @@ export type SettleIntentRequest = Message<"quorate.v1.SettleIntentRequest"> & {
  * Use `create(SettleIntentRequestSchema)` to create a new message.
  */
 export const SettleIntentRequestSchema: GenMessage<SettleIntentRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 7);
+  messageDesc(file_quorate_v1_executor, 8);
 
 /**
  * @generated from message quorate.v1.GetIntentRequest
@@ -315,7 +346,7 @@ export type GetIntentRequest = Message<"quorate.v1.GetIntentRequest"> & {
  * Use `create(GetIntentRequestSchema)` to create a new message.
  */
 export const GetIntentRequestSchema: GenMessage<GetIntentRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 8);
+  messageDesc(file_quorate_v1_executor, 9);
 
 /**
  * @generated from message quorate.v1.GetTemporarySignerRequest
@@ -332,7 +363,7 @@ export type GetTemporarySignerRequest = Message<"quorate.v1.GetTemporarySignerRe
  * Use `create(GetTemporarySignerRequestSchema)` to create a new message.
  */
 export const GetTemporarySignerRequestSchema: GenMessage<GetTemporarySignerRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 9);
+  messageDesc(file_quorate_v1_executor, 10);
 
 /**
  * @generated from message quorate.v1.TemporarySigner
@@ -351,7 +382,7 @@ export type TemporarySigner = Message<"quorate.v1.TemporarySigner"> & {
  * Use `create(TemporarySignerSchema)` to create a new message.
  */
 export const TemporarySignerSchema: GenMessage<TemporarySigner> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 10);
+  messageDesc(file_quorate_v1_executor, 11);
 
 /**
  * @generated from message quorate.v1.ExplainIntentRequest
@@ -368,7 +399,7 @@ export type ExplainIntentRequest = Message<"quorate.v1.ExplainIntentRequest"> & 
  * Use `create(ExplainIntentRequestSchema)` to create a new message.
  */
 export const ExplainIntentRequestSchema: GenMessage<ExplainIntentRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 11);
+  messageDesc(file_quorate_v1_executor, 12);
 
 /**
  * @generated from message quorate.v1.StreamOutcomesRequest
@@ -406,7 +437,7 @@ export type StreamOutcomesRequest = Message<"quorate.v1.StreamOutcomesRequest"> 
  * Use `create(StreamOutcomesRequestSchema)` to create a new message.
  */
 export const StreamOutcomesRequestSchema: GenMessage<StreamOutcomesRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 12);
+  messageDesc(file_quorate_v1_executor, 13);
 
 /**
  * @generated from message quorate.v1.FindOutcomesRequest
@@ -425,7 +456,7 @@ export type FindOutcomesRequest = Message<"quorate.v1.FindOutcomesRequest"> & {
  * Use `create(FindOutcomesRequestSchema)` to create a new message.
  */
 export const FindOutcomesRequestSchema: GenMessage<FindOutcomesRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 13);
+  messageDesc(file_quorate_v1_executor, 14);
 
 /**
  * @generated from message quorate.v1.GetStatusRequest
@@ -438,7 +469,7 @@ export type GetStatusRequest = Message<"quorate.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 14);
+  messageDesc(file_quorate_v1_executor, 15);
 
 /**
  * @generated from message quorate.v1.ClearAlarmsRequest
@@ -451,7 +482,7 @@ export type ClearAlarmsRequest = Message<"quorate.v1.ClearAlarmsRequest"> & {
  * Use `create(ClearAlarmsRequestSchema)` to create a new message.
  */
 export const ClearAlarmsRequestSchema: GenMessage<ClearAlarmsRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 15);
+  messageDesc(file_quorate_v1_executor, 16);
 
 /**
  * @generated from message quorate.v1.SetStoppedRequest
@@ -468,7 +499,7 @@ export type SetStoppedRequest = Message<"quorate.v1.SetStoppedRequest"> & {
  * Use `create(SetStoppedRequestSchema)` to create a new message.
  */
 export const SetStoppedRequestSchema: GenMessage<SetStoppedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_executor, 16);
+  messageDesc(file_quorate_v1_executor, 17);
 
 /**
  * @generated from service quorate.v1.Executor
