@@ -123,7 +123,7 @@ pub(crate) fn check_ready(state: &EngineState) -> Result<(), ApiError> {
     if state.is_ready { Ok(()) } else { Err(convert_rejection(Rejection::Recovering)) }
 }
 
-pub(crate) fn convert_rejection(rejection: Rejection) -> ApiError {
+pub fn convert_rejection(rejection: Rejection) -> ApiError {
     match rejection {
         Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
         Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),

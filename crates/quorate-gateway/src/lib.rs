@@ -25,6 +25,7 @@ mod tokens;
 mod unadmitted;
 mod wait;
 
+pub use admission::convert_rejection;
 pub use cursor::OutcomeCursor;
 pub use engine::{Engine, EngineState, Preview, Rejection, Reply, ReplySink, Waiter};
 pub use quorate_api::format_signature;
@@ -33,4 +34,5 @@ pub use quorate_api::proto::{
     PeerStatus, Problem, Provisional, Simulation, TimelineEvent,
 };
 pub use server::{Gateway, GatewayError, serve};
+pub use server_state::{convert_state, must_publish_state};
 pub use settings::GatewaySettings;

@@ -21,7 +21,7 @@ pub(crate) struct StatePublisher {
     subscription_count: AtomicUsize,
 }
 
-pub(crate) fn convert_state(state: &EngineState) -> ServerState {
+pub fn convert_state(state: &EngineState) -> ServerState {
     let &EngineState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us, .. } = state;
     ServerState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us }
 }
@@ -30,10 +30,13 @@ fn has_equal_health(state: ServerState, previous: ServerState) -> bool {
     state == ServerState { pin_slot: state.pin_slot, certificate_delay_us: state.certificate_delay_us, ..previous }
 }
 
-/// Any other change of the certificate delay reaches a client with its next reply or the next pin.
-fn has_delay_risen_steeply(state: ServerState, previous: ServerState) -> bool {
+/// Returns whether streams that have `previous` need `state` now. Any other change of the certificate delay reaches a
+/// client with its next reply or the next pin.
+pub fn must_publish_state(state: ServerState, previous: ServerState) -> bool {
     let previous_us = previous.certificate_delay_us;
-    state.certificate_delay_us >= previous_us + (previous_us / 2).max(MIN_DELAY_RISE_US)
+    !has_equal_health(state, previous)
+        || state.pin_slot != previous.pin_slot
+        || state.certificate_delay_us >= previous_us + (previous_us / 2).max(MIN_DELAY_RISE_US)
 }
 
 impl StatePublisher {
@@ -53,10 +56,7 @@ impl StatePublisher {
             for group in &self.groups {
                 let state = convert_state(&engine_state.borrow());
                 let previous = *group.borrow();
-                if has_equal_health(state, previous)
-                    && state.pin_slot == previous.pin_slot
-                    && !has_delay_risen_steeply(state, previous)
-                {
+                if !must_publish_state(state, previous) {
                     continue;
                 }
                 group.send_replace(state);

@@ -4,9 +4,9 @@ use quorate_protocol::node::Reply;
 use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Request, RequestFlags, Slot};
 use rand::Rng;
 
-use crate::environment::{Environment, Event};
+use crate::environment::{Environment, Event, Waiter};
 use crate::executor::{ClientCall, Input};
-use crate::history::{Call, EPOCH_US, GivenAnswer};
+use crate::history::{Call, EPOCH_US};
 use crate::settings::to_us;
 use crate::{ActionKind, MS, SECOND};
 
@@ -123,12 +123,7 @@ fn find_delay_us(environment: &mut Environment, id: CallId, executor: ExecutorIn
 pub(crate) fn send_reply(environment: &mut Environment, executor: ExecutorIndex, id: CallId, reply: Reply) {
     let event = match reply {
         Reply::Accepted => ClientEvent::Acknowledgement(id),
-        Reply::Answer(answer) => {
-            let (time_us, intent) = (environment.now_us, environment.history.get_intent_mut(id.key));
-            let given = GivenAnswer { answer, executor, time_us, outcome_holders: intent.outcome_holders };
-            intent.calls[id.index].answers.push(given);
-            ClientEvent::Answer(id, answer)
-        }
+        Reply::Answer(answer) => ClientEvent::Answer(id, answer),
         // The client resends after its timeout.
         Reply::Rejected(_) => return,
     };
@@ -141,8 +136,12 @@ fn send_call(environment: &mut Environment, id: CallId, executors: ExecutorSet) 
     for executor in executors.iter() {
         if let Some(delay_us) = find_delay_us(environment, id, executor) {
             let Call { request, is_query, .. } = get_call(environment, id);
-            let call =
-                ClientCall { request: request.clone(), is_query: *is_query, waiter: id, timeout_us: CALL_TIMEOUT_US };
+            let call = ClientCall {
+                request: request.clone(),
+                is_query: *is_query,
+                waiter: Waiter::Scripted(id),
+                timeout_us: CALL_TIMEOUT_US,
+            };
             environment.schedule_event(delay_us, Event::Machine(executor, Input::Call(call)));
         }
     }

@@ -46,7 +46,7 @@ impl Costs {
         pass_ns: 200_000,
     };
 
-    /// Returns the costs of a machine that needs `factor` times as long for each item.
+    /// Returns the costs of a machine that needs `factor` times as long for everything.
     pub fn multiply(self, factor: f64) -> Self {
         let multiply = |cost_ns: u64| (cost_ns as f64 * factor) as u64;
         Self {
@@ -56,7 +56,8 @@ impl Costs {
             frame_ns: multiply(self.frame_ns),
             call_ns: multiply(self.call_ns),
             submission_ns: multiply(self.submission_ns),
-            ..self
+            datagram_ns: multiply(self.datagram_ns),
+            pass_ns: multiply(self.pass_ns),
         }
     }
 }

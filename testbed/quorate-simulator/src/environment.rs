@@ -6,22 +6,23 @@ use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use quorate_protocol::{Cluster, ExecutorIndex, MAX_EXECUTOR_COUNT};
+use quorate_protocol::node::Reply;
+use quorate_protocol::{Cluster, ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::client::{CallId, ClientEvent};
-use crate::executor::{Input, Packet};
+use crate::executor::{Input, ReceivedDatagram};
 use crate::fault::Conditions;
-use crate::history::{ContactTimes, History, Send};
+use crate::history::{ContactTimes, GivenAnswer, History, Send};
 use crate::ledger::Ledger;
 use crate::transaction::Transaction;
 use crate::{SECOND, Settings};
 
 /// A capped link and the ledger drop packets that would wait longer.
 const MAX_QUEUE_DELAY_US: u64 = SECOND / 2;
-/// The bytes that IP, UDP and the secure channel add to a packet.
-const PACKET_OVERHEAD_BYTES: u64 = 51;
+/// The bytes that IP and UDP add to a datagram.
+const HEADER_BYTES: u64 = 28;
 
 /// Machine `i` runs executor `i`, and machine `MAX_EXECUTOR_COUNT + i` runs its clone.
 pub(crate) type MachineIndex = usize;
@@ -38,7 +39,25 @@ pub(crate) struct ProcessId {
 }
 
 /// Identifies the call that an executor replies to.
-pub(crate) type Waiter = CallId;
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Waiter {
+    Scripted(CallId),
+    /// `tag` is the one that the bot's router gave the call.
+    Bot {
+        key: IntentKey,
+        call_index: usize,
+        bot_index: usize,
+        tag: u64,
+    },
+}
+
+pub(crate) struct BotReply {
+    pub time_us: u64,
+    pub executor: ExecutorIndex,
+    pub bot_index: usize,
+    pub tag: u64,
+    pub reply: Reply,
+}
 
 pub(crate) enum Event {
     /// Input for whichever process runs on the machine.
@@ -57,6 +76,8 @@ pub(crate) struct Environment {
     pub random: ChaCha8Rng,
     pub conditions: Conditions,
     pub history: History,
+    /// The replies that the bots of a workload have yet to take.
+    pub bot_replies: Vec<BotReply>,
     /// Time, insertion number and index into `events`.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
     events: Vec<Option<Event>>,
@@ -78,6 +99,7 @@ impl Environment {
             random: ChaCha8Rng::seed_from_u64(settings.seed),
             conditions: Conditions::default(),
             history: History::new(settings.topology.get_quorum_size(), ledger),
+            bot_replies: Vec::new(),
             queue: BinaryHeap::new(),
             events: Vec::new(),
             free_indexes: Vec::new(),
@@ -142,7 +164,7 @@ impl Environment {
         self.clusters[sender].get_delay_us(sender, receiver) + link.delay_us + jitter_us
     }
 
-    pub fn send_packet(
+    pub fn send_datagram(
         &mut self,
         machine: MachineIndex,
         receiver: ExecutorIndex,
@@ -158,17 +180,21 @@ impl Environment {
         }
         let mut delay_us = hold_us + self.draw_link_delay_us(sender, receiver);
         let regions = &self.clusters[sender].settings.regions;
+        if regions[sender] != regions[receiver] {
+            self.history.inter_region_bytes += bytes.len() as u64 + HEADER_BYTES;
+        }
         if let Some(kbit_s) = self.conditions[sender].kbit_s.filter(|_| regions[sender] != regions[receiver]) {
             let queue_delay_us = self.uplink_idle_us[sender].saturating_sub(self.now_us);
             if queue_delay_us > MAX_QUEUE_DELAY_US {
                 return;
             }
-            let departure_delay_us = queue_delay_us + (bytes.len() as u64 + PACKET_OVERHEAD_BYTES) * 8_000 / kbit_s;
+            let departure_delay_us = queue_delay_us + (bytes.len() as u64 + HEADER_BYTES) * 8_000 / kbit_s;
             self.uplink_idle_us[sender] = self.now_us + departure_delay_us;
             delay_us += departure_delay_us;
         }
-        let create_event =
-            |bytes| Event::Machine(destination, Input::Packet(Packet { sender, bytes, contact_times_us: times }));
+        let create_event = |bytes| {
+            Event::Machine(destination, Input::Datagram(ReceivedDatagram { sender, bytes, contact_times_us: times }))
+        };
         if let Some((fraction, max_delay_us)) = self.conditions[sender].duplication
             && self.draw_chance(fraction)
         {
@@ -176,6 +202,24 @@ impl Environment {
             self.schedule_event(delay_us + extra_delay_us, create_event(bytes.clone()));
         }
         self.schedule_event(delay_us, create_event(bytes));
+    }
+
+    pub fn send_reply(&mut self, executor: ExecutorIndex, waiter: Waiter, reply: Reply) {
+        let (key, call_index) = match waiter {
+            Waiter::Scripted(id) => {
+                crate::client::send_reply(self, executor, id, reply);
+                (id.key, id.index)
+            }
+            Waiter::Bot { key, call_index, bot_index, tag } => {
+                self.bot_replies.push(BotReply { time_us: self.now_us, executor, bot_index, tag, reply });
+                (key, call_index)
+            }
+        };
+        if let Reply::Answer(answer) = reply {
+            let intent = self.history.get_intent_mut(key);
+            let given = GivenAnswer { answer, executor, time_us: self.now_us, outcome_holders: intent.outcome_holders };
+            intent.calls[call_index].answers.push(given);
+        }
     }
 
     pub fn send_transaction(&mut self, process: ProcessId, transaction: Transaction, contact_times_us: ContactTimes) {

@@ -94,6 +94,8 @@ pub struct History {
     pub blind_recovery_us: Option<u64>,
     /// Each executor that became active without the outcome of a landing that it claimed to have followed.
     pub follower_gaps: Vec<(ExecutorIndex, IntentKey)>,
+    /// The size of the datagrams between executors of different regions, with their IP and UDP headers.
+    pub inter_region_bytes: u64,
     /// A hash of every step so far.
     pub trace_hash: u64,
 }
@@ -109,6 +111,7 @@ impl History {
             misinformed: ExecutorSet::EMPTY,
             blind_recovery_us: None,
             follower_gaps: Vec::new(),
+            inter_region_bytes: 0,
             trace_hash: 0,
         }
     }
@@ -130,6 +133,6 @@ impl History {
     }
 
     pub fn iter_landings(&self, key: IntentKey) -> impl Iterator<Item = &LandedTransaction> {
-        self.ledger.landings.iter().filter(move |landing| landing.transaction.key == key)
+        self.ledger.iter_landings(key)
     }
 }

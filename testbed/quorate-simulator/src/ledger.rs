@@ -1,6 +1,8 @@
 //! The ledger. It rejects a duplicate signature and expired bytes, and accepts everything else.
 
-use quorate_protocol::{FeePayerId, Landing, Slot};
+use std::collections::HashMap;
+
+use quorate_protocol::{FeePayerId, IntentKey, Landing, Slot};
 
 use crate::transaction::Transaction;
 
@@ -20,11 +22,13 @@ pub struct Ledger {
     lifetime_slots: u64,
     /// In order of arrival.
     pub landings: Vec<LandedTransaction>,
+    /// The indexes of each intent's landings.
+    indexes: HashMap<IntentKey, Vec<usize>>,
 }
 
 impl Ledger {
     pub(crate) fn new(slot_us: u64, lifetime_slots: u64) -> Self {
-        Self { slot_us, lifetime_slots, landings: Vec::new() }
+        Self { slot_us, lifetime_slots, landings: Vec::new(), indexes: HashMap::new() }
     }
 
     /// Returns the newest slot whose block is published at `time_us`.
@@ -37,16 +41,25 @@ impl Ledger {
         (pinned_slot + self.lifetime_slots + 1).saturating_sub(FIRST_SLOT) * self.slot_us
     }
 
+    pub fn iter_landings(&self, key: IntentKey) -> impl Iterator<Item = &LandedTransaction> {
+        self.indexes.get(&key).into_iter().flatten().map(|&index| &self.landings[index])
+    }
+
+    pub fn add_landing(&mut self, landing: LandedTransaction) {
+        self.indexes.entry(landing.transaction.key).or_default().push(self.landings.len());
+        self.landings.push(landing);
+    }
+
     /// Returns the slot in which `transaction` has landed, now or earlier.
     pub(crate) fn receive_transaction(&mut self, now_us: u64, transaction: Transaction) -> Option<Slot> {
         if now_us >= self.get_expiry_us(transaction.pinned_slot) {
             return None;
         }
-        if let Some(landing) = self.landings.iter().rfind(|landing| landing.transaction == transaction) {
+        if let Some(landing) = self.iter_landings(transaction.key).find(|landing| landing.transaction == transaction) {
             return Some(landing.slot);
         }
         let slot = self.get_newest_slot(now_us) + 1;
-        self.landings.push(LandedTransaction { transaction, slot, arrived_us: now_us });
+        self.add_landing(LandedTransaction { transaction, slot, arrived_us: now_us });
         Some(slot)
     }
 

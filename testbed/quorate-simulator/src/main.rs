@@ -1,12 +1,15 @@
 //! The command line of the simulator.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
+use quorate_bench::load::workload::{Workload, WorkloadOverrides};
 use quorate_config::Topology;
 use quorate_protocol::CollisionPolicy;
+use quorate_simulator::load::{LoadSettings, run_workload};
 use quorate_simulator::model::{Bounds, check_model};
 use quorate_simulator::study::{Case, Measurement, Traffic};
 use quorate_simulator::{Hedging, SECOND, Scenario, Trigger, run_seed};
@@ -35,6 +38,17 @@ enum Command {
     },
     /// Measures misses, latency and ledger copies by collision policy.
     Study(StudyArguments),
+    /// Runs a workload file at a reduced scale, and prints its figures by second.
+    Load(LoadArguments),
+}
+
+#[derive(Args)]
+struct LoadArguments {
+    workload: PathBuf,
+    #[command(flatten)]
+    overrides: WorkloadOverrides,
+    #[command(flatten)]
+    settings: LoadSettings,
 }
 
 #[derive(Args)]
@@ -55,14 +69,19 @@ struct StudyArguments {
     replay: Option<u64>,
 }
 
-fn main() -> ExitCode {
+fn main() -> anyhow::Result<ExitCode> {
     let is_success = match Command::parse() {
         Command::Run { first_seed, seed_count } => run_seeds(first_seed, seed_count),
         Command::Replay { seed } => replay_scenario(Scenario::generate(seed)),
         Command::CheckModel { large } => check_models(large),
         Command::Study(arguments) => run_study(&arguments),
+        Command::Load(LoadArguments { workload, overrides, settings }) => {
+            let report = run_workload(&overrides.apply(Workload::read_file(&workload)?)?, settings);
+            println!("{report}");
+            report.violations.is_empty()
+        }
     };
-    if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn run_seeds(first_seed: u64, seed_count: u64) -> bool {

@@ -32,6 +32,8 @@ pub struct Settings {
     pub costs: Costs,
     /// Whether executors ping the ledger, and so adapt their send margins to its queue.
     pub measures_ledger_delay: bool,
+    /// Whether the packets between executors pass through the real transport.
+    pub uses_transport: bool,
     /// Prints every step to standard output.
     pub is_tracing: bool,
 }
@@ -56,6 +58,7 @@ impl Settings {
             preemption_fraction: 0.0,
             costs: Costs::BUILDS_ONLY,
             measures_ledger_delay: false,
+            uses_transport: false,
             is_tracing: false,
         }
     }

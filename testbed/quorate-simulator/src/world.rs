@@ -24,7 +24,7 @@ struct Machine {
 pub struct FaultId(usize);
 
 pub struct World {
-    environment: Environment,
+    pub(crate) environment: Environment,
     machines: Vec<Machine>,
     clients: Clients,
     /// The faults that were applied. `None` is one that was undone.
@@ -73,8 +73,12 @@ impl World {
         self.get_history().intents[&call.key].calls[call.index].result.map(|(answer, _)| answer)
     }
 
+    pub(crate) fn find_process(&self, index: ExecutorIndex) -> Option<&Process> {
+        self.machines[index].process.as_ref()
+    }
+
     pub fn find_coordinator(&self, index: ExecutorIndex) -> Option<&Coordinator> {
-        self.machines[index].process.as_ref().map(Process::get_coordinator)
+        self.find_process(index).map(Process::get_coordinator)
     }
 
     /// Returns the executors that have completed recovery.

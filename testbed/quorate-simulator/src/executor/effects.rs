@@ -73,7 +73,7 @@ impl Process {
                 Output::Timer(delay_us, sender) => self.schedule_input(environment, delay_us, Input::Timer(sender)),
                 Output::Reply(waiter, reply) => {
                     environment.print_trace(self.id.machine, format_args!("{waiter:?}: {reply:?}"));
-                    crate::client::send_reply(environment, self.index, waiter, reply);
+                    environment.send_reply(self.index, waiter, reply);
                 }
                 Output::Event(key, event) => {
                     environment.print_trace(self.id.machine, format_args!("key={key}: {event:?}"));

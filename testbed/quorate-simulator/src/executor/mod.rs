@@ -19,7 +19,7 @@ pub(crate) use clock::Clock;
 pub(crate) use disk::Disk;
 use futures::channel::oneshot;
 use futures::executor::LocalPool;
-use quorate_protocol::node::{Control, Node, NodeSettings, ShardInput, ShardWorker, Ticket};
+use quorate_protocol::node::{Control, Node, NodeSettings, NodeState, ShardInput, ShardWorker, Ticket};
 use quorate_protocol::{Coordinator, ExecutorIndex, IntentKey, LedgerDelay, Outcome, Request, Slot};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -33,12 +33,12 @@ use crate::environment::{Environment, Event, ProcessId, Waiter, to_executor_inde
 use crate::history::{ContactTimes, EPOCH_US};
 use crate::transaction::BuildInputs;
 
-/// A process's socket holds this many packets.
-const MAX_QUEUED_PACKET_COUNT: usize = 3_000;
+/// A process's socket holds this many datagrams.
+const MAX_QUEUED_DATAGRAM_COUNT: usize = 3_000;
 
 type SimulatedNode = Node<SimulatedDriver>;
 
-pub(crate) struct Packet {
+pub(crate) struct ReceivedDatagram {
     pub sender: ExecutorIndex,
     pub bytes: Vec<u8>,
     pub contact_times_us: ContactTimes,
@@ -54,7 +54,7 @@ pub(crate) struct ClientCall {
 }
 
 pub(crate) enum Input {
-    Packet(Packet),
+    Datagram(ReceivedDatagram),
     Call(ClientCall),
     Receipt {
         key: IntentKey,
@@ -87,7 +87,7 @@ pub(crate) struct Process {
     shard_timeouts_us: Vec<u64>,
     /// The simulated time of the earliest scheduled [`Input::Wake`].
     wake_us: u64,
-    packets: Vec<Packet>,
+    datagrams: Vec<ReceivedDatagram>,
     calls: VecDeque<ClientCall>,
     /// The input that arrived during a pause.
     held_inputs: Vec<Input>,
@@ -140,7 +140,7 @@ impl Process {
             idle_times_us: vec![0; settings.shard_count + 2],
             shard_timeouts_us: vec![u64::MAX; settings.shard_count],
             wake_us: environment.now_us,
-            packets: Vec::new(),
+            datagrams: Vec::new(),
             calls: VecDeque::new(),
             held_inputs: Vec::new(),
             ledger_link: LedgerLink::connect(environment, id),
@@ -154,6 +154,10 @@ impl Process {
 
     pub fn get_coordinator(&self) -> &Coordinator {
         self.control.get_coordinator()
+    }
+
+    pub fn get_state(&self) -> NodeState {
+        self.control.get_state()
     }
 
     pub fn copy_disk(&self) -> Disk {
@@ -190,14 +194,16 @@ impl Process {
     pub fn resume(&mut self, environment: &mut Environment) {
         for input in std::mem::take(&mut self.held_inputs) {
             // Threads wake in any order, but each socket keeps its own.
-            let is_ordered = matches!(input, Input::Packet(_));
+            let is_ordered = matches!(input, Input::Datagram(_));
             let delay_us = if is_ordered { 50 } else { environment.random.random_range(0..100) };
             self.schedule_input(environment, delay_us, input);
         }
     }
 
     pub fn handle_input(&mut self, environment: &mut Environment, input: Input) {
-        if matches!(input, Input::Packet(_)) && self.packets.len() + self.held_inputs.len() >= MAX_QUEUED_PACKET_COUNT {
+        if matches!(input, Input::Datagram(_))
+            && self.datagrams.len() + self.held_inputs.len() >= MAX_QUEUED_DATAGRAM_COUNT
+        {
             return;
         }
         if environment.conditions[self.index].is_paused {
@@ -209,7 +215,7 @@ impl Process {
         }
         self.observe_environment(environment);
         match input {
-            Input::Packet(packet) => self.packets.push(packet),
+            Input::Datagram(datagram) => self.datagrams.push(datagram),
             Input::Call(call) => {
                 environment.print_trace(self.id.machine, format_args!("{call:?}"));
                 self.calls.push_back(call);

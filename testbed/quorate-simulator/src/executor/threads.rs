@@ -4,6 +4,7 @@ use quorate_protocol::node::{ControlInput, Driver};
 use quorate_protocol::wire::Frame;
 use rand::Rng;
 
+use super::channel::Datagram;
 use super::driver::Output;
 use super::{Input, Process};
 use crate::environment::Environment;
@@ -48,8 +49,8 @@ impl Process {
         let machine = self.node.get_driver().get_machine();
         let due_us = match thread_index.checked_sub(self.workers.len()) {
             None if machine.shard_queues[thread_index].is_empty() => self.shard_timeouts_us[thread_index],
-            Some(0) if machine.control_queue.is_empty() && self.packets.is_empty() => {
-                self.control.get_next_timeout_us()
+            Some(0) if machine.control_queue.is_empty() && self.datagrams.is_empty() => {
+                self.control.get_next_timeout_us().min(self.control.channel.get_next_timeout_us())
             }
             Some(1) if self.calls.is_empty() => u64::MAX,
             _ => 0,
@@ -70,21 +71,24 @@ impl Process {
     fn run_control(&mut self, environment: &mut Environment, now_us: u64) {
         let driver = self.node.get_driver().clone();
         if self.control.has_stalled(now_us) {
-            self.packets.clear();
+            self.datagrams.clear();
         }
-        let (mut frames, mut frame_count, received_count) = (Vec::new(), 0, self.packets.len());
-        for packet in self.packets.drain(..) {
+        let (mut packets, mut frames, received_count) = (Vec::new(), Vec::new(), self.datagrams.len());
+        for datagram in self.datagrams.drain(..) {
             self.contact_times_us
                 .iter_mut()
-                .zip(packet.contact_times_us)
+                .zip(datagram.contact_times_us)
                 .for_each(|(own, other)| *own = other.max(*own));
-            let header = self.control.channel.codec.decode_packet(packet.sender, &packet.bytes, &mut frames);
-            let Some(incarnations) = header.expect("the codec wrote the packet") else { continue };
-            frame_count += frames.len();
-            for frame in frames.iter().filter(|frame| matches!(frame, Frame::Message(_))) {
-                environment.print_trace(self.id.machine, format_args!("from {}: {frame:?}", packet.sender));
-            }
-            self.control.handle_packet(now_us, packet.sender, &incarnations, frames.drain(..));
+            self.control.channel.receive(datagram.sender, &datagram.bytes, &mut packets, &mut frames);
+        }
+        let (mut frame_count, mut frames) = (frames.len(), frames.into_iter());
+        for packet in packets {
+            let frames = frames.by_ref().take(packet.frame_count).inspect(|frame| {
+                if let Frame::Message(message) = frame {
+                    environment.print_trace(self.id.machine, format_args!("from {}: {message:?}", packet.sender));
+                }
+            });
+            self.control.handle_packet(now_us, packet.sender, &packet.incarnations, frames);
         }
         let mut inputs = std::mem::take(&mut driver.get_machine().control_queue);
         for input in &inputs {
@@ -104,16 +108,11 @@ impl Process {
             return;
         }
         self.control.channel.flush();
-        let (costs, datagram_count) = (environment.settings.costs, received_count + self.control.channel.packets.len());
+        let (costs, datagram_count) =
+            (environment.settings.costs, received_count + self.control.channel.datagrams.len());
         driver.get_machine().used_ns += frame_count as u64 * costs.frame_ns + datagram_count as u64 * costs.datagram_ns;
-        for packet in self.control.channel.packets.drain(..) {
-            environment.send_packet(
-                self.id.machine,
-                packet.receiver,
-                packet.bytes,
-                self.contact_times_us,
-                packet.hold_us,
-            );
+        for Datagram { receiver, bytes, hold_us } in self.control.channel.datagrams.drain(..) {
+            environment.send_datagram(self.id.machine, receiver, bytes, self.contact_times_us, hold_us);
         }
         while let Some(task) = self.control.poll_task() {
             self.start_task(environment, task);

@@ -25,7 +25,7 @@ fn check_falsified_intent(falsify: impl FnOnce(&mut IntentHistory)) -> Vec<Guara
 
 #[test]
 fn second_landing_is_reported() {
-    let guarantees = check_falsified(|history| history.ledger.landings.push(history.ledger.landings[0]));
+    let guarantees = check_falsified(|history| history.ledger.add_landing(history.ledger.landings[0]));
     assert_eq!(guarantees, [Guarantee::AtMostOnce]);
 }
 

@@ -1,0 +1,279 @@
+//! Bots that route their calls with the Rust SDK's router, over simulated streams.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use bytes::Bytes;
+use quorate_api::proto::{self, ReplyBatch};
+use quorate_api::{ErrorCode, IntentStatus, Operation};
+use quorate_bench::load::workload::Workload;
+use quorate_client::ClientError;
+use quorate_client::router::{Event as RouterEvent, NewCall, Router, RouterSettings};
+use quorate_gateway::{convert_rejection, convert_state, must_publish_state};
+use quorate_protocol::node::Reply;
+use quorate_protocol::{ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request};
+
+use crate::environment::{BotReply, Environment, Event, ProcessId, Waiter};
+use crate::executor::{ClientCall, Input};
+use crate::history::{Call, EPOCH_US};
+use crate::settings::to_us;
+use crate::{ActionKind, MS, SECOND, World};
+
+const CALL_TIMEOUT_US: u64 = 30 * SECOND;
+/// How long an executor holds a call before it answers `Pending`.
+const WAIT_US: u64 = 5 * SECOND;
+/// Brings a request between executors to the size of the benchmark's.
+const BODY_PADDING_BYTES: usize = 40;
+
+/// One call of a bot. The earliest is the greatest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Firing {
+    pub time_us: u64,
+    pub intent_number: u64,
+    pub region_index: usize,
+    /// It repeats the intent's first request unchanged.
+    pub is_retry: bool,
+    /// It pins the slot before the default.
+    pub is_skewed: bool,
+}
+
+impl Ord for Firing {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.time_us, other.intent_number).cmp(&(self.time_us, self.intent_number))
+    }
+}
+
+impl PartialOrd for Firing {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+struct Bot {
+    router: Router<IntentKey>,
+    region_index: usize,
+    timeout_us: Option<u64>,
+}
+
+enum StreamEvent {
+    /// The stream was requested at this time.
+    Opened(u64, ReplyBatch),
+    Replies(ReplyBatch),
+    Closed,
+}
+
+pub(super) struct Bots {
+    /// The intents of which a call ended with an error that leaves the id unused.
+    pub rejected_keys: HashSet<IntentKey>,
+    bots: Vec<Bot>,
+    bots_per_region: usize,
+    window_ms: u64,
+    /// The process that each executor's streams are connected to, and the state that it has published last.
+    servers: [Option<(ProcessId, proto::ServerState)>; MAX_EXECUTOR_COUNT],
+    /// By arrival time and serial number: the bot's index, the executor and the event.
+    stream_events: BTreeMap<(u64, u64), (usize, ExecutorIndex, StreamEvent)>,
+    event_count: u64,
+    /// The routers' timeouts, and their bots' indexes.
+    timeouts: BTreeSet<(u64, usize)>,
+}
+
+impl Bots {
+    pub fn new(workload: &Workload) -> Self {
+        let (topology, bots_per_region) = (&workload.topology, workload.load.clients_per_region);
+        let get_name = |region_index| topology.get_region_name(region_index).to_owned();
+        let create_bot = |bot_index: usize| {
+            let settings = RouterSettings {
+                regions: topology
+                    .get_all_executors()
+                    .iter()
+                    .map(|index| get_name(topology.get_region_index(index)))
+                    .collect(),
+                home_region: Some(get_name(bot_index / bots_per_region)),
+                max_in_flight_count: usize::MAX,
+                seed: bot_index as u64 * 7919,
+            };
+            Bot { router: Router::new(&settings), region_index: bot_index / bots_per_region, timeout_us: None }
+        };
+        Self {
+            rejected_keys: HashSet::new(),
+            bots: (0..bots_per_region * topology.get_region_count()).map(create_bot).collect(),
+            bots_per_region,
+            window_ms: workload.load.window_ms.into(),
+            servers: Default::default(),
+            stream_events: BTreeMap::new(),
+            event_count: 0,
+            timeouts: BTreeSet::new(),
+        }
+    }
+
+    pub fn fire(&mut self, world: &mut World, firing: Firing) {
+        let Firing { intent_number, region_index, .. } = firing;
+        let bot_index = region_index * self.bots_per_region + intent_number as usize % self.bots_per_region;
+        let (router, now_us) = (&mut self.bots[bot_index].router, world.get_time_us());
+        let key = IntentKey::from_intent_id(&intent_number.to_string());
+        let calls = &mut world.environment.history.get_intent_mut(key).calls;
+        let request =
+            calls.first().filter(|_| firing.is_retry).map(|call| call.request.clone()).unwrap_or_else(|| Request {
+                key,
+                pinned_slot: router.get_pin_slot().saturating_sub(firing.is_skewed.into()),
+                deadline_ms: (EPOCH_US + now_us) / MS + self.window_ms,
+                flags: Default::default(),
+                token: None,
+                body: ActionKind::Liquidation.to_body().into_iter().chain([0; BODY_PADDING_BYTES]).collect(),
+            });
+        // The router does not read an intent's bytes, so they only say where the history has the call.
+        let reference: Bytes = key.0.into_iter().chain([calls.len() as u8]).collect();
+        let deadline_us = request.deadline_ms * MS - EPOCH_US;
+        calls.push(Call {
+            request,
+            is_query: false,
+            region_index,
+            started_us: now_us,
+            answers: Vec::new(),
+            result: None,
+        });
+        let call = NewCall {
+            completion: Some(key),
+            ..NewCall::new(Operation::Submit(reference), deadline_us, CALL_TIMEOUT_US)
+        };
+        router.start_call(call, now_us).expect("the router has no limit and no permanent error");
+        self.apply_output(world, bot_index);
+    }
+
+    pub fn run_step(&mut self, world: &mut World) {
+        let now_us = world.get_time_us();
+        world.get_settings().topology.get_all_executors().iter().for_each(|index| self.publish_state(world, index));
+        for BotReply { time_us, executor, bot_index, tag, reply } in std::mem::take(&mut world.environment.bot_replies)
+        {
+            let state = world.find_process(executor).map(|process| convert_state(&process.get_state()));
+            let event = StreamEvent::Replies(ReplyBatch { state, ..convert_reply(tag, reply) });
+            self.send_to_bot(&world.environment, time_us, bot_index, executor, event);
+        }
+        while let Some(entry) = self.stream_events.first_entry().filter(|entry| entry.key().0 <= now_us) {
+            let (bot_index, executor, event) = entry.remove();
+            let router = &mut self.bots[bot_index].router;
+            match event {
+                StreamEvent::Opened(opened_us, batch) => router.handle_connected(executor, &batch, opened_us, now_us),
+                StreamEvent::Replies(batch) => router.handle_replies(executor, batch, now_us),
+                StreamEvent::Closed => {
+                    router.handle_disconnected(
+                        executor,
+                        ErrorCode::Unreachable.with_message("connection reset"),
+                        now_us,
+                    );
+                }
+            }
+            self.apply_output(world, bot_index);
+        }
+        while let Some(&(_, bot_index)) = self.timeouts.first().filter(|timeout| timeout.0 <= now_us) {
+            self.bots[bot_index].router.handle_timer(now_us);
+            self.apply_output(world, bot_index);
+        }
+    }
+
+    /// Opens or closes the executor's streams if its process has changed, or tells them of a change of its state.
+    fn publish_state(&mut self, world: &World, executor: ExecutorIndex) {
+        let server = world.find_process(executor).map(|process| (process.id, convert_state(&process.get_state())));
+        let (now_us, previous) = (world.get_time_us(), self.servers[executor]);
+        let is_same_process = server.map(|server| server.0) == previous.map(|previous| previous.0);
+        if is_same_process
+            && server.zip(previous).is_none_or(|(server, previous)| !must_publish_state(server.1, previous.1))
+        {
+            return;
+        }
+        // A new process gets its streams in the step after the old ones have closed.
+        self.servers[executor] = server.filter(|_| is_same_process || previous.is_none());
+        for bot_index in 0..self.bots.len() {
+            let batch = ReplyBatch { state: server.map(|server| server.1), ..ReplyBatch::default() };
+            let delay_us = find_delay_us(&world.environment, self.bots[bot_index].region_index, executor).unwrap_or(0);
+            let event = match previous {
+                _ if is_same_process => StreamEvent::Replies(batch),
+                Some(_) => StreamEvent::Closed,
+                None => StreamEvent::Opened(now_us.saturating_sub(delay_us), batch),
+            };
+            self.send_to_bot(&world.environment, now_us, bot_index, executor, event);
+        }
+    }
+
+    fn send_to_bot(
+        &mut self,
+        environment: &Environment,
+        time_us: u64,
+        bot_index: usize,
+        executor: ExecutorIndex,
+        event: StreamEvent,
+    ) {
+        let delay_us = find_delay_us(environment, self.bots[bot_index].region_index, executor);
+        if let Some(delay_us) = delay_us.or((!matches!(event, StreamEvent::Replies(_))).then_some(0)) {
+            self.event_count += 1;
+            self.stream_events.insert((time_us + delay_us, self.event_count), (bot_index, executor, event));
+        }
+    }
+
+    fn apply_output(&mut self, world: &mut World, bot_index: usize) {
+        let now_us = world.get_time_us();
+        for executor in self.bots[bot_index].router.take_endpoints_with_output().iter() {
+            let router = &mut self.bots[bot_index].router;
+            let batches = std::iter::repeat_with(|| router.take_calls(executor, now_us));
+            let calls: Vec<_> = batches.take_while(|calls| !calls.is_empty()).flatten().collect();
+            calls.into_iter().for_each(|call| self.send_call(&mut world.environment, bot_index, executor, call));
+        }
+        let bot = &mut self.bots[bot_index];
+        for event in bot.router.events.drain(..) {
+            if let RouterEvent::Finish { completion: Some(key), result: Err(ClientError::Rejected(_)), .. } = event {
+                self.rejected_keys.insert(key);
+            }
+        }
+        let timeout_us = bot.router.poll_timeout().map(|time_us| time_us.max(now_us + 1));
+        let previous_us = std::mem::replace(&mut bot.timeout_us, timeout_us);
+        previous_us.inspect(|&time_us| _ = self.timeouts.remove(&(time_us, bot_index)));
+        self.timeouts.extend(timeout_us.map(|time_us| (time_us, bot_index)));
+    }
+
+    fn send_call(
+        &mut self,
+        environment: &mut Environment,
+        bot_index: usize,
+        executor: ExecutorIndex,
+        call: quorate_api::Call,
+    ) {
+        let Some(delay_us) = find_delay_us(environment, self.bots[bot_index].region_index, executor) else { return };
+        let Some(Operation::Submit(reference)) = call.operation else {
+            let pong = StreamEvent::Replies(convert_reply(call.tag, Reply::Accepted));
+            return self.send_to_bot(environment, environment.now_us + delay_us, bot_index, executor, pong);
+        };
+        let (key, index) =
+            (IntentKey(*reference.first_chunk().expect("fire wrote the key")), usize::from(reference[16]));
+        let call = ClientCall {
+            request: environment.history.intents[&key].calls[index].request.clone(),
+            is_query: false,
+            waiter: Waiter::Bot { key, call_index: index, bot_index, tag: call.tag },
+            timeout_us: WAIT_US,
+        };
+        environment.schedule_event(delay_us, Event::Machine(executor, Input::Call(call)));
+    }
+}
+
+/// Returns the one-way delay between a region's bots and `executor`, unless they are cut apart.
+fn find_delay_us(environment: &Environment, region_index: usize, executor: ExecutorIndex) -> Option<u64> {
+    let (topology, conditions) = (&environment.settings.topology, &environment.conditions[executor]);
+    let neighbors = topology.get_region_executors(region_index).iter();
+    let added_us = neighbors
+        .filter(|_| conditions.is_delayed)
+        .map(|neighbor| conditions.links[neighbor].delay_us)
+        .max()
+        .unwrap_or(0);
+    (conditions.cut_regions >> region_index & 1 == 0)
+        .then(|| to_us(topology.get_client_delay_ms(region_index, executor)) + added_us)
+}
+
+fn convert_reply(tag: u64, reply: Reply) -> ReplyBatch {
+    let result = match reply {
+        Reply::Accepted => return ReplyBatch { acknowledged_tags: vec![tag], ..ReplyBatch::default() },
+        Reply::Rejected(rejection) => proto::reply::Result::Error(convert_rejection(rejection).into()),
+        Reply::Answer(answer) => {
+            proto::reply::Result::Answer(IntentStatus::from_answer(answer).expect("a request is never unknown").into())
+        }
+    };
+    ReplyBatch { replies: vec![proto::Reply { tag, result: Some(result) }], ..ReplyBatch::default() }
+}

@@ -1,0 +1,139 @@
+//! The figures of a simulated workload.
+
+use std::collections::HashSet;
+use std::fmt;
+
+use quorate_bench::load::workload::Workload;
+use quorate_protocol::IntentKey;
+
+use crate::checkers::{Violation, check_history};
+use crate::{History, MS, SECOND};
+
+/// The triggers of one region and second, or of several.
+#[derive(Clone, Debug, Default)]
+pub struct Figures {
+    pub intent_count: usize,
+    /// The missed triggers that the bot's call reported as rejected, which leaves the id unused.
+    pub rejected_count: usize,
+    /// The missed triggers whose id was fired with two different requests inside its window.
+    pub contested_count: usize,
+    /// From the trigger to the ledger, for each trigger that landed inside its window.
+    latencies_us: Vec<u64>,
+}
+
+impl Figures {
+    pub fn get_landed_count(&self) -> usize {
+        self.latencies_us.len()
+    }
+
+    pub fn get_missed_count(&self) -> usize {
+        self.intent_count - self.get_landed_count()
+    }
+
+    /// Returns the 99th percentile of the landed triggers' latencies.
+    pub fn compute_p99_us(&self) -> u64 {
+        let (mut latencies_us, index) = (self.latencies_us.clone(), self.latencies_us.len() * 99 / 100);
+        if latencies_us.is_empty() { 0 } else { *latencies_us.select_nth_unstable(index).1 }
+    }
+
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
+        parts.into_iter().fold(Self::default(), |mut sum, part| {
+            sum.intent_count += part.intent_count;
+            sum.rejected_count += part.rejected_count;
+            sum.contested_count += part.contested_count;
+            sum.latencies_us.extend(&part.latencies_us);
+            sum
+        })
+    }
+}
+
+pub struct LoadReport {
+    /// By second after the warm-up, then by region.
+    pub seconds: Vec<Vec<Figures>>,
+    pub inter_region_bytes_per_intent: u64,
+    pub ledger_copies_per_intent: f64,
+    pub violations: Vec<Violation>,
+}
+
+impl LoadReport {
+    /// `initial_bytes` had crossed between regions by `origin_us`, the end of the warm-up.
+    pub(super) fn new(
+        workload: &Workload,
+        history: &History,
+        rejected_keys: &HashSet<IntentKey>,
+        origin_us: u64,
+        initial_bytes: u64,
+    ) -> Self {
+        let mut seconds =
+            vec![vec![Figures::default(); workload.get_region_count()]; workload.duration_s.ceil() as usize];
+        let (window_us, mut intent_count, mut copy_count) = (u64::from(workload.load.window_ms) * MS, 0, 0);
+        for (key, intent) in &history.intents {
+            let first = &intent.calls[0];
+            let Some(time_us) = first.started_us.checked_sub(origin_us) else { continue };
+            let figures = &mut seconds[(time_us / SECOND) as usize][first.region_index];
+            (intent_count, copy_count) = (intent_count + 1, copy_count + intent.sends.len());
+            figures.intent_count += 1;
+            let latency_us = history.iter_landings(*key).next().map(|landing| landing.arrived_us - first.started_us);
+            let mut rivals = intent.calls.iter().filter(|call| call.started_us < first.started_us + window_us);
+            match latency_us.filter(|&latency_us| latency_us <= window_us) {
+                Some(latency_us) => figures.latencies_us.push(latency_us),
+                None if rejected_keys.contains(key) => figures.rejected_count += 1,
+                None => {
+                    figures.contested_count +=
+                        usize::from(rivals.any(|call| call.request.pinned_slot != first.request.pinned_slot))
+                }
+            }
+        }
+        Self {
+            seconds,
+            inter_region_bytes_per_intent: (history.inter_region_bytes - initial_bytes) / intent_count.max(1),
+            ledger_copies_per_intent: copy_count as f64 / intent_count as f64,
+            violations: check_history(history),
+        }
+    }
+
+    pub fn sum_figures(&self) -> Figures {
+        Figures::sum(self.seconds.iter().flatten())
+    }
+
+    /// Returns the highest p99 of any second and region.
+    pub fn find_worst_p99_us(&self) -> u64 {
+        self.seconds.iter().flatten().map(Figures::compute_p99_us).max().unwrap_or(0)
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { intent_count, rejected_count, contested_count, .. } = self;
+        let (landed_count, lost_count) =
+            (self.get_landed_count(), self.get_missed_count() - rejected_count - contested_count);
+        write!(
+            formatter,
+            "offered={intent_count} landed={landed_count} rejected={rejected_count} contested={contested_count} other_missed={lost_count}"
+        )
+    }
+}
+
+impl fmt::Display for LoadReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (second, regions) in self.seconds.iter().enumerate() {
+            let p99s_ms: Vec<u64> = regions.iter().map(|figures| figures.compute_p99_us() / MS).collect();
+            let missed_counts: Vec<usize> = regions.iter().map(Figures::get_missed_count).collect();
+            writeln!(
+                formatter,
+                "second={second} {} missed={missed_counts:?} p99_ms={p99s_ms:?}",
+                Figures::sum(regions)
+            )?;
+        }
+        self.violations.iter().try_for_each(|violation| writeln!(formatter, "{violation}"))?;
+        write!(
+            formatter,
+            "{} worst_p99_ms={} inter_region_bytes_per_intent={} ledger_copies_per_intent={:.2} violation_count={}",
+            self.sum_figures(),
+            self.find_worst_p99_us() / MS,
+            self.inter_region_bytes_per_intent,
+            self.ledger_copies_per_intent,
+            self.violations.len()
+        )
+    }
+}
