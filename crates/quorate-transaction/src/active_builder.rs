@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use quorate_types::{BuildError, BuiltTransaction, IntentKey, RefusalReason, Request};
 use smallvec::SmallVec;
 
+use crate::body::get_first_address;
 use crate::build_failure::BuildFailure;
 use crate::limits::SpendingMeter;
 use crate::recent_map::RecentMap;
 use crate::transaction_builder::PreparedTransaction;
-use crate::{SlotWindow, SpendingStore, TransactionBuilder};
+use crate::{SlotState, SlotWindow, SpendingStore, TransactionBuilder};
 
 /// The number of requests that one batch builds most cheaply.
 pub const MAX_BATCH_SIZE: usize = 8;
@@ -64,6 +65,12 @@ impl ActiveBuilder {
         window: &SlotWindow,
     ) -> Batch<Result<BuiltTransaction, BuildError>> {
         let builder = self.builder.load();
+        if requests.len() > 1 {
+            // The first address of a strategy's input is usually the one account that no other request reads.
+            SlotState::prefetch_accounts(requests.iter().filter_map(|request| {
+                Some((window.get_pinned_state(request.pinned_slot).ok()?, get_first_address(&request.body)?))
+            }));
+        }
         let prepare_request = |request: &&Request| {
             let prepared = self.prepare_transaction(&builder, request, window);
             prepared.map_err(|failure| self.record_failure(request.key, failure))

@@ -96,6 +96,12 @@ impl<'a> BodyView<'a> {
     }
 }
 
+pub(crate) fn get_first_address(body: &[u8]) -> Option<&Address> {
+    let mut reader = Reader(body);
+    reader.read_u8().filter(|address_count| *address_count > 0)?;
+    reader.read_array::<32>().map(bytemuck::cast_ref)
+}
+
 /// Encodes `action` and `options`. Equal values give equal bytes, and different values give different bytes.
 pub fn encode_body(action: &Action, options: &TransactionOptions) -> Result<Bytes, ValidationError> {
     let encode = |strategy_name: &str, strategy_version: u16, addresses: &[Address], parameters: &[u8]| {

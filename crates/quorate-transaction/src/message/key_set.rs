@@ -28,7 +28,7 @@ impl<'a> KeySet<'a> {
     }
 
     /// Returns the index of `key`, which is new if the set lacks it.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, key: &'a Address) -> Result<u8, ValidationError> {
         match self.search_buckets(key) {
             Ok(index) => Ok(index),

@@ -4,6 +4,7 @@
 //! and a leaf stores its accounts inline. `journal/pinned-state.md` compares it with a general persistent hash map.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use solana_address::Address;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Account;
+use crate::Batch;
 
 const FANOUT: usize = 16;
 
@@ -53,8 +55,24 @@ impl AccountMap {
     }
 
     pub fn get(&self, address: &Address) -> Option<&AccountEntry> {
+        find_entry(self.get_leaf(address), address)
+    }
+
+    /// Loads the account of each pair into the CPU's cache. A trader's account is three dependent cache misses away;
+    /// taking each step for all pairs before the next lets the misses overlap.
+    pub fn prefetch_accounts<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Address)>) {
+        let leaves: Batch<_> = pairs.map(|(map, address)| (map.get_leaf(address), address)).collect();
+        for entry in leaves.iter().flat_map(|(leaf, _)| *leaf) {
+            black_box((entry.address.as_array()[0], entry.hash));
+        }
+        for entry in leaves.iter().filter_map(|(leaf, address)| find_entry(leaf, address)) {
+            black_box((entry.account.data.first().copied(), entry.account.data.last().copied()));
+        }
+    }
+
+    fn get_leaf(&self, address: &Address) -> &[AccountEntry] {
         let [first, second, third, fourth] = split_path(self.compute_path(address));
-        self.root[first][second][third][fourth].iter().find(|entry| entry.address.as_array() == address.as_array())
+        &self.root[first][second][third][fourth]
     }
 
     /// Stores `changes` in order, copying each affected leaf once. An account with zero lamports is removed.
@@ -82,6 +100,10 @@ impl AccountMap {
     fn compute_path(&self, address: &Address) -> u16 {
         self.hasher.hash_one(address.as_array()) as u16
     }
+}
+
+fn find_entry<'a>(leaf: &'a [AccountEntry], address: &Address) -> Option<&'a AccountEntry> {
+    leaf.iter().find(|entry| entry.address.as_array() == address.as_array())
 }
 
 fn create_node<Child: Clone>(child: Child) -> Node<Child> {

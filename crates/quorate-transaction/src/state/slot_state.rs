@@ -101,6 +101,11 @@ impl SlotState {
         self.accounts.get(address)
     }
 
+    /// See [`AccountMap::prefetch_accounts`].
+    pub(crate) fn prefetch_accounts<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Address)>) {
+        AccountMap::prefetch_accounts(pairs.map(|(state, address)| (&state.accounts, address)));
+    }
+
     pub fn get_account_count(&self) -> usize {
         self.accounts.len()
     }
