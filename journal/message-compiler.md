@@ -30,4 +30,19 @@ The `instructions` control, which has no arithmetic, was also about 0.2 µs fast
 - LiteSVM as a dev-dependency. Version 0.16 pins `solana-address` to 2.6 and ours is 2.10, so the resolver rejects
   even a separate workspace with a path dependency on our crate. That test reads the golden vectors instead.
 
-**What is left.** The SHA-256 digest is a quarter of a build without its signature, and account lookups a seventh.
+**Prefetching a batch.** A trader's account is three dependent cache misses away: trie node, leaf, data. A batch now
+takes each step for all its requests before the next. `perf` on batches of eight (60% liquidations, 100,000 positions),
+alternating runs on a machine with a load average of 30, in microseconds per transaction:
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| lookups, before / after | 1.41 / 0.87 | 1.17 / 1.01 | 1.17 / 0.76 |
+| everything else over signing, before / after (this cancels the machine's speed) | 0.62 / 0.51 | 0.51 / 0.50 | 0.54 / 0.50 |
+
+That is about 0.4 µs, close to the noise. The commit also inlines the key set's insertion, which was not timed alone.
+Double parsing and allocation were suspected too, and were not worth a change: parsing the body is 0.5% of a build in
+that profile, and the allocator under 1%.
+
+**What is left.** The SHA-256 digest is a quarter of a build without its signature. Hashing only the signature would
+save about 1 µs, but the ledger's arrival record and the checker compare the digest of the whole bytes with the votes,
+and the checker would then rest on the ledger's signature verification. Nothing else exceeds 0.45 µs.

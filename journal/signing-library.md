@@ -18,6 +18,26 @@ within this machine's noise. It asserts ADX, AVX2 and AES on x86-64, and AES, PM
 on a virtual machine with a conservative CPU model. aws-lc-rs selects its code at run time and is already linked for
 TLS. Only x86-64 was measured. `sign_us` in benchmark reports times aws-lc-rs.
 
-**What is left.** In a profile, the scalar multiplication is about 63% of a signature and SHA-512 about 37%; the
-library's wrapper did not show. Ed25519 hashes the message twice, and both passes depend on the intent key in the memo.
-Hashing several messages at once with SIMD would need an Ed25519 of our own, which we do not write.
+**Batches: crypto_mb.** `mbx_ed25519_sign_mb8` multiplies eight scalars at once with AVX-512 IFMA. The same benchmark,
+three runs, fastest batch, in microseconds per call:
+
+| call | run 1 | run 2 | run 3 | per signature |
+| --- | --- | --- | --- | --- |
+| aws-lc-rs, 3 messages | 33.0 | 33.1 | 32.8 | 11.0 |
+| crypto_mb, 4 | 40.9 | 39.8 | 40.2 | 10.1 |
+| crypto_mb, 6 | 50.4 | 48.7 | 50.3 | 8.3 |
+| crypto_mb, 8 | 59.5 | 58.3 | 58.9 | 7.4 |
+
+A call costs about 22 µs plus 4.6 µs per message, so three messages would take 36 µs, and the library is used from four
+on. A shard never waits to fill a batch, so an idle executor signs as before, and the gain comes when requests queue.
+
+The library is loaded at run time, so the binary builds and runs without it. Intel's shared library needs four runtime
+libraries of Intel's compiler, so the script links the static archive into a shared one. We expected the linker to drop
+the archive's references to OpenSSL, but its dispatcher keeps them, so the result links `libcrypto.so.3`. The function
+takes the public key as an argument, and signing one message under two public keys would reveal the secret. Only
+`SigningKey`, which derives one from the other, can reach it. A start compares all lanes with RFC 8032 and with
+aws-lc-rs, and a property test compares 500 batches of random keys and lengths.
+
+**What is left.** Ed25519 hashes the message twice, and crypto_mb does so one lane at a time: that is the 4.6 µs. Its
+internal multiplication with an eight-lane SHA-512 reached 3.7 µs per signature in an earlier experiment, but needs
+internal symbols and an RFC 8032 of our own, where one error leaks the key. It is not shipped.

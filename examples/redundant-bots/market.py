@@ -1,4 +1,4 @@
-"""Reads positions and prices of the simulated market through the ledger's JSON-RPC. Layouts: docs/transactions.md."""
+"""Reads positions and prices of the simulated market through the ledger's JSON-RPC. See docs/simulated-market.md."""
 
 import base64
 import json
