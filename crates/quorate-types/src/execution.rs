@@ -37,6 +37,16 @@ impl ExecutionError {
     /// An error that a later version of Solana has added.
     pub const UNKNOWN: Self = Self { kind: NonZeroU8::MAX, index: 0, code: 0 };
 
+    pub fn to_bytes(self) -> [u8; 6] {
+        let [first, second, third, fourth] = self.code.to_le_bytes();
+        [self.kind.get(), self.index, first, second, third, fourth]
+    }
+
+    /// Returns `None` if the first byte is zero.
+    pub fn from_bytes([kind, index, code @ ..]: [u8; 6]) -> Option<Self> {
+        Some(Self { kind: NonZeroU8::new(kind)?, index, code: u32::from_le_bytes(code) })
+    }
+
     /// Parses the value of `meta.err`, which must not be null.
     pub fn from_json(json: &serde_json::Value) -> Self {
         TransactionError::deserialize(json).map_or(Self::UNKNOWN, |error| Self::from(&error))

@@ -100,6 +100,24 @@ fn count_entries(directory: &Path) -> usize {
 }
 
 #[test]
+fn cluster_keeps_its_promises_on_a_ledger_that_behaves_like_a_real_chain() {
+    let fixture = Fixture::new(
+        "repin_fraction = 0.1\n[[fault]]\nat_s = 2\nduration_s = 1\nkind = 'kill'\ntargets = ['eu-central-1']",
+    );
+    let options =
+        ["skipped-slot-percent=20", "abandoned-block-percent=25", "finality-slots=4", "failed-transaction-percent=30"];
+    let mut command =
+        fixture.create_command("bench --workload workload.toml --report report.json --work-dir runs --rate 500");
+    assert_success(command.args(options.map(|option| format!("--ledger-argument=--{option}"))).output().unwrap());
+
+    let report = fixture.read_report();
+    assert_consistent_report(&report, 2_500.0);
+    // A transaction whose window lies inside an abandoned slot never lands, and no answer precedes finality.
+    assert!(report["refusal_counts"]["ledger_timeout"].as_u64().is_some_and(|count| count > 0));
+    assert!(report["answer_latency_ms"]["p50"].as_f64().unwrap() > 4.0 * 400.0);
+}
+
+#[test]
 fn bench_checks_a_run_with_a_restart_and_removes_its_directory() {
     let fixture = Fixture::new(
         "repin_fraction = 0.02\npreloaded_intent_count = 300\n\

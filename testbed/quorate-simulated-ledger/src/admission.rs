@@ -53,6 +53,16 @@ impl Admission {
         self.slots_by_blockhash.get(blockhash).copied()
     }
 
+    /// Returns the verdict that [`Admission::admit_transaction`] would give, but records no landing.
+    pub fn judge_transaction(&mut self, signature: &Signature, reference_slot: Option<Slot>) -> Verdict {
+        let verdict = self.admit_transaction(signature, reference_slot);
+        if let Some(slot) = reference_slot.filter(|_| verdict.is_accepted()) {
+            let index = self.recent_slots.len() - (self.open_slot - slot) as usize;
+            self.recent_slots[index].landing_ages.remove(&to_signature_key(signature));
+        }
+        verdict
+    }
+
     /// Returns the verdict, and records the landing if it is `Accepted`.
     pub fn admit_transaction(&mut self, signature: &Signature, reference_slot: Option<Slot>) -> Verdict {
         let age = reference_slot.and_then(|slot| self.open_slot.checked_sub(slot)).unwrap_or(0);

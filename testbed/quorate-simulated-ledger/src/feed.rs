@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::ledger::LedgerView;
-use crate::pipeline::publisher::{Publication, encode_update};
+use crate::pipeline::publisher::{Publication, encode_block, encode_update};
 
 const MAX_SUBSCRIBER_COUNT: usize = 256;
 const MAX_REQUEST_BYTES: usize = 64;
@@ -126,7 +126,7 @@ impl FeedServer {
 
 fn load_block_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
     let transactions = view.history.read_block(slot)?.iter().map(|landed| landed.arrival.to_block_entry()).collect();
-    Ok(FeedFrame::Block(Block { slot, transactions }).encode().into())
+    Ok(encode_block(&view.genesis.chain, Block { slot, transactions }))
 }
 
 async fn read_request(stream: &mut TcpStream) -> Result<FeedFrame> {

@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, watch};
 
 use crate::pipeline::body_writer::run_body_writer;
-use crate::pipeline::committer::Committer;
+use crate::pipeline::committer::{AbandonedBlock, Committer};
 use crate::pipeline::publisher::{Publication, Publisher};
 use crate::pipeline::receiver::run_receiver;
 use crate::pipeline::verifier::{VerifiedDigests, run_verifier};
@@ -35,6 +35,7 @@ pub(crate) struct LedgerView {
     pub genesis: Genesis,
     /// Its `newest_slot` is that of the start.
     pub hello: Hello,
+    pub abandoned_block: AbandonedBlock,
     pub market: Arc<Market>,
     pub history: Arc<History>,
     pub updates: watch::Receiver<Publication>,
@@ -93,16 +94,24 @@ impl Ledger {
         let (accepted_bodies, body_receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
         let newest_slot = Arc::new(AtomicU64::new(slot));
         let publisher = Publisher {
+            chain: genesis.chain,
             market: market.clone(),
             history: history.clone(),
             index,
             newest_slot: newest_slot.clone(),
             updates: watch::Sender::new(Publication { slot, frame: None }),
-            blocks: watch::Sender::new(Publication { slot, frame: None }),
+            blocks: watch::Sender::new(Publication { slot: genesis.chain.get_final_height(slot), frame: None }),
         };
         let identity = genesis.to_identity(history.get_index().read_entry(0)?.ended_at_ns);
-        let hello = Hello { identity, newest_slot: slot, finality_slots: 0, has_receipts: true };
+        let hello = Hello {
+            identity,
+            newest_slot: slot,
+            finality_slots: genesis.chain.finality_slots,
+            has_receipts: genesis.chain.is_default(),
+        };
+        let abandoned_block = AbandonedBlock::default();
         let view = Arc::new(LedgerView {
+            abandoned_block: abandoned_block.clone(),
             hello,
             genesis,
             market: market.clone(),
@@ -111,6 +120,9 @@ impl Ledger {
             blocks: publisher.blocks.subscribe(),
         });
         let committer = Committer {
+            chain: genesis.chain,
+            abandoned_block,
+            abandoned_at: None,
             market,
             history: history.clone(),
             socket: socket.clone(),

@@ -1,6 +1,7 @@
 //! The simulated ledger. `docs/ledger.md` describes its rules, ports and files.
 
 mod admission;
+mod chain;
 mod feed;
 mod ledger;
 pub mod market;
@@ -10,6 +11,7 @@ mod rpc;
 pub mod settings;
 pub mod store;
 
+pub use chain::ChainOptions;
 pub use ledger::Ledger;
 pub use settings::LedgerSettings;
 pub use store::{Arrival, ArrivalReader, Genesis, LedgerRecords, RPC_SENDER_INDEX};

@@ -12,7 +12,7 @@ use crate::store::{Arrival, FrameReader, Genesis, IndexWriter, LogFrame, LogWrit
 
 /// The least number of empty slots in a new ledger. It has twice the age limit if that is more, so that every recent
 /// slot has a full history of blockhashes.
-const MIN_INITIAL_SLOT_COUNT: u64 = 300;
+pub const MIN_INITIAL_SLOT_COUNT: u64 = 300;
 
 /// Excludes other ledgers from the data directory until it is dropped.
 pub struct DirectoryLock(File);

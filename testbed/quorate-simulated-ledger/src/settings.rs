@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quorate_transaction::BLOCKHASH_HISTORY_SLOTS;
 
+use crate::ChainOptions;
 use crate::store::{Genesis, MIN_BODY_LIMIT_BYTES};
 
 pub const DEFAULT_SEED: u64 = 1;
@@ -28,6 +29,8 @@ pub struct LedgerSettings {
     pub seed: Option<u64>,
     pub account_count: Option<u32>,
     pub max_blockhash_age: Option<u16>,
+    /// Fixed when the directory is created. The default takes the stored value.
+    pub chain: ChainOptions,
     pub slot_duration: Duration,
     /// Zero keeps no bodies.
     pub body_limit_bytes: u64,
@@ -54,6 +57,7 @@ impl LedgerSettings {
             seed: None,
             account_count: None,
             max_blockhash_age: None,
+            chain: ChainOptions::default(),
             slot_duration: Duration::from_millis(DEFAULT_SLOT_MS),
             body_limit_bytes: DEFAULT_BODY_LIMIT_BYTES,
             sync_interval: Duration::from_micros(DEFAULT_SYNC_INTERVAL_US),
@@ -77,15 +81,17 @@ impl LedgerSettings {
             "body_limit_bytes={} must be 0 or at least {MIN_BODY_LIMIT_BYTES}",
             self.body_limit_bytes
         );
-        Ok(())
+        self.chain.validate()
     }
 
     pub(crate) fn create_genesis(&self) -> Genesis {
-        Genesis::new(
+        let mut genesis = Genesis::new(
             self.seed.unwrap_or(DEFAULT_SEED),
             self.account_count.unwrap_or(DEFAULT_ACCOUNT_COUNT),
             self.max_blockhash_age.unwrap_or(DEFAULT_MAX_BLOCKHASH_AGE),
-        )
+        );
+        genesis.chain = self.chain;
+        genesis
     }
 
     /// Fails if a given value differs from the one in `genesis`.
@@ -100,6 +106,13 @@ impl LedgerSettings {
             let directory = self.data_directory.display();
             ensure!(value == stored_value, "{name}={value}, but {directory} was created with {name}={stored_value}");
         }
+        ensure!(
+            self.chain.is_default() || self.chain == genesis.chain,
+            "{:?}, but {} was created with {:?}",
+            self.chain,
+            self.data_directory.display(),
+            genesis.chain
+        );
         Ok(())
     }
 }

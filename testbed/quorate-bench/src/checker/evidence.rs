@@ -11,7 +11,7 @@ use crate::checker::partition::PartitionRecord;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Accepted,
-    /// A duplicate or an expired transaction.
+    /// A duplicate, an expired transaction, or one in an abandoned block.
     Declined,
     /// A wrong format, size or signature.
     Invalid,

@@ -49,7 +49,8 @@ fn convert_arrival(arrival: quorate_simulated_ledger::Arrival) -> Option<Arrival
         sender: arrival.sender_index,
         verdict: match arrival.verdict {
             LedgerVerdict::Accepted { .. } => Verdict::Accepted,
-            LedgerVerdict::AlreadyProcessed { .. } | LedgerVerdict::Rejected(RejectionCause::BlockhashNotFound) => {
+            LedgerVerdict::AlreadyProcessed { .. }
+            | LedgerVerdict::Rejected(RejectionCause::BlockhashNotFound | RejectionCause::BlockAbandoned) => {
                 Verdict::Declined
             }
             LedgerVerdict::Rejected(_) => Verdict::Invalid,

@@ -9,20 +9,31 @@ use std::time::{Duration, Instant};
 
 use crate::market::Market;
 use anyhow::{Context, Result};
+use hashbrown::HashSet;
+use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
 use quorate_ledger::wire::{Datagram, MAX_RECEIPT_COUNT};
-use quorate_ledger::{Block, BlockEntry, DatagramSocket, Receipt, Verdict, get_unix_time_ns};
+use quorate_ledger::{Block, BlockEntry, DatagramSocket, Receipt, RejectionCause, Verdict, get_unix_time_ns};
+use quorate_types::Signature;
 
 use super::body_writer::AcceptedBodies;
 use super::publisher::EndedSlot;
 use super::{CheckedSubmission, ReplyTarget, VerifiedBatch};
+use crate::ChainOptions;
 use crate::admission::Admission;
-use crate::store::{History, LogFrame, LogWriter};
+use crate::store::{Arrival, History, LogFrame, LogWriter};
 
 /// Bounds the size of a frame, and so the time for which a backlog can delay the end of a slot.
 const MAX_FRAME_ARRIVAL_COUNT: usize = 8192;
 
+/// The transactions of the block that is about to be abandoned. They are in no durable block.
+pub type AbandonedBlock = Arc<Mutex<HashSet<Signature>>>;
+
 pub struct Committer {
+    pub chain: ChainOptions,
+    pub abandoned_block: AbandonedBlock,
+    /// When the present slot ends, if its block will be abandoned.
+    pub abandoned_at: Option<Instant>,
     pub market: Arc<Market>,
     pub history: Arc<History>,
     pub socket: Arc<DatagramSocket>,
@@ -72,7 +83,10 @@ impl Committer {
         let mut slot_ends_at = Instant::now() + self.slot_duration;
         let mut next_sync_at = Instant::now();
         loop {
-            match batches.receive_batch(slot_ends_at) {
+            if self.abandoned_at.take_if(|abandoned_at| *abandoned_at <= Instant::now()).is_some() {
+                self.abandoned_block.lock().clear();
+            }
+            match batches.receive_batch(self.abandoned_at.unwrap_or(slot_ends_at)) {
                 Ok(batch) => {
                     // One sleep instead of one wake-up per batch.
                     std::thread::sleep(next_sync_at.min(slot_ends_at).saturating_duration_since(Instant::now()));
@@ -89,8 +103,11 @@ impl Committer {
             }
             let is_slot_end = now >= slot_ends_at;
             if is_slot_end {
-                // After a stall, later slots shift: none is skipped, and none is shorter than half its length.
-                slot_ends_at = (slot_ends_at + self.slot_duration).max(now + self.slot_duration / 2);
+                // After a stall, later slots shift, and none is shorter than half its length.
+                let first_slot_ends_at = (slot_ends_at + self.slot_duration).max(now + self.slot_duration / 2);
+                let next_height = self.admission.get_open_slot() + 1;
+                slot_ends_at = first_slot_ends_at + self.slot_duration * (self.chain.count_slots(next_height) - 1);
+                self.abandoned_at = self.chain.follows_abandoned_block(next_height).then_some(first_slot_ends_at);
             }
             next_sync_at = now + self.sync_interval;
             self.commit_frame(&mut commit, is_slot_end)?;
@@ -103,7 +120,7 @@ impl Committer {
         for (entry, CheckedSubmission { mut arrival, blockhash }) in batch.entries.into_iter().zip(submissions) {
             if let Some(blockhash) = blockhash {
                 arrival.reference_slot = self.admission.find_reference_slot(&blockhash);
-                arrival.verdict = self.admission.admit_transaction(&arrival.signature, arrival.reference_slot);
+                arrival.verdict = self.decide_verdict(&arrival);
             }
             if arrival.verdict.is_accepted() {
                 self.open_block.push(arrival.to_block_entry());
@@ -115,6 +132,19 @@ impl Committer {
         }
         if !byte_ranges.is_empty() {
             commit.bodies.push(AcceptedBodies { first_ordinal, bytes: batch.bytes, byte_ranges });
+        }
+    }
+
+    fn decide_verdict(&mut self, arrival: &Arrival) -> Verdict {
+        if self.abandoned_at.is_none() {
+            return self.admission.admit_transaction(&arrival.signature, arrival.reference_slot);
+        }
+        match self.admission.judge_transaction(&arrival.signature, arrival.reference_slot) {
+            Verdict::Accepted { .. } => {
+                self.abandoned_block.lock().insert(arrival.signature);
+                Verdict::Rejected(RejectionCause::BlockAbandoned)
+            }
+            verdict => verdict,
         }
     }
 
@@ -134,7 +164,8 @@ impl Committer {
             self.ended_slots.send(EndedSlot { block, log_offset, ended_at_ns }).context("the publisher stopped")?;
         }
         let verdicts = commit.frame.arrivals.drain(..).map(|arrival| arrival.verdict);
-        send_receipts(&self.socket, commit.reply_targets.drain(..).zip(verdicts));
+        let has_receipt = |(target, _): &_| self.chain.is_default() || matches!(target, ReplyTarget::Rpc(_));
+        send_receipts(&self.socket, commit.reply_targets.drain(..).zip(verdicts).filter(has_receipt));
         for bodies in commit.bodies.drain(..) {
             // A slow disk costs bodies, never receipts. The body writer reports the gap.
             let _ = self.accepted_bodies.try_send(bodies);

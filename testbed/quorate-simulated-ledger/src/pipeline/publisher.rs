@@ -12,6 +12,7 @@ use quorate_ledger::wire::FeedFrame;
 use quorate_protocol::Slot;
 use tokio::sync::watch;
 
+use crate::ChainOptions;
 use crate::store::{History, IndexWriter};
 
 /// A slot whose last frame is synced.
@@ -21,7 +22,7 @@ pub struct EndedSlot {
     pub ended_at_ns: u64,
 }
 
-/// The newest slot of a stream, with its encoded frame unless it ended before this process started.
+/// The newest slot of a stream, with its encoded frame if the publisher has that.
 #[derive(Clone)]
 pub struct Publication {
     pub slot: Slot,
@@ -29,6 +30,7 @@ pub struct Publication {
 }
 
 pub struct Publisher {
+    pub chain: ChainOptions,
     pub market: Arc<Market>,
     pub history: Arc<History>,
     pub index: IndexWriter,
@@ -40,6 +42,11 @@ pub struct Publisher {
 
 pub fn encode_update(market: &Market, slot: Slot) -> Bytes {
     FeedFrame::Update(market.get_update(slot)).encode().into()
+}
+
+pub fn encode_block(chain: &ChainOptions, mut block: Block) -> Bytes {
+    block.transactions.iter_mut().for_each(|entry| entry.execution = chain.get_execution(&entry.signature, block.slot));
+    FeedFrame::Block(block).encode().into()
 }
 
 impl Publisher {
@@ -55,7 +62,9 @@ impl Publisher {
 
             self.index.append_slot(&block.transactions, log_offset, ended_at_ns)?;
             self.history.set_newest_slot(slot);
-            self.blocks.send_replace(Publication { slot, frame: Some(FeedFrame::Block(block).encode().into()) });
+            // With a delayed finality, subscribers read the newly final block from the log.
+            let frame = (self.chain.finality_slots == 0).then(|| encode_block(&self.chain, block));
+            self.blocks.send_replace(Publication { slot: self.chain.get_final_height(slot), frame });
             self.index.sync_if_due()?;
         }
     }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::RpcResult;
 use super::error::{self, RpcError};
 use super::parameters::{Options, Parameters, TransactionDetails, decode_base58, format_base58, format_with_context};
-use super::transaction_json::{format_memos, format_transaction, has_address};
+use super::transaction_json::{format_execution_status, format_memos, format_transaction, has_address};
 use crate::ledger::LedgerView;
 use crate::store::{BodyReader, LandedTransaction};
 
@@ -20,21 +20,39 @@ pub fn get_signature_statuses(view: &LedgerView, parameters: &Parameters) -> Rpc
     let signatures: Vec<_> =
         parameters.parse_base58_list("signatures", MAX_STATUS_COUNT)?.into_iter().map(Signature).collect();
     let options = parameters.parse_options(1)?;
-    let newest_slot = options.get_context_slot(view)?;
+    options.get_context_slot(view)?;
+    let newest_height = view.history.get_newest_slot();
     let slot_count = if options.search_transaction_history == Some(true) { u64::MAX } else { STATUS_CACHE_SLOTS };
-    let format_status = |landed: LandedTransaction| {
-        let (confirmations, status) =
-            if landed.slot <= newest_slot { (None, "finalized") } else { (Some(0), "processed") };
+    let chain = &view.genesis.chain;
+    let format_status = |(signature, landed): (&Signature, Option<LandedTransaction>)| {
+        let (height, slot) = match landed {
+            Some(landed) => (landed.slot, chain.to_solana_slot(landed.slot)),
+            None if view.abandoned_block.lock().contains(signature) => {
+                (newest_height + 1, chain.to_solana_slot(newest_height) + 1)
+            }
+            None => return Value::Null,
+        };
+        let confirmations =
+            (height > chain.get_final_height(newest_height)).then(|| (newest_height + 1).saturating_sub(height));
+        let error = chain.find_error_json(signature);
         json!({
-            "slot": landed.slot,
+            "slot": slot,
             "confirmations": confirmations,
-            "err": null,
-            "status": {"Ok": null},
-            "confirmationStatus": status,
+            "err": error,
+            "status": format_execution_status(error.as_ref()),
+            "confirmationStatus": get_confirmation_status(view, height, newest_height),
         })
     };
     let transactions = view.history.find_transactions(&signatures, slot_count)?;
-    Ok(format_with_context(newest_slot, transactions.into_iter().map(|landed| landed.map(format_status)).collect()))
+    Ok(format_with_context(view, newest_height, signatures.iter().zip(transactions).map(format_status).collect()))
+}
+
+fn get_confirmation_status(view: &LedgerView, height: Slot, newest_height: Slot) -> &'static str {
+    match height {
+        _ if height <= view.genesis.chain.get_final_height(newest_height) => "finalized",
+        _ if height <= newest_height => "confirmed",
+        _ => "processed",
+    }
 }
 
 pub fn get_transaction(view: &LedgerView, parameters: &Parameters) -> RpcResult {
@@ -51,22 +69,28 @@ pub fn get_transaction(view: &LedgerView, parameters: &Parameters) -> RpcResult 
         );
         RpcError::new(error::HISTORY_NOT_AVAILABLE, message)
     })?;
-    let mut result = format_transaction(&view.market, body, landed.slot, &options)?;
-    result["slot"] = landed.slot.into();
+    let mut result = format_transaction(view, body, landed.slot, &options)?;
+    result["slot"] = view.genesis.chain.to_solana_slot(landed.slot).into();
     result["blockTime"] = read_block_time(view, landed.slot)?.into();
     Ok(result.to_string())
 }
 
 pub fn get_block(view: &LedgerView, parameters: &Parameters) -> RpcResult {
-    let (slot, options): (Slot, _) = (parameters.parse_value(0, "slot")?, parameters.parse_options(1)?);
-    if slot > options.get_history_slot(view)? {
-        return Err(RpcError::new(error::BLOCK_NOT_AVAILABLE, format!("Block not available for slot {slot}")));
+    let (solana_slot, options): (Slot, _) = (parameters.parse_value(0, "slot")?, parameters.parse_options(1)?);
+    let (chain, newest_height) = (&view.genesis.chain, options.get_history_slot(view)?);
+    let slot = chain.find_height(solana_slot, newest_height + 1);
+    if slot > newest_height {
+        return Err(RpcError::new(error::BLOCK_NOT_AVAILABLE, format!("Block not available for slot {solana_slot}")));
+    }
+    if chain.to_solana_slot(slot) != solana_slot {
+        let message = format!("Slot {solana_slot} was skipped, or missing due to ledger jump to recent snapshot");
+        return Err(RpcError::new(error::SLOT_SKIPPED, message));
     }
     let previous_blockhash = slot.checked_sub(1).map(|slot| view.market.get_blockhash(slot)).unwrap_or_default();
     let mut block = json!({
         "blockhash": view.market.get_blockhash(slot).to_string(),
         "previousBlockhash": previous_blockhash.to_string(),
-        "parentSlot": slot.saturating_sub(1),
+        "parentSlot": chain.to_solana_slot(slot.saturating_sub(1)),
         "blockHeight": slot,
         "blockTime": read_block_time(view, slot)?,
     });
@@ -100,7 +124,7 @@ fn append_transactions(view: &LedgerView, slot: Slot, options: &Options, text: &
         if index > 0 {
             text.push(',');
         }
-        *text += &format_transaction(&view.market, body, slot, options)?.to_string();
+        *text += &format_transaction(view, body, slot, options)?.to_string();
     }
     Ok(())
 }
@@ -130,10 +154,10 @@ pub fn get_signatures_for_address(view: &LedgerView, parameters: &Parameters) ->
             Some(json!({
                 "memo": find_memo_if_involved(view, &mut bodies, landed, &address)?,
                 "signature": format_base58(landed.arrival.signature.0),
-                "slot": slot,
-                "err": null,
+                "slot": view.genesis.chain.to_solana_slot(slot),
+                "err": view.genesis.chain.find_error_json(&landed.arrival.signature),
                 "blockTime": block_time,
-                "confirmationStatus": "finalized",
+                "confirmationStatus": get_confirmation_status(view, slot, view.history.get_newest_slot()),
                 "transactionIndex": transaction_index,
             }))
         });

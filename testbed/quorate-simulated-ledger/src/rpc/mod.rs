@@ -92,7 +92,10 @@ impl RpcServer {
         let view = &*self.view;
         match method {
             "getHealth" => Ok(json!("ok").to_string()),
-            "getSlot" | "getBlockHeight" => state_methods::get_slot(view, &parameters),
+            "getGenesisHash" => Ok(json!(view.hello.identity.genesis_hash.to_string()).to_string()),
+            "getSlot" => state_methods::get_slot(view, &parameters),
+            "getBlockHeight" => state_methods::get_block_height(view, &parameters),
+            "getBlocks" => state_methods::get_blocks(view, &parameters),
             "getLatestBlockhash" => state_methods::get_latest_blockhash(view, &parameters),
             "isBlockhashValid" => state_methods::is_blockhash_valid(view, &parameters),
             "getAccountInfo" => state_methods::get_account_info(view, &parameters),

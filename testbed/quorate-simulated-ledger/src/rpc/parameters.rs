@@ -103,14 +103,18 @@ impl Parameters {
 }
 
 impl Options {
-    /// Returns the newest complete slot. Blocks are final, so it is the same for every commitment.
+    /// Returns the height of the newest block with the commitment. As on Solana, the default is `finalized`.
     pub fn get_context_slot(&self, view: &LedgerView) -> Result<Slot, RpcError> {
-        let slot = view.history.get_newest_slot();
+        let height = match self.commitment {
+            None | Some(Commitment::Finalized) => view.genesis.chain.get_final_height(view.history.get_newest_slot()),
+            Some(_) => view.history.get_newest_slot(),
+        };
+        let slot = view.genesis.chain.to_solana_slot(height);
         if self.min_context_slot.is_some_and(|min_slot| slot < min_slot) {
             let error = RpcError::new(error::MIN_CONTEXT_SLOT_NOT_REACHED, "Minimum context slot has not been reached");
             return Err(error.with_data(json!({"contextSlot": slot})));
         }
-        Ok(slot)
+        Ok(height)
     }
 
     /// As [`Options::get_context_slot`], for the methods that reject the `processed` commitment.
@@ -137,6 +141,7 @@ pub fn format_base58(bytes: impl AsRef<[u8]>) -> String {
     bs58::encode(bytes).into_string()
 }
 
-pub fn format_with_context(slot: Slot, value: Value) -> String {
+pub fn format_with_context(view: &LedgerView, height: Slot, value: Value) -> String {
+    let slot = view.genesis.chain.to_solana_slot(height);
     json!({"context": {"slot": slot}, "value": value}).to_string()
 }

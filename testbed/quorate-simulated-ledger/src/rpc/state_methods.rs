@@ -1,4 +1,4 @@
-//! The methods that read the state at the newest complete slot. No slot is skipped, so a block's height is its slot.
+//! The methods that read the state at the newest block with the requested commitment.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_protocol::Slot;
@@ -11,9 +11,30 @@ use super::parameters::{Encoding, Options, Parameters, format_base58, format_wit
 use crate::ledger::LedgerView;
 
 const MAX_ADDRESS_COUNT: usize = 100;
+const MAX_SLOT_RANGE: Slot = 500_000;
 const MAX_BASE58_DATA_BYTES: usize = 128;
 
 pub fn get_slot(view: &LedgerView, parameters: &Parameters) -> RpcResult {
+    Ok(view.genesis.chain.to_solana_slot(parameters.parse_options(0)?.get_context_slot(view)?).to_string())
+}
+
+/// Lists the slots that have a block. The last slot is optional, so the options are the second or the third parameter.
+pub fn get_blocks(view: &LedgerView, parameters: &Parameters) -> RpcResult {
+    let first_slot: Slot = parameters.parse_value(0, "start_slot")?;
+    let (last_slot, options) = match parameters.parse_value::<Option<Slot>>(1, "end_slot") {
+        Ok(last_slot) => (last_slot, parameters.parse_options(2)?),
+        Err(_) => (None, parameters.parse_options(1)?),
+    };
+    let (chain, newest_height) = (&view.genesis.chain, options.get_history_slot(view)?);
+    let last_slot = last_slot.unwrap_or(Slot::MAX).min(chain.to_solana_slot(newest_height));
+    if last_slot.saturating_sub(first_slot) > MAX_SLOT_RANGE {
+        return Err(RpcError::new(error::INVALID_PARAMETERS, format!("Slot range too large; max {MAX_SLOT_RANGE}")));
+    }
+    let slots = (chain.find_height(first_slot, newest_height + 1)..).map(|height| chain.to_solana_slot(height));
+    Ok(Value::from_iter(slots.take_while(|&slot| slot <= last_slot)).to_string())
+}
+
+pub fn get_block_height(view: &LedgerView, parameters: &Parameters) -> RpcResult {
     Ok(parameters.parse_options(0)?.get_context_slot(view)?.to_string())
 }
 
@@ -23,21 +44,21 @@ pub fn get_latest_blockhash(view: &LedgerView, parameters: &Parameters) -> RpcRe
         "blockhash": view.market.get_blockhash(slot).to_string(),
         "lastValidBlockHeight": slot + u64::from(view.genesis.max_blockhash_age),
     });
-    Ok(format_with_context(slot, value))
+    Ok(format_with_context(view, slot, value))
 }
 
-/// Answers whether a transaction with the blockhash can land in the open slot.
+/// Answers whether a transaction with the blockhash can land in the next block.
 pub fn is_blockhash_valid(view: &LedgerView, parameters: &Parameters) -> RpcResult {
     let blockhash = Hash::new_from_array(parameters.parse_base58("blockhash")?);
     let slot = parameters.parse_options(1)?.get_context_slot(view)?;
-    let mut valid_slots = slot + 1 - u64::from(view.genesis.max_blockhash_age)..=slot;
-    Ok(format_with_context(slot, valid_slots.any(|slot| view.market.get_blockhash(slot) == blockhash).into()))
+    let mut valid_slots = (slot + 1).saturating_sub(view.genesis.max_blockhash_age.into())..=slot;
+    Ok(format_with_context(view, slot, valid_slots.any(|slot| view.market.get_blockhash(slot) == blockhash).into()))
 }
 
 pub fn get_account_info(view: &LedgerView, parameters: &Parameters) -> RpcResult {
     let (address, options) = (parameters.parse_base58("address")?, parameters.parse_options(1)?);
     let slot = options.get_context_slot(view)?;
-    Ok(format_with_context(slot, format_account(view, address, slot, &options, Encoding::Binary)?))
+    Ok(format_with_context(view, slot, format_account(view, address, slot, &options, Encoding::Binary)?))
 }
 
 pub fn get_multiple_accounts(view: &LedgerView, parameters: &Parameters) -> RpcResult {
@@ -45,7 +66,7 @@ pub fn get_multiple_accounts(view: &LedgerView, parameters: &Parameters) -> RpcR
         (parameters.parse_base58_list("addresses", MAX_ADDRESS_COUNT)?, parameters.parse_options(1)?);
     let slot = options.get_context_slot(view)?;
     let accounts = addresses.into_iter().map(|address| format_account(view, address, slot, &options, Encoding::Base64));
-    Ok(format_with_context(slot, accounts.collect::<Result<_, _>>()?))
+    Ok(format_with_context(view, slot, accounts.collect::<Result<_, _>>()?))
 }
 
 fn format_account(

@@ -34,7 +34,10 @@ pub async fn send_transaction(view: &LedgerView, batch_sender: &BatchSender, par
         Verdict::Rejected(RejectionCause::Malformed | RejectionCause::TooLarge) => {
             return Err(RpcError::new(error::INVALID_PARAMETERS, "invalid transaction"));
         }
-        _ if verdict.is_accepted() || options.skip_preflight == Some(true) => {
+        _ if verdict.is_accepted()
+            || verdict == Verdict::Rejected(RejectionCause::BlockAbandoned)
+            || options.skip_preflight == Some(true) =>
+        {
             return Ok(json!(format_base58(transaction.signature.0)).to_string());
         }
         Verdict::Rejected(RejectionCause::BlockhashNotFound) => ("BlockhashNotFound", "Blockhash not found"),

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use super::error::{self, RpcError};
 use super::parameters::{Encoding, Options, TransactionDetails, format_base58};
+use crate::ledger::LedgerView;
 
 const LOOKUP_TABLE_HEADER_BYTES: usize = 56;
 
@@ -56,8 +57,13 @@ pub fn format_memos(transaction: &ParsedTransaction<'_>) -> Option<String> {
     (!memos.is_empty()).then(|| memos.join("; "))
 }
 
+pub fn format_execution_status(error: Option<&Value>) -> Value {
+    error.map_or_else(|| json!({"Ok": null}), |error| json!({"Err": error}))
+}
+
 /// Returns the object with the keys `transaction`, `meta` and, if the client knows of versions, `version`.
-pub fn format_transaction(market: &Market, bytes: &[u8], slot: Slot, options: &Options) -> Result<Value, RpcError> {
+pub fn format_transaction(view: &LedgerView, bytes: &[u8], slot: Slot, options: &Options) -> Result<Value, RpcError> {
+    let market = &*view.market;
     let transaction = &parse_transaction(bytes).map_err(anyhow::Error::from)?;
     if transaction.version == MessageVersion::V0 && options.max_supported_transaction_version.is_none() {
         let message = "Transaction version (0) is not supported by the requesting client. Please try the request again \
@@ -84,11 +90,12 @@ pub fn format_transaction(market: &Market, bytes: &[u8], slot: Slot, options: &O
     let get_balance = |address| market.get_account(address, slot).map_or(0, |account| account.lamports);
     let addresses = loaded.list_addresses(transaction);
     let balances: Vec<u64> = addresses.iter().map(get_balance).collect();
+    let execution_error = view.genesis.chain.find_error_json(&transaction.signature);
     let mut result = json!({
         "transaction": encoded,
         "meta": {
-            "err": null,
-            "status": {"Ok": null},
+            "err": execution_error,
+            "status": format_execution_status(execution_error.as_ref()),
             "fee": transaction.compute_fee_lamports().ok(),
             "preBalances": balances,
             "postBalances": balances,

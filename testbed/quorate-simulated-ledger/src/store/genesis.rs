@@ -10,6 +10,8 @@ use quorate_transaction::Hash;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::ChainOptions;
+
 const FILE_NAME: &str = "genesis.json";
 /// The version of every format in the data directory.
 const FORMAT_VERSION: u32 = 1;
@@ -23,11 +25,13 @@ pub struct Genesis {
     pub account_count: u32,
     /// A transaction lands in slot S only if S minus the slot of its blockhash is at most this.
     pub max_blockhash_age: u16,
+    #[serde(default, skip_serializing_if = "ChainOptions::is_default")]
+    pub chain: ChainOptions,
 }
 
 impl Genesis {
     pub fn new(seed: u64, account_count: u32, max_blockhash_age: u16) -> Self {
-        Self { format_version: FORMAT_VERSION, seed, account_count, max_blockhash_age }
+        Self { format_version: FORMAT_VERSION, seed, account_count, max_blockhash_age, chain: ChainOptions::default() }
     }
 
     /// `created_at_ns` is the end of slot 0. It distinguishes ledgers with equal settings.
@@ -51,6 +55,7 @@ impl Genesis {
             genesis.format_version,
             path.display()
         );
+        genesis.chain.validate()?;
         Ok(Some(genesis))
     }
 

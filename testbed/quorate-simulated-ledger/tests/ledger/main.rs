@@ -1,5 +1,6 @@
 //! Tests of a running ledger through its three ports, and of its files.
 
+mod chain;
 mod disk_faults;
 mod fixture;
 mod restart;

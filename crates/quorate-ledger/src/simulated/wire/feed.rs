@@ -11,12 +11,13 @@
 //!
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
 //! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
+//! Flags 4 and 8 mark an execution error (6) and Solana's slot (8), which follow in that order.
 
 use std::io::{self, Read};
 
 use bytes::{Buf, BufMut, Bytes};
 use quorate_transaction::{Account, Address, Hash, SlotUpdate, Snapshot};
-use quorate_types::{IntentKey, Signature, Slot};
+use quorate_types::{Execution, ExecutionError, IntentKey, Signature, Slot};
 
 use super::{DecodeError, Hello, WIRE_VERSION, take_array, take_kind, take_slice};
 use crate::{Block, BlockEntry};
@@ -32,6 +33,8 @@ const BLOCK_KIND: u8 = 5;
 const HELLO_KIND: u8 = 6;
 const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
+const ERROR_FLAG: u8 = 4;
+const SOLANA_SLOT_FLAG: u8 = 8;
 
 /// A subscriber sends one of the first two frames; the ledger sends the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -175,8 +178,13 @@ fn encode_block(block: &Block, output: &mut Vec<u8>) {
     let mut previous_fee_payer = &Address::default();
     for entry in &block.transactions {
         let has_fee_payer = entry.fee_payer != *previous_fee_payer;
-        output
-            .put_u8(u8::from(has_fee_payer) * FEE_PAYER_FLAG + u8::from(entry.intent_key.is_some()) * INTENT_KEY_FLAG);
+        let Execution { error, solana_slot, .. } = entry.execution;
+        output.put_u8(
+            u8::from(has_fee_payer) * FEE_PAYER_FLAG
+                + u8::from(entry.intent_key.is_some()) * INTENT_KEY_FLAG
+                + u8::from(error.is_some()) * ERROR_FLAG
+                + u8::from(solana_slot.is_some()) * SOLANA_SLOT_FLAG,
+        );
         output.put_slice(&entry.signature.0);
         if has_fee_payer {
             output.put_slice(entry.fee_payer.as_ref());
@@ -184,6 +192,8 @@ fn encode_block(block: &Block, output: &mut Vec<u8>) {
         if let Some(key) = entry.intent_key {
             output.put_slice(&key.0);
         }
+        error.inspect(|error| output.put_slice(&error.to_bytes()));
+        solana_slot.inspect(|&slot| output.put_u64_le(slot));
         previous_fee_payer = &entry.fee_payer;
     }
 }
@@ -197,7 +207,15 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
             fee_payer = Address::new_from_array(take_array(input)?);
         }
         let intent_key = (flags & INTENT_KEY_FLAG != 0).then(|| take_array(input).map(IntentKey)).transpose()?;
-        Ok(BlockEntry { signature, fee_payer, intent_key, execution: Default::default() })
+        let error =
+            (flags & ERROR_FLAG != 0).then(|| take_array(input)).transpose()?.and_then(ExecutionError::from_bytes);
+        let solana_slot = (flags & SOLANA_SLOT_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?;
+        Ok(BlockEntry {
+            signature,
+            fee_payer,
+            intent_key,
+            execution: Execution { error, fee_lamports: None, solana_slot },
+        })
     })?;
     Ok(Block { slot, transactions })
 }

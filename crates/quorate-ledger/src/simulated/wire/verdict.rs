@@ -22,10 +22,13 @@ pub enum RejectionCause {
     InvalidSignature = 4,
     /// The block reference is unknown or older than the limit.
     BlockhashNotFound = 5,
+    /// The transaction was in a block that the chain abandoned.
+    BlockAbandoned = 6,
 }
 
 impl RejectionCause {
-    pub const ALL: [Self; 4] = [Self::Malformed, Self::TooLarge, Self::InvalidSignature, Self::BlockhashNotFound];
+    pub const ALL: [Self; 5] =
+        [Self::Malformed, Self::TooLarge, Self::InvalidSignature, Self::BlockhashNotFound, Self::BlockAbandoned];
 
     pub fn to_code(self) -> &'static str {
         match self {
@@ -33,6 +36,7 @@ impl RejectionCause {
             Self::TooLarge => "too_large",
             Self::InvalidSignature => "invalid_signature",
             Self::BlockhashNotFound => "blockhash_not_found",
+            Self::BlockAbandoned => "block_abandoned",
         }
     }
 }
@@ -72,6 +76,7 @@ impl Verdict {
             3 => Self::Rejected(RejectionCause::TooLarge),
             4 => Self::Rejected(RejectionCause::InvalidSignature),
             5 => Self::Rejected(RejectionCause::BlockhashNotFound),
+            6 => Self::Rejected(RejectionCause::BlockAbandoned),
             _ => return Err(DecodeError::InvalidField { name: "verdict", value: code.into() }),
         })
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use quorate_simulated_ledger::{Ledger, LedgerSettings, settings};
+use quorate_simulated_ledger::{ChainOptions, Ledger, LedgerSettings, settings};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +42,8 @@ pub struct Arguments {
     /// The number of signature verification threads [default: one per CPU of --cpus, or half of the cores; at most 12]
     #[arg(long, overrides_with = "verifier_count")]
     verifier_count: Option<usize>,
+    #[command(flatten, next_help_heading = "Behavior of a real chain, fixed at creation")]
+    chain: ChainOptions,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -51,6 +53,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         feed_address: arguments.feed_address,
         rpc_address: arguments.rpc_address,
         seed: arguments.seed,
+        chain: arguments.chain,
         account_count: arguments.account_count,
         max_blockhash_age: arguments.max_blockhash_age,
         slot_duration: Duration::from_millis(arguments.slot_ms),
