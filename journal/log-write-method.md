@@ -54,3 +54,18 @@ stores the position that was synced at the truncation, and a shorter log is corr
 Each of these changes was applied alone and failed at least one test: no log sync; no segment sync; no sync before a
 rename; no directory sync; frames after a torn one left in place; truncation before its replacement is synced; a store
 sync permitted after a failed one.
+
+## At most one sync per 600 us
+
+The writer used a sixth of a core at any rate, because it synced back to back. Two alternating rounds of `log_latency` at
+40,000/s, with the disk shared by other processes (so the p99 is noisy):
+
+| Least interval | Syncs/s | Writer's CPU per intent, us | p50, us | p99, us |
+| --- | --- | --- | --- | --- |
+| None | 2,257; 2,563 | 4.1; 4.2 | 647; 577 | 2,579; 1,726 |
+| None, with `O_DSYNC` in place of `fdatasync` | 2,562; 2,546 | 4.2; 4.3 | 565; 557 | 1,151; 13,462 |
+| **600 us** | 1,384; 1,406 | 3.6; 3.4 | 686; 641 | 1,826; 1,326 |
+| 1,000 us | 883; 890 | 2.4; 2.3 | 865; 835 | 15,192; 23,454 |
+
+600 us was chosen. It saves less CPU than syncs, since the sleep costs a wake-up of its own, but every sync also wakes the
+shards. The p99 at 1,000 us was not explained.

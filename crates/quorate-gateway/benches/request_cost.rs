@@ -159,13 +159,13 @@ async fn open_stream(
     sender
 }
 
-/// Returns the gateway's CPU time per request, and its share of a core.
+/// Returns the CPU time per request of the gateway and of the engine, and the gateway's share of a core.
 fn send_requests(
     streams: &[UnboundedSender<CallBatch>],
     rate: u32,
     batch_size: usize,
     reply_count: &AtomicUsize,
-) -> (f64, f64) {
+) -> (f64, f64, f64) {
     let (market, request_count) = (Market::new(1, 1_000), (rate * DURATION.as_secs() as u32) as usize);
     let kinds =
         [[ActionKind::Liquidation; 6].as_slice(), &[ActionKind::Rebalance; 3], &[ActionKind::Instructions]].concat();
@@ -175,7 +175,7 @@ fn send_requests(
         Call { tag: index as u64, operation, ..Call::default() }
     };
     let calls: Vec<_> = (0..request_count).map(create_call).collect();
-    let (start_us, started_at) = (measure_cpu_us("gateway"), Instant::now());
+    let (start_us, engine_start_us, started_at) = (measure_cpu_us("gateway"), measure_cpu_us("engine"), Instant::now());
     for (index, (calls, stream)) in calls.chunks(batch_size).zip(streams.iter().cycle()).enumerate() {
         let due_at = started_at + Duration::from_secs(1) * (index * batch_size) as u32 / rate;
         std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
@@ -185,7 +185,8 @@ fn send_requests(
         std::thread::sleep(ANSWER_INTERVAL);
     }
     let cpu_us = measure_cpu_us("gateway") - start_us;
-    (cpu_us / request_count as f64, cpu_us / started_at.elapsed().as_micros() as f64)
+    let engine_us = measure_cpu_us("engine") - engine_start_us;
+(cpu_us / request_count as f64, engine_us / request_count as f64, cpu_us / started_at.elapsed().as_micros() as f64)
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -204,7 +205,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (state, (batches, receiver)) = (watch::Sender::new(state), mpsc::sync_channel(1 << 16));
     let engine_state = state.clone();
-    std::thread::spawn(move || run_engine(receiver, engine_state));
+    std::thread::Builder::new().name("engine".into()).spawn(move || run_engine(receiver, engine_state))?;
 
     let settings = GatewaySettings {
         listen_address: ([127, 0, 0, 1], 0).into(),
@@ -233,10 +234,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let reply_count = Arc::<AtomicUsize>::default();
         let open = |_| open_stream(url.clone(), token.expose_secret(), is_overloaded, reply_count.clone());
         let streams = runtime.block_on(futures::future::join_all((0..client_count).map(open)));
-        let (cpu_us, core_share) = send_requests(&streams, rate, batch_size, &reply_count);
+        let (cpu_us, engine_us, core_share) = send_requests(&streams, rate, batch_size, &reply_count);
         let verb = if is_overloaded { "rejected" } else { "admitted" };
         println!(
-            "{client_count:4} clients, {rate:6}/s in batches of {batch_size:3}, {verb}: {cpu_us:6.2} us, {:4.1}% of a core",
+            "{client_count:4} clients, {rate:6}/s in batches of {batch_size:3}, {verb}: {cpu_us:6.2} us, {:4.1}% of a core; \
+             engine {engine_us:.2} us",
             100.0 * core_share
         );
     }

@@ -22,6 +22,9 @@ const MAX_FREE_BYTES: u64 = 512 << 20;
 /// After this long without an append, an empty frame records that the last frame was synced. Without it, replay
 /// could not tell a flipped bit in the last frame from a torn write.
 const SEAL_DELAY: Duration = Duration::from_millis(100);
+/// A sync costs 70 to 100 us of CPU time whatever its size, and wakes the shards. On a disk that syncs faster than this
+/// interval, it saves up to half of the syncs for about 60 us of delay; see `journal/log-write-method.md`.
+const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(600);
 
 pub(super) struct Segments {
     /// The segment of `location`, then the spare ones.
@@ -163,7 +166,9 @@ impl Shared {
             let is_unsealed = queue.sealed_position < queue.end_position;
             if !queue.pending.is_empty() || (is_unsealed && (is_seal_due || queue.is_closing)) {
                 is_seal_due = false;
+                let next_frame_at = Instant::now() + MIN_FRAME_INTERVAL;
                 self.commit_frame(&mut queue, buffer);
+                MutexGuard::unlocked(&mut queue, || std::thread::sleep(next_frame_at - Instant::now()));
             } else if queue.is_closing {
                 break;
             } else if is_unsealed {
