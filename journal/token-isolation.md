@@ -28,5 +28,6 @@ On `quorate dev`, one run each:
 | 8,200 connections to each of two executors | With three, `quorate stop` failed | All five confirm the stop |
 | 8,000 unread outcome streams | 1.3 GiB more memory | 256 streams; 3 MiB more |
 
-Still open: a client that sends on intent streams and never reads can park 16 MiB of input per connection. The window is
-announced before the token is known.
+A client that sends on intent streams and never reads could park HTTP/2's window of 16 MiB on each connection. The window is
+announced before the token is known, and a small one would limit a distant bot to a few hundred requests per round trip. So the
+socket is metered instead: past 64 KiB of undecoded input, a connection is read only with one of 16 shared permits.

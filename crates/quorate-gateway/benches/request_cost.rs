@@ -186,7 +186,7 @@ fn send_requests(
     }
     let cpu_us = measure_cpu_us("gateway") - start_us;
     let engine_us = measure_cpu_us("engine") - engine_start_us;
-(cpu_us / request_count as f64, engine_us / request_count as f64, cpu_us / started_at.elapsed().as_micros() as f64)
+    (cpu_us / request_count as f64, engine_us / request_count as f64, cpu_us / started_at.elapsed().as_micros() as f64)
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {

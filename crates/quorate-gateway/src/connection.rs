@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service as _;
 
+use crate::input_meter::{InputMeter, MeteredBody, MeteredSocket};
 use crate::quotas::{Permit, Resource};
 use crate::service::Service;
 use crate::tokens::Caller;
@@ -34,6 +35,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit for HTTP/1.1 headers, an idle HTTP/1.1 connection, and the reply to an HTTP/2 ping.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// A stream produces no further response while this much waits for the client's flow control or the socket.
+const MAX_SEND_BUFFER_BYTES: usize = 64 << 10;
 const MAX_HTTP2_STREAM_COUNT: u32 = 1_024;
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
@@ -99,6 +102,7 @@ impl ConnectionHandler {
             .timer(TokioTimer::new())
             .initial_stream_window_size(HTTP2_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_WINDOW_BYTES)
+            .max_send_buf_size(MAX_SEND_BUFFER_BYTES)
             .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
             .max_header_list_size(MAX_HEADER_BYTES)
             .keep_alive_interval(IDLE_TIMEOUT)
@@ -127,14 +131,20 @@ impl ConnectionHandler {
     ) -> Result<(), BoxError> {
         let account = Mutex::new(Account::Unadmitted { _entry: entry });
         let is_admitted = || matches!(*account.lock(), Account::Token { .. });
-        let handle_request = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            let mut permit = None;
+        let meter = Arc::<Mutex<InputMeter>>::default();
+        let socket = MeteredSocket { socket, meter: meter.clone() };
+        let handle_request = hyper::service::service_fn(|request: hyper::Request<Incoming>| {
+            let (resource, mut permit) = (find_resource(request.uri().path()), None);
             let authentication: Authentication =
                 self.service.tokens.authenticate(request.headers()).and_then(|caller| {
                     let acquire = |resource| acquire_permits(&caller, &mut account.lock(), resource);
-                    permit = find_resource(request.uri().path()).map(acquire).transpose()?;
+                    permit = resource.map(acquire).transpose()?;
                     Ok(caller)
                 });
+            let mut request = request.map(|body| match (&authentication, resource) {
+                (Ok(caller), Some(Resource::IntentStream)) => MeteredBody::wrap_body(body, &meter, caller.clone()),
+                _ => Body::new(body),
+            });
             request.extensions_mut().insert(authentication);
             self.router.clone().call(request).map_ok(|response| response.map(|body| attach_permit(body, permit)))
         });

@@ -11,6 +11,7 @@ mod grpc;
 mod grpc_health;
 mod history;
 mod http;
+mod input_meter;
 mod metrics;
 mod names;
 mod outcomes;

@@ -12,10 +12,12 @@ use quorate_api::{ApiError, ErrorCode};
 /// A token gets this many of each resource whatever the others hold.
 const RESERVED_COUNT: usize = 2;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Resource {
     Connection,
     IntentStream,
+    /// Up to an HTTP/2 window of one connection's input.
+    LargeInputBuffer,
     /// A stream or a page of outcomes, which buffers several hundred KiB while its client does not read.
     OutcomeReader,
     /// Any other request, until its response is sent.
@@ -27,6 +29,7 @@ impl Resource {
         match self {
             Self::Connection => (8_192, "connections"),
             Self::IntentStream => (8_192, "intent streams"),
+            Self::LargeInputBuffer => (16, "large input buffers"),
             Self::OutcomeReader => (512, "outcome readers"),
             Self::Request => (131_072, "open requests"),
         }
@@ -35,7 +38,7 @@ impl Resource {
 
 /// How many of each [`Resource`] are held.
 #[derive(Default)]
-pub(crate) struct HeldCounts([AtomicUsize; 4]);
+pub(crate) struct HeldCounts([AtomicUsize; 5]);
 
 /// One token's account.
 pub(crate) struct Quota {

@@ -1,13 +1,22 @@
 //! What one token holds open does not stop the others, and never the emergency stop.
 
-use quorate_api::ApiError;
-use quorate_api::proto::SetStoppedRequest;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use prost::Message;
+use quorate_api::limits::HTTP2_WINDOW_BYTES;
+use quorate_api::proto::{CallBatch, SetStoppedRequest};
+use quorate_api::{ApiError, Call, Operation};
 use quorate_config::{Scope, Token};
 use quorate_protocol::IntentKey;
 use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::fixture::{Fixture, add_token, create_intent, wait_until};
 use crate::scripted_engine::create_outcome;
@@ -61,4 +70,48 @@ async fn unread_outcome_streams_are_limited_per_token() {
     assert_eq!(fixture.get("/v1/outcomes").await.1["outcomes"].as_array().unwrap().len(), 100);
     drop(streams);
     wait_until(async || client.stream_outcomes(add_token(&token, Default::default())).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn only_a_few_connections_of_a_token_buffer_a_window_of_input_while_their_replies_are_unread() {
+    const CALL_BYTES: usize = 1_000;
+    let mut fixture = Fixture::start();
+    let token = fixture.issue_token("stalled", &[Scope::Submit], 1);
+    let call = Call { operation: Some(Operation::Submit(vec![0; CALL_BYTES].into())), ..Call::default() };
+    let (mut streams, mut byte_counts) = (Vec::new(), Vec::new());
+    for _ in 0..12 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_send_buffer_size(64 << 10).unwrap();
+        let socket = socket.connect(fixture.address).await.unwrap();
+        let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let request =
+            axum::http::Request::post(format!("http://{}/quorate.v1.Executor/StreamIntents", fixture.address))
+                .header("authorization", format!("Bearer {}", token.expose_secret()));
+        let (response, mut sender) = client.send_request(request.body(()).unwrap(), false).unwrap();
+        let (batch, byte_count) =
+            (CallBatch { calls: vec![call.clone(); 100] }.encode_to_vec(), Arc::new(AtomicUsize::new(0)));
+        let message = Bytes::from([&[0][..], &(batch.len() as u32).to_be_bytes(), &batch].concat());
+        byte_counts.push(byte_count.clone());
+        streams.push(response.await.unwrap());
+        tokio::spawn(async move {
+            sender.reserve_capacity(1);
+            while poll_fn(|context| sender.poll_capacity(context)).await.is_some_and(|capacity| capacity.is_ok()) {
+                byte_count.fetch_add(message.len(), Relaxed);
+                sender.send_data(message.clone(), false).unwrap();
+                sender.reserve_capacity(1);
+            }
+        });
+    }
+    let list_counts = || byte_counts.iter().map(|count| count.load(Relaxed)).collect::<Vec<_>>();
+    wait_until(async || {
+        let previous_counts = list_counts();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        list_counts() == previous_counts
+    })
+    .await;
+    // The kernel's socket buffers hold a part of what the others have sent.
+    let full_count = list_counts().into_iter().filter(|&count| count >= HTTP2_WINDOW_BYTES as usize).count();
+    assert_eq!(full_count, 8, "byte_counts={:?}", list_counts());
+    assert_eq!(fixture.submit(&create_intent("other")).await.0, 200);
 }
