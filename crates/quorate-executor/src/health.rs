@@ -54,13 +54,15 @@ impl HealthPublisher {
         let (report, counters) = (driver.ledger.get_report(), driver.sum_counters());
         let default_fee_payer =
             driver.builder.load().get_message_builder().get_default_fee_payer(driver.ledger.get_ledger_slot());
+        // A probe takes the path of submissions, which can be slower than that of pings.
+        let probe_round_trip_us = report.link.probe_round_trip_us.unwrap_or(0);
         HealthInput {
             is_ready: self.node.is_ready(),
             is_stopped: driver.disk.stop.is_applied(),
             has_alarm: driver.alarms.get_count() > 0,
             is_fee_payer_unfunded: report.is_unfunded(&default_fee_payer),
             accepts_submissions: report.link.accepts_submissions,
-            ledger_round_trip_us: report.link.round_trip_us,
+            ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),
             ledger_slot: driver.ledger.get_ledger_slot(),
             feed_slot: driver.ledger.get_feed_slot(),
             backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,

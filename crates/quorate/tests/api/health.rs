@@ -63,7 +63,11 @@ async fn assert_serves_again(cluster: &TestCluster, intent_id: &str) {
 async fn cluster_without_its_ledger_is_not_serving() {
     let cluster = TestCluster::start().await;
     let loss = FaultKind::LedgerLoss { submission_loss_percent: 100.0, receipt_loss_percent: 0.0 };
-    let cases = [(FaultKind::LedgerPartition, &ALL_REGIONS[..], "ledger_unreachable"), (loss, &[], "submissions_lost")];
+    let cases = [
+        (FaultKind::LedgerPartition, &ALL_REGIONS[..], "ledger_unreachable"),
+        (loss, &[], "submissions_lost"),
+        (FaultKind::LedgerDelay { delay_ms: 1_000.0 }, &[], "ledger_slow"),
+    ];
     for (kind, targets, code) in cases {
         let fault_id = apply_fault(&cluster, kind, targets);
         wait_for_problem(&cluster, 1, code, EXECUTOR_COUNT).await;
