@@ -5,13 +5,13 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use prost::Message;
 use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS};
-use quorate_api::{ApiError, Intent, Operation, check_intent_size, parse_intent_id, proto};
-use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use quorate_api::{ApiError, ErrorCode, Intent, Operation, check_intent_size, parse_intent_id, proto};
+use quorate_types::{Address, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::driver::{Completion, Driver};
-use crate::executor_client::ExecutorClient;
+use crate::executor_client::{ExecutorClient, request_temporary_signer};
 use crate::options::ClientOptions;
 use crate::results::{ClientError, FinalAnswer, Statistics};
 use crate::router::NewCall;
@@ -122,6 +122,19 @@ impl Client {
     pub fn settle(&self, intent_id: &str) -> impl Future<Output = Result<FinalAnswer, ClientError>> + use<> {
         let call = NewCall::new(Operation::SettleIntentId(intent_id.to_owned()), 0, convert_to_us(self.timeout));
         self.clone().wait_for_result(self.start_id_call(intent_id, call))
+    }
+
+    /// Returns the address of the key that executors derive for `intent_id`. The intent may name it as a signer.
+    pub async fn get_temporary_signer(&self, intent_id: &str) -> Result<Address, ApiError> {
+        let mut result = Err(ErrorCode::Unreachable.with_message("no ready executor has answered"));
+        for connection in self.driver.list_connections() {
+            let reply = tokio::time::timeout(READ_MARGIN, request_temporary_signer(connection, intent_id)).await;
+            result = reply.unwrap_or(result);
+            if !result.as_ref().is_err_and(ApiError::is_transient) {
+                break;
+            }
+        }
+        result
     }
 
     /// Reads an intent from the nearest executor, which waits at most `wait` for a final answer. An id of which a

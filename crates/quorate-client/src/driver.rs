@@ -14,7 +14,7 @@ use quorate_api::{ApiError, ErrorCode};
 use quorate_types::Slot;
 use tokio::sync::{Notify, oneshot, watch};
 
-use crate::executor_client::{ExecutorClient, ReconnectBackoff};
+use crate::executor_client::{ExecutorClient, GrpcClient, ReconnectBackoff};
 use crate::options::ClientOptions;
 use crate::results::{ClientError, FinalAnswer, Observer};
 use crate::router::{Event, Router, RouterSettings};
@@ -26,6 +26,8 @@ struct Sender {
     waker: AtomicWaker,
     /// Counts the endpoint's streams, so that the sender of an ended stream cannot take the next one's calls.
     generation: AtomicUsize,
+    /// The open stream's connection, for other calls.
+    connection: Mutex<Option<GrpcClient>>,
 }
 
 /// Ends the sending half of a stream, which HTTP/2 runs in a task of its own, when the receiving half ends.
@@ -35,6 +37,7 @@ impl Drop for StreamGuard<'_> {
     fn drop(&mut self) {
         self.0.generation.fetch_add(1, Relaxed);
         self.0.waker.wake();
+        *self.0.connection.lock() = None;
     }
 }
 
@@ -82,6 +85,12 @@ impl Driver {
         self.pin_slot.load(Relaxed)
     }
 
+    /// Returns the connections of the ready executors, the best first.
+    pub fn list_connections(&self) -> Vec<GrpcClient> {
+        let indexes = self.update_router(|router, now_us| router.list_ready_endpoints(now_us));
+        indexes.into_iter().filter_map(|index| self.senders[index].connection.lock().clone()).collect()
+    }
+
     fn get_time_us(&self) -> u64 {
         self.started_at.elapsed().as_micros() as u64
     }
@@ -108,6 +117,9 @@ impl Driver {
         match event {
             Event::Reply { context, endpoint_index, reply } => {
                 self.observer.iter().for_each(|observer| observer.on_reply(context, endpoint_index, &reply));
+            }
+            Event::Provisional { context, provisional } => {
+                self.observer.iter().for_each(|observer| observer.on_provisional(context, &provisional));
             }
             Event::Finish { context, completion, result } => {
                 if let (Some(observer), Some(context)) = (&self.observer, context) {
@@ -161,6 +173,7 @@ impl Driver {
     ) -> Result<std::convert::Infallible, ApiError> {
         let mut grpc_client = executor.connect().await?;
         let _guard = StreamGuard(&self.senders[index]);
+        *self.senders[index].connection.lock() = Some(grpc_client.clone());
         let opened_at_us = self.get_time_us();
         let mut replies = grpc_client.stream_intents(self.clone().create_call_stream(index)).await?.into_inner();
         let report_end = || ErrorCode::Unreachable.with_message("the executor ended the stream");

@@ -7,9 +7,11 @@ use quorate_api::config::Endpoint;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
     ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest,
-    GetStatusRequest, OutcomePage, SetStoppedRequest, StopState, StoredOutcome, StreamOutcomesRequest, executor_client,
+    GetStatusRequest, GetTemporarySignerRequest, OutcomePage, SetStoppedRequest, StopState, StoredOutcome,
+    StreamOutcomesRequest, executor_client,
 };
 use quorate_api::{ApiError, ErrorCode};
+use quorate_types::Address;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -26,7 +28,7 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// After an error that only an operator can correct, such as a revoked token.
 const PERMANENT_ERROR_DELAY: Duration = Duration::from_secs(5);
 
-type GrpcClient = executor_client::ExecutorClient<InterceptedService<Channel, BearerToken>>;
+pub(crate) type GrpcClient = executor_client::ExecutorClient<InterceptedService<Channel, BearerToken>>;
 
 #[derive(Clone)]
 pub(crate) struct BearerToken(AsciiMetadataValue);
@@ -106,10 +108,8 @@ impl ExecutorClient {
     }
 
     /// Returns the address of the key that executors derive for `intent_id`, and sign with if its action names it.
-    pub async fn get_temporary_signer(&self, intent_id: &str) -> Result<quorate_types::Address, ApiError> {
-        let request = quorate_api::proto::GetTemporarySignerRequest { intent_id: intent_id.to_owned() };
-        let address = self.connect().await?.get_temporary_signer(request).await?.into_inner().address;
-        address.parse().map_err(|_| ErrorCode::Unreachable.with_message("the executor's answer is malformed"))
+    pub async fn get_temporary_signer(&self, intent_id: &str) -> Result<Address, ApiError> {
+        request_temporary_signer(self.connect().await?, intent_id).await
     }
 
     pub async fn clear_alarms(&self) -> Result<ClearedAlarms, ApiError> {
@@ -143,6 +143,12 @@ impl ExecutorClient {
         }
         Ok(outcomes)
     }
+}
+
+pub(crate) async fn request_temporary_signer(mut client: GrpcClient, intent_id: &str) -> Result<Address, ApiError> {
+    let request = GetTemporarySignerRequest { intent_id: intent_id.to_owned() };
+    let address = client.get_temporary_signer(request).await?.into_inner().address;
+    address.parse().map_err(|_| ErrorCode::Unreachable.with_message("the executor's answer is malformed"))
 }
 
 #[derive(Default)]

@@ -31,7 +31,7 @@ impl ClientOptions {
             token,
             ca_pem: None,
             region: None,
-            timeout: Duration::from_secs(30),
+            timeout: Duration::from_secs(60),
             max_in_flight_count: 200_000,
             observer: None,
         }

@@ -1,5 +1,6 @@
 //! What a client reports.
 
+use quorate_api::proto::Provisional;
 use quorate_api::{ApiError, IntentStatus};
 
 /// The answer that ended a call.
@@ -30,6 +31,11 @@ pub trait Observer: Send + Sync {
     /// Gets every reply of every executor, also one that arrives after the intent has finished.
     fn on_reply(&self, context: u64, endpoint_index: usize, reply: &Result<IntentStatus, ApiError>) {
         _ = (context, endpoint_index, reply);
+    }
+
+    /// On Solana: gets an intent's signature, and later its confirmed result. Neither is final.
+    fn on_provisional(&self, context: u64, provisional: &Provisional) {
+        _ = (context, provisional);
     }
 
     /// Gets each intent's result, once.

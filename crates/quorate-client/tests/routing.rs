@@ -179,6 +179,7 @@ impl<'a> Harness<'a> {
                     self.replying_endpoints.push(endpoint_index);
                     continue;
                 }
+                Event::Provisional { .. } => "provisional".into(),
                 Event::Finish { result: Ok(answer), .. } => IntentStatus::NAMES[answer.status.to_index()].into(),
                 Event::Finish { result: Err(ClientError::Rejected(error)), .. } => error.code.into(),
                 Event::Finish { result: Err(ClientError::InDoubt { reason }), .. } => format!("in doubt: {reason}"),
@@ -194,25 +195,36 @@ impl<'a> Harness<'a> {
         if executor.behavior == "paused" {
             return;
         }
-        let mut send_batch = |delay_us, acknowledged_tags, replies| {
+        let mut send_batch = |delay_us, batch| {
             let arrivals = self.batches_by_arrival.entry(self.now_us + executor.round_trip_us + delay_us).or_default();
-            arrivals.push((index, ReplyBatch { acknowledged_tags, replies, ..Default::default() }));
+            arrivals.push((index, batch));
         };
         for Call { tag, operation, .. } in executor.unread_calls.drain(..) {
-            let create_replies = |result| vec![Reply { tag, result: Some(result) }];
+            let create_replies =
+                |result| ReplyBatch { replies: vec![Reply { tag, result: Some(result) }], ..Default::default() };
+            let acknowledgement = ReplyBatch { acknowledged_tags: vec![tag], ..Default::default() };
             if tag == PING_TAG {
-                send_batch(0, vec![tag], vec![]);
+                send_batch(0, acknowledgement);
                 continue;
             }
             if let Some(&http_status) = self.suite.http_statuses.get(&executor.behavior) {
                 let error = proto::Error { http_status, code: executor.behavior.clone(), message: "test".into() };
-                send_batch(0, vec![], create_replies(reply::Result::Error(error)));
+                send_batch(0, create_replies(reply::Result::Error(error)));
                 continue;
             }
             if matches!(operation, Some(Operation::Submit(_))) {
-                send_batch(executor.delay_us, vec![tag], vec![]);
+                send_batch(executor.delay_us, acknowledgement);
             }
             let delay_us = executor.delay_us + executor.quorum_delay_us + executor.certificate_delay_us;
+            if executor.behavior == "provisional" {
+                let confirmed = Some(proto::Confirmation::default());
+                let provisional_replies = [None, confirmed.clone(), None, confirmed].map(|confirmed| {
+                    let provisional = Some(proto::Provisional { confirmed, ..Default::default() });
+                    proto::ProvisionalReply { tag, provisional }
+                });
+                let batch = ReplyBatch { provisional_replies: provisional_replies.into(), ..Default::default() };
+                send_batch(delay_us + executor.certificate_delay_us, batch);
+            }
             let status = match executor.behavior.as_str() {
                 "submit" => {
                     let time_us = self.now_us + executor.round_trip_us / 2 + delay_us;
@@ -225,7 +237,7 @@ impl<'a> Harness<'a> {
                 _ => continue,
             };
             let answer = reply::Result::Answer(proto::IntentAnswer { status: Some(status) });
-            send_batch(delay_us + executor.certificate_delay_us, vec![], create_replies(answer));
+            send_batch(delay_us + executor.certificate_delay_us, create_replies(answer));
         }
     }
 

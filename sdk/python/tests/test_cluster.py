@@ -39,6 +39,7 @@ from sdk_helpers import (
     wait_for_block,
 )
 from solders.compute_budget import set_compute_unit_limit, set_compute_unit_price
+from solders.instruction import AccountMeta, Instruction
 from solders.pubkey import Pubkey
 from solders.system_program import TransferParams, transfer
 from solders.transaction import VersionedTransaction
@@ -46,6 +47,7 @@ from solders.transaction import VersionedTransaction
 from tests.interop.conftest import REPOSITORY, Cluster, get_binary_path
 
 MINTS = ["6zY6H3NrKc1H38ghvZUPEhK4cusTLxhwfgY3xhDmq7kr", "8UCFvjzKJS7b5dx5WGeHWuLT8P86KLQX7zDArE6hpbxX"]
+MEMO_PROGRAM = Pubkey.from_string("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr")
 PORTFOLIO = "9PrCkLDrd8FPDF7n45pq71kSTjfsfn8obbf88oRRexhA"
 LOOKUP_TABLE = "H7N1sGSqjEFboCq5yWWg96R7HYzLhomqQ8ANAah25baH"
 
@@ -142,6 +144,15 @@ async def test_revoked_token_fails_at_once(options: ClientOptions, cluster: Clus
             for _ in range(10):
                 with pytest.raises(RejectedError, match="unauthenticated"):
                     await client.submit(create_intent())
+
+
+async def test_temporary_signer_signs_its_own_intent_only(client: Client) -> None:
+    intent = create_intent()
+    signer = AccountMeta(await client.get_temporary_signer(intent.intent_id), is_signer=True, is_writable=False)
+    action = Instructions([Instruction(MEMO_PROGRAM, b"signed", [signer])])
+    assert isinstance(await client.submit(replace(intent, action=action)), Submitted)
+    with pytest.raises(RejectedError, match="unknown_signer"):
+        await client.submit(create_intent(action))
 
 
 async def test_refusal_is_an_answer_and_an_error_is_an_exception(client: Client) -> None:

@@ -53,7 +53,7 @@ class Harness:
     def fire_call(self, kind: Kind, byte_count: int = 8) -> None:
         tag = len(self.calls) + 1
         call = Call(tag, tag.to_bytes(byte_count), kind, self.now + WINDOW_MS, self.now + 5_000, self.record_result)
-        self.calls[tag], call.pinned_slot = call, 100
+        self.calls[tag], call.pinned_slot, call.on_provisional = call, 100, self.record_result
         try:
             self.router.scheduler.start_call(call, self.now)
         except RejectedError as error:
@@ -111,6 +111,10 @@ class Harness:
                 delay_ms = executor.delay_ms + executor.quorum_delay_ms + executor.certificate_delay_ms
                 if behavior in ANSWERS:
                     self.send_batch(index, delay_ms + executor.certificate_delay_ms, [], [(tag, ANSWERS[behavior])])
+                if behavior == "provisional":
+                    replies = [{"tag": tag, "provisional": {"confirmed": confirmed}} for confirmed in [None, {}] * 2]
+                    arrives_at = self.now + executor.round_trip_ms + delay_ms + executor.certificate_delay_ms
+                    self.batches_by_arrival[arrives_at].append((index, ReplyBatch(provisional_replies=replies), []))
                 if behavior == "submit":
                     age_ms = self.now + WINDOW_MS - self.calls[tag].deadline
                     latency_ms = age_ms + executor.round_trip_ms / 2 + delay_ms

@@ -4,6 +4,7 @@ import bs58 from "bs58";
 
 import { createUnreachableError, RejectedError } from "./errors.js";
 import type { Reply } from "./generated/quorate/v1/executor_pb.js";
+import type { Simulation } from "./generated/quorate/v1/preview_pb.js";
 
 /** Final: the ledger accepted the transaction in `slot`. */
 export interface Submitted {
@@ -39,6 +40,8 @@ export interface Certified {
   readonly status: "certified";
   readonly pinnedSlot: number;
   readonly voters: readonly string[];
+  /** On Solana: what the transaction would do. */
+  readonly simulation?: Simulation;
 }
 
 /** Not final. Ask again, and never fire the action under a new id. */
@@ -74,8 +77,13 @@ export function decodeReply({ result }: Reply, executorNames: readonly string[])
       };
     }
     case "certified": {
-      const { pinnedSlot, voterMask } = status.value;
-      return { status: "certified", pinnedSlot: Number(pinnedSlot), voters: listVoters(voterMask) };
+      const { pinnedSlot, voterMask, simulation } = status.value;
+      return {
+        status: "certified",
+        pinnedSlot: Number(pinnedSlot),
+        voters: listVoters(voterMask),
+        ...(simulation && { simulation }),
+      };
     }
     case "refused": {
       const { reason, detail } = status.value;

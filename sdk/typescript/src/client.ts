@@ -5,6 +5,8 @@ import { once } from "node:events";
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
+import { Executor } from "./generated/quorate/v1/executor_pb.js";
+import type { Provisional } from "./generated/quorate/v1/preview_pb.js";
 import type { Intent } from "./intent.js";
 import { type ClientOptions, findEndpoint, type ResolvedOptions, resolveOptions } from "./options.js";
 import { Call, type Kind } from "./routing/call.js";
@@ -18,6 +20,11 @@ const DEFAULT_WAIT_MS = 5_000;
 const MAX_WAIT_MS = 60_000;
 /** A read fails if its reply takes this much longer than its wait. */
 const READ_MARGIN_MS = 2_000;
+
+export interface SubmitOptions {
+  /** On Solana: gets the signature, and later the confirmed result. Neither is final. */
+  readonly onProvisional?: (provisional: Provisional) => void;
+}
 
 export interface ReadOptions {
   /** The executor's longest wait for a final answer. Defaults to 5,000. */
@@ -59,7 +66,7 @@ export class Client {
   }
 
   /** Sends `intent` when the current callback returns. The promise fails with `RejectedError` or `InDoubtError`. */
-  submit(intent: Intent): Promise<FinalAnswer> {
+  submit(intent: Intent, options: SubmitOptions = {}): Promise<FinalAnswer> {
     return new Promise((resolve, reject) => {
       const { clockOffset, table } = this.#driver.router;
       const boundSlot = parseIntentId(checkKeys("intent", intent, INTENT_KEYS).intentId);
@@ -74,6 +81,8 @@ export class Client {
       const onFinish = (result: Answer | Error) =>
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);
       const call = new Call(tag, encoded, "submit", deadline, now + this.#options.timeoutMs, onFinish);
+      const { onProvisional } = checkKeys("options", options, ["onProvisional"]);
+      call.onProvisional = onProvisional && ((provisional) => queueMicrotask(() => onProvisional(provisional)));
       call.isSlotBound = boundSlot !== undefined;
       if (boundSlot === undefined || boundSlot === BigInt(namedSlot!))
         call.pinnedSlot = Number(namedSlot ?? table.pinSlot);
@@ -89,6 +98,12 @@ export class Client {
     const tag = ++this.#lastTag;
     const encoded = encodeSettle(tag, intentId);
     return (await this.#startIdCall(tag, encoded, "settle", intentId, this.#options.timeoutMs)) as FinalAnswer;
+  }
+
+  /** Returns the base58 address of the key that executors derive for `intentId`. The intent may name it as a signer. */
+  async getTemporarySigner(intentId: string): Promise<string> {
+    parseIntentId(intentId);
+    return (await this.#driver.callMethod(Executor.method.getTemporarySigner, { intentId }, READ_MARGIN_MS)).address;
   }
 
   /** Reads an intent. An id of which a quorum has no record fails with `RejectedError` and the code `unknown_intent`. */

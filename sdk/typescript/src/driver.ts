@@ -3,13 +3,15 @@
 import { randomInt } from "node:crypto";
 import { EventEmitter, setMaxListeners } from "node:events";
 
+import { type DescMessage, fromBinary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+
 import { convertOptional, decodeReply } from "./answers.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { ReplyBatchSchema } from "./generated/quorate/v1/executor_pb.js";
 import type { ResolvedOptions } from "./options.js";
 import type { Call } from "./routing/call.js";
 import { Router } from "./routing/router.js";
-import { ReconnectBackoff, type Stream, Transport } from "./transport.js";
+import { type Method, ReconnectBackoff, type Stream, Transport } from "./transport.js";
 
 function createClosedError(): RejectedError {
   return new RejectedError(400, "client_closed", "the client is closed");
@@ -54,6 +56,26 @@ export class Driver extends EventEmitter<{ change: [] }> {
     }
     this.router.scheduler.startCall(call, now);
     this.#updateTimer();
+  }
+
+  /** Asks the ready executors in turn, the healthiest and nearest first, on their streams' connections. */
+  async callMethod<Input extends DescMessage, Output extends DescMessage>(
+    method: Method<Input, Output>,
+    request: MessageInitShape<Input>,
+    timeoutMs: number,
+  ): Promise<MessageShape<Output>> {
+    const [links, now] = [this.router.table.listReady(), performance.now()];
+    links.sort((left, right) => left.getHealth(now) - right.getHealth(now) || left.roundTripMs - right.roundTripMs);
+    let error = this.isClosed ? createClosedError() : createUnreachableError("no executor is ready");
+    for (const { index } of links) {
+      const stream = this.#senders.get(index)?.stream;
+      try {
+        if (stream && error.isTransient) return await stream.callMethod(method, request, timeoutMs);
+      } catch (rejection) {
+        error = rejection as RejectedError;
+      }
+    }
+    throw error;
   }
 
   async close(): Promise<void> {
@@ -101,14 +123,24 @@ export class Driver extends EventEmitter<{ change: [] }> {
 
   async #runStream(index: number, transport: Transport, backoff: ReconnectBackoff): Promise<void> {
     const openedAt = performance.now();
-    const stream = transport.openStream("StreamIntents", ReplyBatchSchema, this.#closer.signal);
+    const stream = transport.openStream(
+      "StreamIntents",
+      (encoded) => fromBinary(ReplyBatchSchema, encoded),
+      this.#closer.signal,
+    );
     let executorNames: readonly string[] = [];
     for await (const batch of stream.responses) {
       const now = performance.now();
       const { state, hello } = batch;
       const replies = batch.replies.map((reply) => [Number(reply.tag), decodeReply(reply, executorNames)] as const);
       const acknowledgedTags = batch.acknowledgedTags.map(Number);
-      const decoded = { acknowledgedTags, replies, state, timeMs: convertOptional(batch.timeMs) };
+      const decoded = {
+        acknowledgedTags,
+        replies,
+        provisionalReplies: batch.provisionalReplies,
+        state,
+        timeMs: convertOptional(batch.timeMs),
+      };
       if (hello) {
         executorNames = hello.executorNames;
         this.#senders.set(index, { stream, isBusy: false });

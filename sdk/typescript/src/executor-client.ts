@@ -1,6 +1,13 @@
 /** Calls to one executor: the outcome stream, status, explanations and the emergency stop. */
 
-import { create, type DescMessage, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import {
+  create,
+  type DescMessage,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
 
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { Executor } from "./generated/quorate/v1/executor_pb.js";
@@ -12,7 +19,7 @@ import type {
   StoredOutcome,
 } from "./generated/quorate/v1/status_pb.js";
 import { type ClientOptions, findEndpoint, resolveOptions } from "./options.js";
-import { ReconnectBackoff, Transport } from "./transport.js";
+import { type Method, ReconnectBackoff, Transport } from "./transport.js";
 import { checkArray, checkBoolean, checkKeys, checkString, checkUint64 } from "./validation.js";
 
 const MAX_FIND_COUNT = 1_000;
@@ -23,12 +30,6 @@ export interface OutcomeFilter {
   readonly untilMs?: number;
   /** The name of an API token. */
   readonly token?: string;
-}
-
-interface Method<Input, Output> {
-  name: string;
-  input: Input;
-  output: Output;
 }
 
 /** The executor `name`. Each call opens a connection, so this class suits tools, not a bot's triggers. */
@@ -117,7 +118,7 @@ export class ExecutorClient {
     signal?: AbortSignal,
   ): AsyncIterable<MessageShape<Output>> {
     const encoded = toBinary(input, create(input, request));
-    const stream = this.#transport.openStream(name, output, signal);
+    const stream = this.#transport.openStream(name, (response) => fromBinary(output, response), signal);
     stream.sendRequest(encoded);
     stream.endRequests();
     return stream.responses;

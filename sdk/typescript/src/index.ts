@@ -1,9 +1,10 @@
 /** Asynchronous client of a quorate cluster. The manual is docs/typescript-sdk.md. */
 
 export type { Certified, FinalAnswer, Pending, Refused, Submitted } from "./answers.js";
-export { Client, type ReadOptions } from "./client.js";
+export { Client, type ReadOptions, type SubmitOptions } from "./client.js";
 export { ConfigError, InDoubtError, QuorateError, RejectedError } from "./errors.js";
 export { ExecutorClient, type OutcomeFilter } from "./executor-client.js";
+export type { Provisional, Simulation } from "./generated/quorate/v1/preview_pb.js";
 export type {
   ExecutorStatus,
   Explanation,

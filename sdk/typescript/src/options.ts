@@ -36,7 +36,7 @@ export interface ClientOptions {
   readonly caPem?: string;
   /** The region in which the bot runs. Its executors are preferred unless another is clearly faster. */
   readonly region?: string;
-  /** How long the client follows an intent, and how long `connect` waits for a ready executor. Defaults to 30,000. */
+  /** How long the client follows an intent, and how long `connect` waits for a ready executor. Defaults to 60,000. */
   readonly timeoutMs?: number;
   /** Further calls are rejected while this many have no result. Defaults to 50,000. */
   readonly maxInFlightCount?: number;
@@ -70,7 +70,7 @@ export async function loadClientOptions(path: string): Promise<ClientOptions> {
 
 /** Validates `options` and adds the defaults. */
 export function resolveOptions(options: ClientOptions): ResolvedOptions {
-  const { endpoints, token, caPem, timeoutMs = 30_000, maxInFlightCount = 50_000 } = options;
+  const { endpoints, token, caPem, timeoutMs = 60_000, maxInFlightCount = 50_000 } = options;
   for (const key of Object.keys(options))
     checkValue(OPTION_KEYS.includes(key), "options", key, `only the keys ${OPTION_KEYS.join(", ")}`);
   checkValue(Array.isArray(options.endpoints), "endpoints", endpoints, "an array");

@@ -4,7 +4,14 @@ import { isIP } from "node:net";
 import { setTimeout } from "node:timers/promises";
 import { checkServerIdentity } from "node:tls";
 
-import { type DescMessage, fromBinary, type MessageShape } from "@bufbuild/protobuf";
+import {
+  create,
+  type DescMessage,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
 
 import { createUnreachableError, RejectedError } from "./errors.js";
@@ -45,12 +52,24 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.service_config_disable_resolution": 1,
 };
 
+export interface Method<Input, Output> {
+  name: string;
+  input: Input;
+  output: Output;
+}
+
 export interface Stream<Response> {
   /** Reading it ends with a `RejectedError`, or when the signal aborts. */
   readonly responses: AsyncGenerator<Response, never>;
   /** Calls `onWritten` once flow control admits the next request. */
   sendRequest(encoded: Uint8Array, onWritten?: () => void): void;
   endRequests(): void;
+  /** Makes a unary call on the stream's connection. */
+  callMethod<Input extends DescMessage, Output extends DescMessage>(
+    method: Method<Input, Output>,
+    request: MessageInitShape<Input>,
+    timeoutMs: number,
+  ): Promise<MessageShape<Output>>;
 }
 
 export class Transport {
@@ -75,16 +94,16 @@ export class Transport {
   }
 
   /** Connects and starts a call. The caller must read `responses`, whose end closes the connection. */
-  openStream<Schema extends DescMessage>(
+  openStream<Response>(
     method: string,
-    schema: Schema,
+    decodeResponse: (encoded: Buffer) => Response,
     signal?: AbortSignal,
-  ): Stream<MessageShape<Schema>> {
+  ): Stream<Response> {
     const client = new grpc.Client(this.#address, this.#credentials, this.#channelOptions);
     const call = client.makeBidiStreamRequest(
       `/quorate.v1.Executor/${method}`,
       (encoded: Uint8Array) => Buffer.from(encoded.buffer, encoded.byteOffset, encoded.length),
-      (encoded) => fromBinary(schema, encoded),
+      decodeResponse,
       this.#metadata,
     );
     // The reader gets the error. Without this listener, the one of its own cancellation would end the process.
@@ -93,6 +112,18 @@ export class Transport {
       responses: this.#readResponses(client, call, signal),
       sendRequest: (encoded, onWritten) => call.write(encoded, onWritten),
       endRequests: () => call.end(),
+      callMethod: ({ name, input, output }, request, timeoutMs) =>
+        new Promise((resolve, reject) => {
+          client.makeUnaryRequest(
+            `/quorate.v1.Executor/${name}`,
+            () => Buffer.from(toBinary(input, create(input, request))),
+            (encoded) => fromBinary(output, encoded),
+            request,
+            this.#metadata,
+            { deadline: Date.now() + timeoutMs },
+            (error, response) => (error ? reject(this.#convertError(error)) : resolve(response!)),
+          );
+        }),
     };
   }
 

@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
+import { AccountRole } from "@solana/kit";
 import { ComputeBudgetProgram, Connection, PublicKey, SystemProgram } from "@solana/web3.js";
 
 import {
@@ -187,6 +188,18 @@ test("outcomes are found by id, period and token", { timeout: 60_000 }, async ()
     if (outcomes.some((entry) => entry.signature === signature)) break;
   }
   for await (const { outcomes } of subscribe("absent")) return assert.deepEqual(outcomes, []);
+});
+
+test("a temporary signer signs its own intent only, here in a kit instruction", async () => {
+  const { intentId } = createIntent();
+  const accounts = [{ address: await client.getTemporarySigner(intentId), role: AccountRole.READONLY_SIGNER }];
+  const memo = { programAddress: "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr", accounts, data: Buffer.from("signed") };
+  // An aggregator's list starts with its compute budget.
+  const { programId, data } = ComputeBudgetProgram.setComputeUnitLimit({ units: 30_000 });
+  const budget = { programId: programId.toBase58(), accounts: [], data: data.toString("base64") };
+  const action: Action = { kind: "instructions", instructions: [budget, memo] };
+  await expectSubmitted(client.submit(createIntent({ intentId, action })));
+  await assert.rejects(client.submit(createIntent({ action })), { code: "unknown_signer" });
 });
 
 test("a refusal is an answer, and an error rejects the promise", async () => {

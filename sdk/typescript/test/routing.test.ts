@@ -9,7 +9,7 @@ import { parse } from "smol-toml";
 
 import type { Answer } from "../src/answers.js";
 import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../src/encoding.js";
-import { ServerStateSchema } from "../src/generated/quorate/v1/executor_pb.js";
+import { ProvisionalReplySchema, ServerStateSchema } from "../src/generated/quorate/v1/executor_pb.js";
 import { InDoubtError, RejectedError } from "../src/index.js";
 import { Call, type Kind } from "../src/routing/call.js";
 import { ClockOffset } from "../src/routing/clock.js";
@@ -93,6 +93,7 @@ class Harness {
       this.results[label] = (this.results[label] ?? 0) + 1;
     });
     call.pinnedSlot = 100;
+    call.onProvisional = () => (this.results.provisional = (this.results.provisional ?? 0) + 1);
     this.calls.set(tag, call);
     try {
       this.router.scheduler.startCall(call, this.now);
@@ -138,10 +139,18 @@ class Harness {
       unreadTags.push(encoded === ENCODED_PING ? PING_TAG : Buffer.from(encoded).readUint32BE());
       executor.copyCount += Number(encoded !== ENCODED_PING);
     }
-    const sendBatch = (extraDelayMs: number, acknowledgedTags: number[], replies: DecodedBatch["replies"]) => {
+    const sendBatch = (
+      extraDelayMs: number,
+      acknowledgedTags: number[],
+      replies: DecodedBatch["replies"],
+      provisionalReplies: DecodedBatch["provisionalReplies"] = [],
+    ) => {
       const arrivesAt = this.now + roundTripMs + extraDelayMs;
       const earlierBatches = this.batchesByArrival.get(arrivesAt) ?? [];
-      this.batchesByArrival.set(arrivesAt, [...earlierBatches, [index, { acknowledgedTags, replies }]]);
+      this.batchesByArrival.set(arrivesAt, [
+        ...earlierBatches,
+        [index, { acknowledgedTags, replies, provisionalReplies }],
+      ]);
     };
     const [httpStatus, answer] = [SUITE.http_statuses[behavior], ANSWERS[behavior]];
     const certificateDelayMs = SUITE.certificate_delays_ms[index]!;
@@ -155,6 +164,10 @@ class Harness {
       } else {
         if (call.kind === "submit") sendBatch(delayMs, [tag], []);
         if (answer) sendBatch(certifiedAfterMs + certificateDelayMs, [], [[tag, answer]]);
+        const createReply = (confirmed?: object) =>
+          create(ProvisionalReplySchema, { tag: BigInt(tag), provisional: { confirmed } });
+        if (behavior === "provisional")
+          sendBatch(certifiedAfterMs + certificateDelayMs, [], [], [undefined, {}, undefined, {}].map(createReply));
         const latencyMs = this.now + WINDOW_MS - call.deadline + roundTripMs / 2 + certifiedAfterMs;
         if (behavior === "submit")
           this.latenciesMs.set(tag, Math.min(latencyMs, this.latenciesMs.get(tag) ?? Infinity));

@@ -1,5 +1,6 @@
 //! A call that has no result yet.
 
+use quorate_api::proto::Provisional;
 use quorate_api::{ApiError, Call, Operation};
 use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 
@@ -66,7 +67,8 @@ pub(super) struct OpenCall<C> {
     /// The last pending reason or error of a call that an executor may have taken.
     pub indeterminate_reason: Option<String>,
     pub last_error: Option<ApiError>,
-    /// The call is unfinished, and its deadline has not passed.
+    pub provisional: Option<Box<Provisional>>,
+    /// The call is unfinished, has no provisional result, and its deadline has not passed.
     pub is_live: bool,
     pub is_backlogged: bool,
     pub is_finished: bool,
@@ -87,6 +89,7 @@ impl<C> OpenCall<C> {
             backoff_count: 0,
             indeterminate_reason: None,
             last_error: None,
+            provisional: None,
             is_live: now_us < call.deadline_us,
             is_backlogged: false,
             is_finished: false,

@@ -21,7 +21,7 @@ use std::collections::BinaryHeap;
 
 use hashbrown::HashMap;
 use quorate_api::limits::{MAX_BATCH_CALL_COUNT, MAX_INTENT_BYTES, MAX_MESSAGE_BYTES};
-use quorate_api::proto::ReplyBatch;
+use quorate_api::proto::{Provisional, ReplyBatch};
 use quorate_api::{ApiError, Call, ErrorCode, IntentStatus};
 use quorate_types::{ExecutorSet, Slot};
 
@@ -49,6 +49,8 @@ pub struct RouterSettings {
 pub enum Event<C> {
     /// Any reply to a call that has a `context`, also one that arrives after the call has finished.
     Reply { context: u64, endpoint_index: usize, reply: Result<IntentStatus, ApiError> },
+    /// Each new provisional result of a call that has a `context`.
+    Provisional { context: u64, provisional: Box<Provisional> },
     /// Once for each call.
     Finish { context: Option<u64>, completion: Option<C>, result: Result<FinalAnswer, ClientError> },
 }
@@ -66,7 +68,7 @@ pub struct Router<C = ()> {
     calls: HashMap<u64, Box<OpenCall<C>>>,
     /// Times and tags. An entry is stale unless its time is its call's `review_at_us`.
     reviews: BinaryHeap<Reverse<(u64, u64)>>,
-    /// The unfinished calls whose deadline has not passed.
+    /// The calls that a hedge can still help; see `OpenCall::is_live`.
     live_count: usize,
     unfinished_count: usize,
     max_in_flight_count: usize,
@@ -235,6 +237,14 @@ impl<C> Router<C> {
 
     pub fn has_ready_endpoint(&self, now_us: u64) -> bool {
         (0..self.links.len()).any(|index| self.get_health(index, now_us).is_some())
+    }
+
+    /// Returns the ready endpoints, the healthiest and nearest first.
+    pub fn list_ready_endpoints(&self, now_us: u64) -> Vec<usize> {
+        let mut indexes: Vec<_> =
+            (0..self.links.len()).filter(|&index| self.get_health(index, now_us).is_some()).collect();
+        indexes.sort_by_key(|&index| (self.get_health(index, now_us), self.get_link(index).round_trip_us));
+        indexes
     }
 
     /// Returns whether every endpoint has connected or failed to.

@@ -1,7 +1,7 @@
 //! What the router does with a message from an executor.
 
 use quorate_api::limits::MAX_PIN_LEAD_SLOTS;
-use quorate_api::proto::{Reply, ReplyBatch, reply};
+use quorate_api::proto::{ProvisionalReply, Reply, ReplyBatch, reply};
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
 
 use super::{Event, PING_TAG, Router};
@@ -25,6 +25,7 @@ impl<C> Router<C> {
                 _ => self.handle_acknowledgement(index, tag, now_us),
             }
         }
+        batch.provisional_replies.into_iter().for_each(|reply| self.handle_provisional(index, reply, now_us));
         for Reply { tag, result } in batch.replies {
             let reply = match result {
                 Some(reply::Result::Answer(answer)) => answer.try_into(),
@@ -84,22 +85,47 @@ impl<C> Router<C> {
                 self.back_off(tag, now_us);
             }
             Ok(status) => {
-                if call.charged.contains(index) {
-                    self.budget.refund_copy();
-                }
-                if call.acknowledged.contains(index) && matches!(status, IntentStatus::Submitted { .. }) {
-                    self.record_landing(tag, index, now_us);
-                }
+                self.record_progress(tag, index, matches!(status, IntentStatus::Submitted { .. }), now_us);
                 self.finish_call(tag, Ok(FinalAnswer { status, endpoint_index: index }));
             }
             Err(error) => self.handle_error(tag, index, error, now_us),
         }
     }
 
-    /// An executor that took the intent earlier and has not answered is slower than it reports, unless the answer came
-    /// so fast that the intent was already under way.
-    fn record_landing(&mut self, tag: u64, index: usize, now_us: u64) {
+    /// On a ledger with slow finality, the first provisional result shows what the answer shows on any other.
+    fn handle_provisional(
+        &mut self,
+        index: usize,
+        ProvisionalReply { tag, provisional }: ProvisionalReply,
+        now_us: u64,
+    ) {
+        let call = self.calls.get(&tag).filter(|call| !call.is_finished && call.waiting.contains(index));
+        let (Some(call), Some(provisional)) = (call, provisional.map(Box::new)) else { return };
+        if call.provisional.as_ref().is_some_and(|known| *known == provisional || provisional.confirmed.is_none()) {
+            return;
+        }
+        if let Some(context) = call.call.context {
+            self.events.push(Event::Provisional { context, provisional: provisional.clone() });
+        }
+        self.record_progress(tag, index, true, now_us);
+        let call = self.calls.get_mut(&tag).expect("the call was just read");
+        call.provisional = Some(provisional);
+        self.live_count -= usize::from(std::mem::take(&mut call.is_live));
+    }
+
+    /// Credits the copy at `index` with the call's first result. An executor that took the intent earlier and has not
+    /// answered is slower than it reports, unless the result came so fast that the intent was already under way.
+    fn record_progress(&mut self, tag: u64, index: usize, is_submitted: bool, now_us: u64) {
         let call = &self.calls[&tag];
+        if call.provisional.is_some() {
+            return;
+        }
+        if call.charged.contains(index) {
+            self.budget.refund_copy();
+        }
+        if !is_submitted || !call.acknowledged.contains(index) {
+            return;
+        }
         let link = self.links[index].as_mut().expect("handle_replies has checked the link");
         let answer_time_us = now_us - call.sent_at_us[index];
         let was_under_way = answer_time_us < link.get_answer_time_us() * 3 / 4;

@@ -130,6 +130,15 @@ async fn settle_returns_the_outcome_and_submits_nothing() {
 }
 
 #[tokio::test]
+async fn temporary_signer_is_read_on_the_open_connection() {
+    let fixture = Fixture::start();
+    let client = Client::connect(fixture.get_client_options()).await.unwrap();
+    let executor = ExecutorClient::new(&fixture.get_endpoint(), &fixture.get_client_options()).unwrap();
+    assert_eq!(client.get_temporary_signer("a").await.unwrap(), executor.get_temporary_signer("a").await.unwrap());
+    assert_eq!(client.get_temporary_signer("").await.unwrap_err().code, "invalid_intent_id");
+}
+
+#[tokio::test]
 async fn revoked_token_fails_at_once() {
     let mut fixture = Fixture::start();
     let client = Client::connect(ClientOptions { timeout: Duration::from_secs(3_600), ..fixture.get_client_options() });

@@ -7,6 +7,7 @@ from .executor_client import ExecutorClient
 from .intent import Action, Address, Custom, Instructions, Intent, Liquidation, Rebalance, compute_intent_key
 from .options import ClientOptions, Endpoint
 from .routing.scheduler import Statistics
+from .v1.preview_pb2 import Provisional
 
 __all__ = [
     "Action",
@@ -24,6 +25,7 @@ __all__ = [
     "Intent",
     "Liquidation",
     "Pending",
+    "Provisional",
     "QuorateError",
     "Rebalance",
     "Refused",

@@ -1,12 +1,13 @@
 """What executors answer."""
 
-from collections.abc import Sequence
+import functools
 from dataclasses import dataclass, field
 
 from solders.signature import Signature
 
 from .errors import RejectedError, create_unreachable_error
 from .v1.executor_pb2 import Reply
+from .v1.preview_pb2 import Simulation
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,6 +49,8 @@ class Certified:
 
     pinned_slot: int
     voters: tuple[str, ...]
+    simulation: Simulation | None = None
+    """On Solana: what the transaction would do."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,12 +64,12 @@ FinalAnswer = Submitted | Refused | Certified
 Answer = FinalAnswer | Pending
 
 
-def decode_reply(reply: Reply, executor_names: Sequence[str]) -> Answer | RejectedError:
-    def list_voters(mask: int) -> tuple[str, ...]:
-        return tuple([name for index, name in enumerate(executor_names) if mask >> index & 1])
+@functools.lru_cache
+def list_voters(mask: int, executor_names: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(name for index, name in enumerate(executor_names) if mask >> index & 1)
 
-    if reply.HasField("error"):
-        return RejectedError(reply.error.http_status, reply.error.code, reply.error.message)
+
+def decode_reply(reply: Reply, executor_names: tuple[str, ...]) -> Answer | RejectedError:
     answer = reply.answer
     match answer.WhichOneof("status"):
         case "submitted":
@@ -75,7 +78,7 @@ def decode_reply(reply: Reply, executor_names: Sequence[str]) -> Answer | Reject
                 str(Signature.from_bytes(submitted.signature)),
                 submitted.slot,
                 submitted.pinned_slot if submitted.HasField("pinned_slot") else None,
-                list_voters(submitted.voter_mask),
+                list_voters(submitted.voter_mask, executor_names),
                 submitted.conflict,
                 submitted.execution_error if submitted.has_failed else None,
                 submitted.fee_lamports if submitted.HasField("fee_lamports") else None,
@@ -84,9 +87,13 @@ def decode_reply(reply: Reply, executor_names: Sequence[str]) -> Answer | Reject
         case "refused":
             return Refused(answer.refused.reason, answer.refused.detail or None)
         case "certified":
-            return Certified(answer.certified.pinned_slot, list_voters(answer.certified.voter_mask))
+            certified = answer.certified
+            simulation = certified.simulation if certified.HasField("simulation") else None
+            return Certified(certified.pinned_slot, list_voters(certified.voter_mask, executor_names), simulation)
         case "pending":
             return Pending(answer.pending.reason)
+        case _ if reply.HasField("error"):
+            return RejectedError(reply.error.http_status, reply.error.code, reply.error.message)
         case _:
             # The router treats a call with this code as in doubt.
             return create_unreachable_error("the executor's reply has no known status")

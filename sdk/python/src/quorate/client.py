@@ -5,8 +5,11 @@ import contextlib
 import copy
 import itertools
 import time
+from collections.abc import Callable
 from functools import partial
 from typing import Any, Self
+
+from solders.pubkey import Pubkey
 
 from .answers import Answer, FinalAnswer
 from .driver import Driver, get_time_ms
@@ -16,6 +19,8 @@ from .intent import Intent
 from .options import ClientOptions
 from .routing.call import Call, Kind
 from .routing.scheduler import Statistics
+from .v1.executor_pb2 import GetTemporarySignerRequest, TemporarySigner
+from .v1.preview_pb2 import Provisional
 
 # Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 CONNECT_GRACE_PERIOD_MS = 1_000
@@ -53,14 +58,20 @@ class Client:
     def get_statistics(self) -> Statistics:
         return copy.copy(self._driver.router.scheduler.statistics)
 
-    def submit(self, intent: Intent) -> asyncio.Future[FinalAnswer]:
+    def submit(
+        self, intent: Intent, *, on_provisional: Callable[[Provisional], object] | None = None
+    ) -> asyncio.Future[FinalAnswer]:
         """Sends `intent` in the event loop's next iteration, and returns a future of its final answer.
 
-        The future fails with `RejectedError` or `InDoubtError`. Cancelling it does not cancel the intent.
+        The future fails with `RejectedError` or `InDoubtError`. Cancelling it does not cancel the intent. On Solana,
+        `on_provisional` gets the signature and later the confirmed result. Neither is final.
         """
         future: asyncio.Future[FinalAnswer] = self._driver.loop.create_future()
         try:
-            self._driver.start_call(*self._create_submit_call(intent, future))
+            call, now = self._create_submit_call(intent, future)
+            if on_provisional is not None:
+                call.on_provisional = lambda provisional: self._driver.loop.call_soon(on_provisional, provisional)
+            self._driver.start_call(call, now)
         except RejectedError as error:
             future.set_exception(error)
         return future
@@ -74,6 +85,13 @@ class Client:
         encoded = encode_settle(tag, intent_id)
         answer: FinalAnswer = await self._start_id_call(tag, encoded, "settle", intent_id, self._options.timeout_ms)
         return answer
+
+    async def get_temporary_signer(self, intent_id: str) -> Pubkey:
+        """Returns the address of the key that executors derive for `intent_id`. The intent may name it as a signer."""
+        parse_intent_id(intent_id)
+        request = GetTemporarySignerRequest(intent_id=intent_id)
+        response = await self._driver.call_method("GetTemporarySigner", request, TemporarySigner, READ_MARGIN_MS)
+        return Pubkey.from_string(response.address)
 
     async def get_intent(self, intent_id: str, *, wait_ms: int = 5_000, executor: str | None = None) -> Answer:
         """Reads an intent from the nearest executor, or only from the one named `executor`.

@@ -6,16 +6,16 @@ import logging
 import math
 import random
 import time
-from collections.abc import Sequence
 
-from grpclib.client import Stream
+from google.protobuf.message import Message
+from grpclib.client import Channel, Stream
 
 from .answers import decode_reply
 from .errors import RejectedError, create_unreachable_error
 from .options import ClientOptions
 from .routing.call import Call
 from .routing.router import Router
-from .transport import TRANSPORT_ERRORS, ReconnectBackoff, Transport, receive_message
+from .transport import TRANSPORT_ERRORS, ReconnectBackoff, Response, Transport, receive_message
 from .v1.executor_pb2 import ReplyBatch
 
 logger = logging.getLogger(__name__)
@@ -33,7 +33,8 @@ class Driver:
     def __init__(self, options: ClientOptions) -> None:
         self.loop = asyncio.get_running_loop()
         regions = [endpoint.region for endpoint in options.endpoints]
-        transports = [Transport(endpoint, options) for endpoint in options.endpoints]
+        self._channels: dict[int, Channel] = {}
+        self._transports = [Transport(endpoint, options) for endpoint in options.endpoints]
         self._output_events = [asyncio.Event() for _ in regions]
         seed = random.getrandbits(32)
         self.router = Router(regions, options.region, seed, lambda index: self._output_events[index].set())
@@ -43,7 +44,7 @@ class Driver:
         self.is_closed = False
         self._timer: asyncio.Handle | None = None
         self._timer_at = math.inf
-        self._tasks = [self.loop.create_task(self._run_endpoint(*entry)) for entry in enumerate(transports)]
+        self._tasks = [self.loop.create_task(self._run_endpoint(*entry)) for entry in enumerate(self._transports)]
 
     def start_call(self, call: Call, now: float) -> None:
         """Raises `RejectedError` if the call cannot start."""
@@ -55,6 +56,21 @@ class Driver:
             )
         self.router.scheduler.start_call(call, now)
         self._set_timer(self.router.get_timer() if call.is_backlogged else call.review_at)
+
+    async def call_method(
+        self, method: str, request: Message, response_type: type[Response], timeout_ms: float
+    ) -> Response:
+        """Asks the ready executors in turn, the healthiest and nearest first, on their streams' connections."""
+        table, now = self.router.table, get_time_ms()
+        error = create_closed_error() if self.is_closed else create_unreachable_error("no executor is ready")
+        for link in sorted(table.list_ready(), key=lambda link: (link.get_health(now), link.round_trip_ms)):
+            if error.is_transient and link.index in table.links:
+                try:
+                    transport, channel = self._transports[link.index], self._channels[link.index]
+                    return await transport.call_method(channel, method, request, response_type, timeout_ms)
+                except RejectedError as rejection:
+                    error = rejection
+        raise error
 
     async def close(self) -> None:
         self.is_closed = True
@@ -95,8 +111,9 @@ class Driver:
         backoff = ReconnectBackoff()
         while not self.is_closed:
             try:
-                async with transport.open_stream("StreamIntents", ReplyBatch) as stream:
-                    await self._run_stream(index, stream, backoff)
+                with transport.create_channel() as self._channels[index]:
+                    async with transport.open_stream(self._channels[index], "StreamIntents", ReplyBatch) as stream:
+                        await self._run_stream(index, stream, backoff)
             except RejectedError as error:
                 failure = error
             except Exception as error:
@@ -112,7 +129,7 @@ class Driver:
     async def _run_stream(self, index: int, stream: Stream[bytes, ReplyBatch], backoff: ReconnectBackoff) -> None:
         opened_at = get_time_ms()
         first_batch = await receive_message(stream)
-        executor_names = list(first_batch.hello.executor_names)
+        executor_names = tuple(first_batch.hello.executor_names)
         self.router.handle_connected(index, first_batch, opened_at, get_time_ms())
         self._update_timer()
         backoff.reset_delay()
@@ -124,7 +141,7 @@ class Driver:
         finally:
             sender.cancel()
 
-    def _handle_batch(self, index: int, batch: ReplyBatch, executor_names: Sequence[str]) -> None:
+    def _handle_batch(self, index: int, batch: ReplyBatch, executor_names: tuple[str, ...]) -> None:
         replies = [(reply.tag, decode_reply(reply, executor_names)) for reply in batch.replies]
         self.router.handle_batch(index, batch, replies, get_time_ms())
         self._update_timer()

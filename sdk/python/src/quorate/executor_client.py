@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, Sequence
 from google.protobuf.message import Message
 
 from .encoding import check_list, check_type
-from .errors import RejectedError, create_unreachable_error
+from .errors import RejectedError
 from .options import ClientOptions
 from .transport import ReconnectBackoff, Response, Transport, receive_message
 from .v1.executor_pb2 import (
@@ -67,23 +67,18 @@ class ExecutorClient:
                 cursor=cursor, since_ms=since_ms, until_ms=until_ms, token=token
             ).SerializeToString()
             try:
-                async with self._transport.open_stream("StreamOutcomes", OutcomePage, request) as stream:
-                    while True:
-                        page = await receive_message(stream)
-                        cursor = page.next_cursor
-                        backoff.reset_delay()
-                        yield page
+                with self._transport.create_channel() as channel:
+                    async with self._transport.open_stream(channel, "StreamOutcomes", OutcomePage, request) as stream:
+                        while True:
+                            page = await receive_message(stream)
+                            cursor = page.next_cursor
+                            backoff.reset_delay()
+                            yield page
             except RejectedError as error:
                 if not error.is_transient:
                     raise
                 await asyncio.sleep(backoff.get_next_delay_s(error))
 
     async def _call_method(self, method: str, request: Message, response_type: type[Response]) -> Response:
-        try:
-            async with (
-                asyncio.timeout(self._timeout_ms / 1000),
-                self._transport.open_stream(method, response_type, request.SerializeToString()) as stream,
-            ):
-                return await receive_message(stream)
-        except TimeoutError:
-            raise create_unreachable_error(f"{self.name}: no reply in timeout_ms={self._timeout_ms}") from None
+        with self._transport.create_channel() as channel:
+            return await self._transport.call_method(channel, method, request, response_type, self._timeout_ms)

@@ -36,7 +36,7 @@ class ClientOptions:
     """The authority that signed the executors' certificates. Required for `https` endpoints."""
     region: str | None = None
     """The region in which the bot runs. Its executors are preferred unless another is clearly faster."""
-    timeout_ms: float = 30_000
+    timeout_ms: float = 60_000
     """How long the client follows an intent, and how long `connect` waits for a ready executor."""
     max_in_flight_count: int = 50_000
     """Further calls are rejected while this many have no result."""

@@ -1,4 +1,4 @@
-"""gRPC calls to one executor, each on its own connection."""
+"""gRPC calls to one executor."""
 
 import asyncio
 import contextlib
@@ -71,13 +71,30 @@ class Transport:
         self._metadata = {"authorization": f"Bearer {options.token}"}
         self._tls_context = create_tls_context(options.ca_pem) if is_secure else None
 
+    def create_channel(self) -> contextlib.closing[Channel]:
+        """The channel connects at its first call."""
+        codec = EncodedRequestCodec()
+        return contextlib.closing(
+            Channel(self._host, self._port, ssl=self._tls_context, codec=codec, config=CONFIGURATION)
+        )
+
+    async def call_method(
+        self, channel: Channel, method: str, request: Message, response_type: type[Response], timeout_ms: float
+    ) -> Response:
+        try:
+            async with (
+                asyncio.timeout(timeout_ms / 1000),
+                self.open_stream(channel, method, response_type, request.SerializeToString()) as stream,
+            ):
+                return await receive_message(stream)
+        except TimeoutError:
+            raise create_unreachable_error(f"{self._url}: no reply in timeout_ms={timeout_ms}") from None
+
     @contextlib.asynccontextmanager
     async def open_stream(
-        self, method: str, response_type: type[Response], request: bytes | None = None
+        self, channel: Channel, method: str, response_type: type[Response], request: bytes | None = None
     ) -> AsyncIterator[Stream[bytes, Response]]:
-        """Connects and starts a call, with `request` as its only request if given. Failures are `RejectedError`."""
-        codec = EncodedRequestCodec()
-        channel = Channel(self._host, self._port, ssl=self._tls_context, codec=codec, config=CONFIGURATION)
+        """Starts a call, with `request` as its only request if given. Failures are `RejectedError`."""
         path = f"/quorate.v1.Executor/{method}"
         stream = channel.request(path, Cardinality.STREAM_STREAM, bytes, response_type, metadata=self._metadata)
         try:
@@ -86,8 +103,6 @@ class Transport:
                 if request is not None:
                     await stream.send_message(request, end=True)
                 yield stream
-                # Otherwise leaving `stream` would wait for the status.
-                channel.close()
         except GRPCError as error:
             # grpclib leaves `trailing_metadata` unset if a reset follows the status, as it does on an open request.
             code = dict(stream._stream.trailers or stream._stream.headers or ()).get(CODE_TRAILER)
@@ -96,8 +111,6 @@ class Transport:
             raise create_unreachable_error(f"{self._url}: {error.message}") from error
         except TRANSPORT_ERRORS as error:
             raise create_unreachable_error(f"{self._url}: {error!r}") from error
-        finally:
-            channel.close()
 
 
 async def send_headers(stream: Stream[bytes, Response]) -> None:

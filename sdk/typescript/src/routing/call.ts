@@ -2,6 +2,7 @@
 
 import type { Answer } from "../answers.js";
 import type { QuorateError, RejectedError } from "../errors.js";
+import type { Provisional } from "../generated/quorate/v1/preview_pb.js";
 
 const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_DOUBLING_COUNT = 4;
@@ -36,7 +37,9 @@ export class Call {
   /** The last pending reason or error of a call that an executor may have taken. */
   indeterminateReason: string | undefined;
   lastError: RejectedError | undefined;
-  /** The call is unfinished, and its deadline has not passed. */
+  provisional: Provisional | undefined;
+  onProvisional: ((provisional: Provisional) => void) | undefined;
+  /** The call is unfinished, has no provisional result, and its deadline has not passed. */
   isLive = false;
   isBacklogged = false;
 

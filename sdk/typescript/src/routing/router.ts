@@ -3,10 +3,13 @@
  * no clock; times are milliseconds on any monotonic clock.
  */
 
+import { equals } from "@bufbuild/protobuf";
+
 import type { Answer } from "../answers.js";
 import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../encoding.js";
 import { RejectedError } from "../errors.js";
-import type { ServerState } from "../generated/quorate/v1/executor_pb.js";
+import type { ProvisionalReply, ServerState } from "../generated/quorate/v1/executor_pb.js";
+import { ProvisionalSchema } from "../generated/quorate/v1/preview_pb.js";
 import type { Call, Copy } from "./call.js";
 import { ClockOffset } from "./clock.js";
 import { Link } from "./link.js";
@@ -21,6 +24,7 @@ const MAX_PIN_LEAD_SLOTS = 16;
 export interface DecodedBatch {
   readonly acknowledgedTags: readonly number[];
   readonly replies: readonly (readonly [number, Answer | RejectedError])[];
+  readonly provisionalReplies?: readonly ProvisionalReply[];
   readonly state?: ServerState;
   readonly timeMs?: number;
 }
@@ -114,6 +118,7 @@ export class Router {
         this.#handleAcknowledgement(link, tag, now);
       }
     }
+    for (const reply of batch.provisionalReplies ?? []) this.#handleProvisional(link, reply, now);
     for (const [tag, reply] of batch.replies) {
       const call = this.scheduler.calls.get(tag);
       const copy = call?.removeCopy(index);
@@ -145,16 +150,32 @@ export class Router {
       call.indeterminateReason = reply.reason;
       return this.#backOff(call, now);
     }
-    if (copy.isCharged) this.scheduler.budget.refundCopy();
-    if (copy.isAcknowledged && reply.status === "submitted") this.#recordLanding(call, copy, link, now);
+    this.#recordProgress(call, copy, link, reply.status === "submitted", now);
     this.scheduler.finishCall(call, reply);
   }
 
+  /** On a ledger with slow finality, the first provisional result shows what the answer shows on any other. */
+  #handleProvisional(link: Link, { tag, provisional }: ProvisionalReply, now: number): void {
+    const call = this.scheduler.calls.get(Number(tag));
+    const copy = call?.findCopy(link.index);
+    if (!call || !copy || !provisional) return;
+    if (call.provisional && (!provisional.confirmed || equals(ProvisionalSchema, provisional, call.provisional)))
+      return;
+    this.#recordProgress(call, copy, link, true, now);
+    call.provisional = provisional;
+    this.scheduler.endHedging(call);
+    call.onProvisional?.(provisional);
+  }
+
   /**
-   * An executor that took the intent earlier and has not answered is slower than it reports, unless the answer came so
-   * fast that the intent was already under way.
+   * Credits `copy` with the call's first result. An executor that took the intent earlier and has not answered is slower
+   * than it reports, unless the result came so fast that the intent was already under way.
    */
-  #recordLanding(call: Call, { sentAt, isCharged }: Copy, link: Link, now: number): void {
+  #recordProgress(call: Call, copy: Copy, link: Link, isSubmitted: boolean, now: number): void {
+    const { sentAt, isCharged, isAcknowledged } = copy;
+    if (call.provisional) return;
+    if (isCharged) this.scheduler.budget.refundCopy();
+    if (!isSubmitted || !isAcknowledged) return;
     const wasUnderWay = now - sentAt < (link.getAnswerTimeMs() * 3) / 4;
     for (const slowCopy of call.waiting) {
       if (wasUnderWay || !slowCopy.isAcknowledged) continue;

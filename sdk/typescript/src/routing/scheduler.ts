@@ -45,7 +45,7 @@ export class Scheduler {
   readonly calls = new Map<number, Call>();
   readonly statistics: Statistics = { callCount: 0, hedgeCount: 0, resendCount: 0, disconnectCount: 0 };
   readonly budget = new RetryBudget();
-  /** The unfinished calls whose deadline has not passed. */
+  /** The calls that a hedge can still help; see `Call.isLive`. */
   #liveCount = 0;
   readonly #backlog = new Backlog();
   /** Tags by time. An entry is stale unless its time is its call's `reviewAt`. */
@@ -76,6 +76,11 @@ export class Scheduler {
     this.#liveCount -= Number(call.isLive);
     call.isBacklogged = false;
     call.onFinish(result);
+  }
+
+  endHedging(call: Call): void {
+    this.#liveCount -= Number(call.isLive);
+    call.isLive = false;
   }
 
   /** `error` is the result of a call that had no effect, and defaults to the reason that it had none. */
@@ -144,10 +149,7 @@ export class Scheduler {
   }
 
   reviewCall(call: Call, now: number): void {
-    if (call.isLive && now >= call.deadline) {
-      call.isLive = false;
-      this.#liveCount -= 1;
-    }
+    if (now >= call.deadline) this.endHedging(call);
     const isFixed = call.fixedIndex !== undefined;
     const copy = call.waiting.at(-1);
     if (now >= call.expiresAt || (!copy && (isFixed || this.table.hasPermanentError()))) this.expireCall(call);

@@ -7,6 +7,7 @@ from typing import Literal
 
 from ..answers import Answer
 from ..errors import QuorateError, RejectedError
+from ..v1.preview_pb2 import Provisional
 
 FIRST_BACKOFF_MS = 100
 MAX_BACKOFF_DOUBLING_COUNT = 4
@@ -46,8 +47,10 @@ class Call:
     indeterminate_reason: str | None = None
     """The last pending reason or error of a call that an executor may have taken."""
     last_error: RejectedError | None = None
+    provisional: Provisional | None = None
+    on_provisional: Callable[[Provisional], object] | None = None
     is_live: bool = False
-    """The call is unfinished, and its deadline has not passed."""
+    """The call is unfinished, has no provisional result, and its deadline has not passed."""
     is_backlogged: bool = False
 
     def awaits_acknowledgement(self, index: int) -> bool:

@@ -7,6 +7,7 @@ from ..answers import Answer, Pending, Submitted
 from ..encoding import ENCODED_PING, MAX_INTENT_BYTES, PING_TAG
 from ..errors import RejectedError
 from ..v1.executor_pb2 import ReplyBatch
+from ..v1.preview_pb2 import Provisional
 from .call import Call
 from .clock import ClockOffset
 from .link import Link
@@ -89,6 +90,9 @@ class Router:
         if batch.acknowledged_tags:
             link.record_response(now)
             self._handle_acknowledgements(link, batch, now)
+        for entry in batch.provisional_replies:
+            if (call := calls.get(entry.tag)) is not None and index in call.waiting:
+                self._handle_provisional(call, link, entry.provisional, now)
         for tag, reply in replies:
             call = calls.get(tag)
             # The answer to an acknowledged call does not show that the executor still receives new ones.
@@ -131,17 +135,30 @@ class Router:
             call.indeterminate_reason = reply.reason
             self._back_off(call, now)
         else:
-            if call.charged >> link.index & 1:
-                self.scheduler.budget.refund_copy()
-            if call.acknowledged >> link.index & 1 and isinstance(reply, Submitted):
-                self._record_landing(call, link, sent_at, now)
+            self._record_progress(call, link, sent_at, isinstance(reply, Submitted), now)
             self.scheduler.finish_call(call, reply)
 
-    def _record_landing(self, call: Call, link: Link, sent_at: float, now: float) -> None:
-        """An executor that took the intent earlier and has not answered is slower than it reports.
+    def _handle_provisional(self, call: Call, link: Link, provisional: Provisional, now: float) -> None:
+        """On a ledger with slow finality, the first provisional result shows what the answer shows on any other."""
+        if call.provisional is None or (provisional != call.provisional and provisional.HasField("confirmed")):
+            self._record_progress(call, link, call.waiting[link.index], True, now)
+            call.provisional = provisional
+            self.scheduler.end_hedging(call)
+            if call.on_provisional is not None:
+                call.on_provisional(provisional)
 
-        That does not follow if the answer came so fast that the intent was already under way.
+    def _record_progress(self, call: Call, link: Link, sent_at: float, is_submitted: bool, now: float) -> None:
+        """Credits the copy at `link` with the call's first result.
+
+        An executor that took the intent earlier and has not answered is slower than it reports, unless the result came
+        so fast that the intent was already under way.
         """
+        if call.provisional is not None:
+            return
+        if call.charged >> link.index & 1:
+            self.scheduler.budget.refund_copy()
+        if not is_submitted or not call.acknowledged >> link.index & 1:
+            return
         if call.waiting and now - sent_at >= link.get_answer_time_ms() * 3 / 4:
             for index, slow_sent_at in call.waiting.items():
                 if call.acknowledged >> index & 1:

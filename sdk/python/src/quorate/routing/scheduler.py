@@ -55,7 +55,7 @@ class Scheduler:
         self.calls: dict[int, Call] = {}
         self.statistics = Statistics()
         self.budget = RetryBudget()
-        # The unfinished calls whose deadline has not passed.
+        # The calls that a hedge can still help; see `Call.is_live`.
         self._live_count = 0
         self._backlog = Backlog()
         # A heap of times and tags. An entry is stale unless its time is its call's `review_at`.
@@ -82,6 +82,10 @@ class Scheduler:
         self._live_count -= call.is_live
         call.is_backlogged = False
         call.on_finish(result)
+
+    def end_hedging(self, call: Call) -> None:
+        self._live_count -= call.is_live
+        call.is_live = False
 
     def expire_call(self, call: Call, error: RejectedError | None = None) -> None:
         """`error` is the result of a call that had no effect, and defaults to the reason that it had none."""
@@ -145,9 +149,8 @@ class Scheduler:
             self.review_call(call, now)
 
     def review_call(self, call: Call, now: float) -> None:
-        if call.is_live and now >= call.deadline:
-            call.is_live = False
-            self._live_count -= 1
+        if now >= call.deadline:
+            self.end_hedging(call)
         is_fixed = call.fixed_index is not None
         if now >= call.expires_at or (not call.waiting and (is_fixed or self.table.has_permanent_error())):
             self.expire_call(call)
