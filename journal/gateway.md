@@ -84,3 +84,27 @@ work at a load average of 12 to 25, so they are noisy.
 A request itself costs about 4 us. The rest is paid per message, mostly in the kernel for putting threads to sleep and
 waking them, so the cost per request falls as load fills the batches. With 900 clients and 100 requests/s the gateway
 uses 11% to 13% of a core, most of it to send each client every new pin.
+
+## What is left after pacing
+
+`request_cost` now drives the gateway without the SDK, with answers 100 ms after their requests. Medians of three alternating
+runs, in us per request; compilers were held for the first three rows only.
+
+| Change | 4 clients, 40,000/s in batches of 8 | 1,000 clients, 20,000/s singly | The engine's thread, 1,000 clients |
+| --- | --- | --- | --- |
+| None | 19.0 | 71.7 | 14.9 |
+| One wake-up per gateway thread instead of one per stream | 18.5 | 70.5 | 15.1 |
+| That, and `tracing`'s spans compiled out | 18.2 | 68.5 | 15.5 |
+| A pass at most every 400 us | 11.5 | 53.4 | 9.4 |
+| That, and one wake-up per thread | 11.5 | 54.9 | 7.3 |
+
+Only pacing is clearly outside the noise, so the other two were dropped. The wrong guess was that tokio's system call per remote
+wake-up mattered: it is cheap while the thread is not asleep.
+
+With batches of 250 a request costs 3.4 to 4.2 us, and 2.6 us if the engine rejects it. The profile is flat: about a fifth is
+Protobuf decoding and a fifth validation. Each executor takes a fifth of the requests, so a hand-written decoder would save under
+0.2 us per landed intent, and was not written. A check before decoding would make rejections cheaper still, but admission needs
+the shard's state: a known id must get its answer under overload.
+
+With 1,000 clients a request is three messages (call, acknowledgement, answer). The kernel takes 54% and the rest is cache misses
+spread over `h2`, hyper and tonic. Only fewer messages would help much, and the SDKs need the acknowledgement to fail over.

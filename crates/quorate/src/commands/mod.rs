@@ -36,7 +36,8 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Prints the address of the key that executors derive for one intent id, and sign with if the action names it.
     TemporarySigner(temporary_signer::Arguments),
-    /// Exports outcomes as JSON lines or CSV. Exits with 4 if an id of --ids has no outcome.
+    /// Exports outcomes as JSON lines or CSV. Exits with 3 if the executor may lack recent ones, and with 4 if an id of
+    /// --ids has none.
     Outcomes(outcomes::Arguments),
     /// Applies the emergency stop on all executors. Exits with 3 if only a majority confirmed.
     Stop(client_arguments::ClientArguments),

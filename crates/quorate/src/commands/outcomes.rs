@@ -5,14 +5,17 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use jiff::Timestamp;
-use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
+use quorate_api::proto::{ExecutorStatus, StoredOutcome, StreamOutcomesRequest};
 use quorate_client::ExecutorClient;
 
 use super::client_arguments::ClientArguments;
 use crate::reports::{ExportFormat, OutcomeWriter};
 
+/// The executor may lack recent outcomes.
+const STALE_EXIT_CODE: u8 = 3;
+const MAX_LAG_SLOTS: u64 = 8;
 /// An id of `--ids` has no outcome.
 const MISSING_EXIT_CODE: u8 = 4;
 /// An executor sends a page at least every 5 s, and a subscription resumes after a restart.
@@ -36,7 +39,7 @@ pub struct Arguments {
     ids: Option<PathBuf>,
     #[arg(long, value_enum, default_value = "json", conflicts_with = "json")]
     format: ExportFormat,
-    /// The executor to read. Use the same one for adjacent periods [default: the first that is ready]
+    /// The executor to read. Use the same one for adjacent periods [default: the first that is up to date]
     #[arg(long, value_name = "NAME")]
     executor: Option<String>,
 }
@@ -53,23 +56,36 @@ fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
     Ok(time.as_millisecond().max(0) as u64)
 }
 
-async fn select_executor(arguments: &Arguments) -> anyhow::Result<ExecutorClient> {
-    let mut failures = Vec::new();
-    for executor in arguments.client.list_executors()? {
-        if arguments.executor.as_ref().is_none_or(|name| name == executor.get_name()) {
-            let cause = match executor.find_outcomes(&[String::from("quorate")]).await {
-                Ok(_) => return Ok(executor),
-                Err(error) => error,
-            };
-            failures.push(format!("{}: {cause}", executor.get_name()));
+/// Returns why the executor may lack outcomes that its peers have.
+fn find_staleness(status: &ExecutorStatus) -> Option<String> {
+    let reached_count = 1 + status.peers.iter().filter(|peer| peer.health != "unreachable").count();
+    let lag_slots = status.ledger.as_ref().map_or(0, |ledger| ledger.follower_lag_slots);
+    if reached_count < status.quorum_size as usize {
+        Some(format!("it reaches {reached_count} executors, and the quorum is {}", status.quorum_size))
+    } else {
+        (lag_slots > MAX_LAG_SLOTS).then(|| format!("it is {lag_slots} blocks behind the ledger"))
+    }
+}
+
+/// Returns the first executor that is up to date, or else the first that is ready and why it is stale.
+async fn select_executor(arguments: &Arguments) -> anyhow::Result<(ExecutorClient, Option<String>)> {
+    let mut executors = arguments.client.list_executors()?;
+    if let Some(name) = &arguments.executor {
+        executors.retain(|executor| executor.get_name() == name);
+        ensure!(!executors.is_empty(), "--executor {name:?} is not in the cluster");
+    }
+    let (mut stale, mut failures) = (None, Vec::new());
+    for executor in executors {
+        match executor.get_status().await {
+            Ok(status) if status.is_ready => match find_staleness(&status) {
+                None => return Ok((executor, None)),
+                cause => _ = stale.get_or_insert((executor, cause)),
+            },
+            Ok(_) => failures.push(format!("{}: recovering", executor.get_name())),
+            Err(error) => failures.push(format!("{}: {error}", executor.get_name())),
         }
     }
-    ensure!(
-        !failures.is_empty(),
-        "--executor {:?} is not in the cluster",
-        arguments.executor.as_deref().unwrap_or_default()
-    );
-    Err(anyhow!("no executor serves its outcomes:\n{}", failures.join("\n")))
+    stale.with_context(|| format!("no executor serves its outcomes:\n{}", failures.join("\n")))
 }
 
 fn read_ids(path: &Path) -> anyhow::Result<Vec<String>> {
@@ -111,7 +127,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let (Some(since_ms), Some(until_ms)) = (arguments.since, arguments.until) {
         ensure!(since_ms < until_ms, "--since ({since_ms} ms) must precede --until ({until_ms} ms)");
     }
-    let executor = select_executor(&arguments).await?;
+    let (executor, staleness) = select_executor(&arguments).await?;
     let mut writer = OutcomeWriter::new(BufWriter::new(std::io::stdout()), arguments.format)?;
     let result = export_outcomes(arguments, &executor, |outcome| writer.write_outcome(outcome)).await;
     let missing_ids = match result.and_then(|missing_ids| Ok(writer.flush().map(|()| missing_ids)?)) {
@@ -120,6 +136,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         result => result?,
     };
     missing_ids.iter().for_each(|intent_id| eprintln!("{} has no outcome of {intent_id:?}", executor.get_name()));
+    if let Some(cause) = staleness {
+        eprintln!("{} may lack recent outcomes: {cause}", executor.get_name());
+        return Ok(STALE_EXIT_CODE.into());
+    }
     Ok(if missing_ids.is_empty() { ExitCode::SUCCESS } else { MISSING_EXIT_CODE.into() })
 }
 

@@ -96,6 +96,12 @@ async fn outcomes_are_exported_by_period_token_and_id() {
         assert_eq!(actual, ["token", "fee_payer", "fee_lamports"].map(|key| &row[key]), "executor={}", executor.name);
     }
 
+    let isolated_name = &cluster.description.executors[0].name;
+    cluster.apply_fault(FaultKind::Partition { one_way: false }, isolated_name);
+    wait_until(async || cluster.run_command(&["outcomes", "--executor", isolated_name]).0 == 3).await;
+    cluster.submit(1, &quorate_api::Intent { intent_id: "unseen".into(), ..late }).await;
+    assert_eq!(export(&[]).len(), 3);
+
     let ids_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&ids_file, "\u{feff}=first\r\nnever fired\r\n").unwrap();
     let (exit_code, text) =
