@@ -10,6 +10,7 @@ import { type Action, Client, loadClientOptions, RejectedError } from "../src/in
 
 const UNHEALTHY_POSITION = new PublicKey("7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC");
 const EXCHANGE_PROGRAM = new PublicKey("Exchange11111111111111111111111111111111111");
+const WARMUP_COUNT = 2_000;
 const USAGE = "usage: --config CLIENT_TOML [--rate 5000] [--duration-s 5] [--action liquidation|instructions]";
 
 /** Either kind gives a transaction of about 1.1 KB. The client encodes the action anew for each intent. */
@@ -76,5 +77,11 @@ const { values } = parseArgs({
 if (values.config === undefined) throw new Error(USAGE);
 const action = createAction(values.action);
 const client = await Client.connect(await loadClientOptions(values.config));
+// The first intents run before the compiler has optimized their code.
+await Promise.allSettled(
+  Array.from({ length: WARMUP_COUNT }, (_, index) =>
+    client.submit({ intentId: `warmup/${index}`, action, dryRun: true }),
+  ),
+);
 await runBenchmark(client, action, Number(values.rate), Number(values["duration-s"]));
 await client.close();

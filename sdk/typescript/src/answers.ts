@@ -1,9 +1,5 @@
 /** What executors answer. */
 
-import bs58 from "bs58";
-
-import { createUnreachableError, RejectedError } from "./errors.js";
-import type { Reply } from "./generated/quorate/v1/executor_pb.js";
 import type { Simulation } from "./generated/quorate/v1/preview_pb.js";
 
 /** Final: the ledger accepted the transaction in `slot`. */
@@ -52,51 +48,3 @@ export interface Pending {
 
 export type FinalAnswer = Submitted | Refused | Certified;
 export type Answer = FinalAnswer | Pending;
-
-export function decodeReply({ result }: Reply, executorNames: readonly string[]): Answer | RejectedError {
-  if (result.case === "error") {
-    return new RejectedError(result.value.httpStatus, result.value.code, result.value.message);
-  }
-  const listVoters = (mask: number) => executorNames.filter((_, index) => (mask >> index) & 1);
-  const status = result.value?.status;
-  switch (status?.case) {
-    case "submitted": {
-      const { signature, slot, pinnedSlot, voterMask, conflict, hasFailed, executionError, feeLamports, solanaSlot } =
-        status.value;
-      return {
-        status: "submitted",
-        signature: bs58.encode(signature),
-        slot: Number(slot),
-        pinnedSlot: convertOptional(pinnedSlot),
-        voters: listVoters(voterMask),
-        isConflict: conflict,
-        hasFailed,
-        executionError,
-        feeLamports: convertOptional(feeLamports),
-        solanaSlot: convertOptional(solanaSlot),
-      };
-    }
-    case "certified": {
-      const { pinnedSlot, voterMask, simulation } = status.value;
-      return {
-        status: "certified",
-        pinnedSlot: Number(pinnedSlot),
-        voters: listVoters(voterMask),
-        ...(simulation && { simulation }),
-      };
-    }
-    case "refused": {
-      const { reason, detail } = status.value;
-      return { status: "refused", reason, ...(detail === undefined ? {} : { detail }) };
-    }
-    case "pending":
-      return { status: status.case, reason: status.value.reason };
-    default:
-      // The router treats a call with this code as in doubt.
-      return createUnreachableError("the executor's reply has no known status");
-  }
-}
-
-export function convertOptional(value: bigint | undefined): number | undefined {
-  return value === undefined ? undefined : Number(value);
-}

@@ -3,11 +3,10 @@
 import { randomInt } from "node:crypto";
 import { EventEmitter, setMaxListeners } from "node:events";
 
-import { type DescMessage, fromBinary, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
-import { convertOptional, decodeReply } from "./answers.js";
+import { BatchDecoder } from "./decoding.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
-import { ReplyBatchSchema } from "./generated/quorate/v1/executor_pb.js";
 import type { ResolvedOptions } from "./options.js";
 import type { Call } from "./routing/call.js";
 import { Router } from "./routing/router.js";
@@ -123,34 +122,22 @@ export class Driver extends EventEmitter<{ change: [] }> {
 
   async #runStream(index: number, transport: Transport, backoff: ReconnectBackoff): Promise<void> {
     const openedAt = performance.now();
+    const decoder = new BatchDecoder();
     const stream = transport.openStream(
       "StreamIntents",
-      (encoded) => fromBinary(ReplyBatchSchema, encoded),
+      (encoded) => decoder.decodeBatch(encoded),
       this.#closer.signal,
     );
-    let executorNames: readonly string[] = [];
     for await (const batch of stream.responses) {
-      const now = performance.now();
-      const { state, hello } = batch;
-      const replies = batch.replies.map((reply) => [Number(reply.tag), decodeReply(reply, executorNames)] as const);
-      const acknowledgedTags = batch.acknowledgedTags.map(Number);
-      const decoded = {
-        acknowledgedTags,
-        replies,
-        provisionalReplies: batch.provisionalReplies,
-        state,
-        timeMs: convertOptional(batch.timeMs),
-      };
-      if (hello) {
-        executorNames = hello.executorNames;
-        this.#senders.set(index, { stream, isBusy: false });
-        this.router.handleConnected(index, decoded, openedAt, now);
-        backoff.resetDelay();
+      if (this.#senders.has(index)) {
+        this.router.handleBatch(index, batch, performance.now());
       } else {
-        this.router.handleBatch(index, decoded, now);
+        this.#senders.set(index, { stream, isBusy: false });
+        this.router.handleConnected(index, batch, openedAt, performance.now());
+        backoff.resetDelay();
       }
       this.#updateTimer();
-      if (state) this.emit("change");
+      if (batch.state) this.emit("change");
     }
   }
 

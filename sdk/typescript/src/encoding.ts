@@ -1,12 +1,26 @@
-/** Encodes each call once, as a `CallBatch` of one call. Protobuf reads a concatenation of those as one batch. */
+/**
+ * Encodes each call once, as a `CallBatch` of one call. Protobuf reads a concatenation of those as one batch.
+ *
+ * The generated messages are encoded by reflection, which is several times slower than writing the fields directly.
+ */
 
-import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import protobuf, { type Writer } from "protobufjs/minimal.js";
 
 import { createFieldError, describeMismatch, RejectedError } from "./errors.js";
-import { CallBatchSchema, type CallSchema } from "./generated/quorate/v1/executor_pb.js";
-import type { IntentSchema } from "./generated/quorate/v1/intent_pb.js";
+import {
+  AccountMetaSchema,
+  CustomSchema,
+  InstructionSchema,
+  InstructionsSchema,
+  IntentSchema,
+  LiquidationSchema,
+  RebalanceSchema,
+  TargetWeightSchema,
+} from "./generated/quorate/v1/intent_pb.js";
+import { CallBatchSchema, CallSchema } from "./generated/quorate/v1/executor_pb.js";
+import { listFieldKeys } from "./field-keys.js";
 import { encodeInstructions } from "./instructions.js";
-import type { Action, Intent } from "./intent.js";
+import type { Action, Address, Instructions, Intent } from "./intent.js";
 import {
   checkArray,
   checkBoolean,
@@ -39,38 +53,43 @@ const ACTION_KEYS: { [Kind in Action["kind"]]: readonly (keyof Extract<Action, {
   instructions: ["kind", "instructions", "lookupTables"],
   custom: ["kind", "strategy", "addresses", "parameters", "version"],
 };
+const BATCH = listFieldKeys(CallBatchSchema);
+const CALL = listFieldKeys(CallSchema);
+const INTENT = listFieldKeys(IntentSchema);
+const LIQUIDATION = listFieldKeys(LiquidationSchema);
+const REBALANCE = listFieldKeys(RebalanceSchema);
+const TARGET_WEIGHT = listFieldKeys(TargetWeightSchema);
+const CUSTOM = listFieldKeys(CustomSchema);
+const INSTRUCTIONS = listFieldKeys(InstructionsSchema);
+const INSTRUCTION = listFieldKeys(InstructionSchema);
+const ACCOUNT = listFieldKeys(AccountMetaSchema);
 export const PING_TAG = 0;
-export const ENCODED_PING = encodeCall({ tag: BigInt(PING_TAG) });
+export const ENCODED_PING = startCall(PING_TAG).ldelim().finish();
 
 export function encodeRead(tag: number, intentId: string, waitMs: number): Uint8Array {
   parseIntentId(intentId);
-  const operation = { case: "getIntentId", value: intentId } as const;
-  return encodeCall({ tag: BigInt(tag), waitMs: waitMs, operation });
+  return startCall(tag).uint32(CALL.waitMs).uint32(waitMs).uint32(CALL.getIntentId).string(intentId).ldelim().finish();
 }
 
 export function encodeSettle(tag: number, intentId: string): Uint8Array {
   parseIntentId(intentId);
-  return encodeCall({ tag: BigInt(tag), operation: { case: "settleIntentId", value: intentId } });
+  return startCall(tag).uint32(CALL.settleIntentId).string(intentId).ldelim().finish();
 }
 
 /** The caller has validated the intent's keys and its id. */
 export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number, defaultPinSlot?: number): Uint8Array {
-  const value = {
-    intentId: intent.intentId,
-    action: encodeAction(intent.action),
-    pinnedSlot: encodeOptional("pinnedSlot", intent.pinnedSlot, encodeUint64),
-    triggeredAtMs: BigInt(triggeredAtMs),
-    windowMs: encodeOptional("windowMs", intent.windowMs, checkUint32),
-    computeUnitLimit: encodeOptional("computeUnitLimit", intent.computeUnitLimit, checkUint32),
-    computeUnitPrice: encodeOptional("computeUnitPrice", intent.computeUnitPrice, encodeUint64),
-    feePayer: encodeOptional("feePayer", intent.feePayer, encodeAddress),
-    dryRun: encodeOptional("dryRun", intent.dryRun, checkBoolean),
-  };
-  const encoded = encodeCall({
-    tag: BigInt(tag),
-    defaultPinSlot: encodeOptional("pinSlot", defaultPinSlot, encodeUint64),
-    operation: { case: "submit", value },
-  });
+  const writer = startCall(tag);
+  writeUint64(writer, CALL.defaultPinSlot, "pinSlot", defaultPinSlot);
+  writer.uint32(CALL.submit).fork().uint32(INTENT.intentId).string(intent.intentId);
+  writeUint64(writer, INTENT.triggeredAtMs, "triggeredAtMs", triggeredAtMs);
+  writeUint32(writer, INTENT.windowMs, "windowMs", intent.windowMs);
+  writeUint64(writer, INTENT.pinnedSlot, "pinnedSlot", intent.pinnedSlot);
+  writeUint32(writer, INTENT.computeUnitLimit, "computeUnitLimit", intent.computeUnitLimit);
+  writeUint64(writer, INTENT.computeUnitPrice, "computeUnitPrice", intent.computeUnitPrice);
+  if (intent.feePayer !== undefined) writeAddress(writer, INTENT.feePayer, "feePayer", intent.feePayer);
+  if (intent.dryRun !== undefined) writer.uint32(INTENT.dryRun).bool(checkBoolean("dryRun", intent.dryRun));
+  writeAction(writer, intent.action);
+  const encoded = writer.ldelim().ldelim().finish();
   if (encoded.length > MAX_INTENT_BYTES) {
     const detail = describeMismatch("intent", encoded.length, `at most ${MAX_INTENT_BYTES} encoded bytes`);
     throw new RejectedError(413, "request_too_large", detail);
@@ -78,8 +97,9 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
   return encoded;
 }
 
-function encodeCall(call: MessageInitShape<typeof CallSchema>): Uint8Array {
-  return toBinary(CallBatchSchema, create(CallBatchSchema, { calls: [call] }));
+/** `fork` opens an embedded message, and `ldelim` closes it. */
+function startCall(tag: number): Writer {
+  return protobuf.Writer.create().uint32(BATCH.calls).fork().uint32(CALL.tag).uint64(tag);
 }
 
 /** Validates `intentId`, and returns its slot if it has the slot-bound form. */
@@ -99,45 +119,65 @@ export function parseIntentId(intentId: string): bigint | undefined {
   return BigInt(digits);
 }
 
-function encodeAction(action: Action): MessageInitShape<typeof IntentSchema>["action"] {
+function writeAction(writer: Writer, action: Action): void {
   if (!Object.hasOwn(ACTION_KEYS, action?.kind)) {
     throw createFieldError("action.kind", action?.kind, `one of ${Object.keys(ACTION_KEYS).join(", ")}`);
   }
   checkKeys("action", action, ACTION_KEYS[action.kind]);
-  if (action.kind === "instructions") return { case: action.kind, value: encodeInstructions(action) };
-  const version = encodeOptional("version", action.version, checkUint32);
+  writer.uint32(INTENT[action.kind]).fork();
   switch (action.kind) {
+    case "instructions":
+      writeInstructions(writer, action);
+      break;
     case "liquidation":
-      return { case: action.kind, value: { position: encodeAddress("position", action.position), version } };
-    case "rebalance": {
-      const targetWeights = checkArray("targetWeights", action.targetWeights).map((weight) => ({
-        mint: encodeAddress("mint", checkKeys("targetWeights", weight, ["mint", "weightBps"]).mint),
-        weightBps: checkUint32("weightBps", weight.weightBps),
-      }));
-      const portfolio = encodeAddress("portfolio", action.portfolio);
-      return { case: action.kind, value: { portfolio, targetWeights, version } };
-    }
-    case "custom": {
-      const addresses = checkArray("addresses", action.addresses ?? []).map((address) =>
-        encodeAddress("addresses", address),
-      );
-      const parameters = checkBytes("parameters", action.parameters ?? new Uint8Array());
-      return {
-        case: action.kind,
-        value: { strategy: checkString("strategy", action.strategy), addresses, parameters, version },
-      };
-    }
+      writeAddress(writer, LIQUIDATION.position, "position", action.position);
+      writeUint32(writer, LIQUIDATION.version, "version", action.version);
+      break;
+    case "rebalance":
+      writeAddress(writer, REBALANCE.portfolio, "portfolio", action.portfolio);
+      for (const weight of checkArray("targetWeights", action.targetWeights)) {
+        const { mint, weightBps } = checkKeys("targetWeights", weight, ["mint", "weightBps"]);
+        writeAddress(writer.uint32(REBALANCE.targetWeights).fork(), TARGET_WEIGHT.mint, "mint", mint);
+        writer.uint32(TARGET_WEIGHT.weightBps).uint32(checkUint32("weightBps", weightBps)).ldelim();
+      }
+      writeUint32(writer, REBALANCE.version, "version", action.version);
+      break;
+    case "custom":
+      writer.uint32(CUSTOM.strategy).string(checkString("strategy", action.strategy));
+      writeUint32(writer, CUSTOM.version, "version", action.version);
+      for (const address of checkArray("addresses", action.addresses ?? []))
+        writeAddress(writer, CUSTOM.addresses, "addresses", address);
+      writer.uint32(CUSTOM.parameters).bytes(checkBytes("parameters", action.parameters ?? new Uint8Array()));
   }
+  writer.ldelim();
 }
 
-function encodeOptional<Value, Encoded>(
-  field: string,
-  value: Value | undefined,
-  encode: (field: string, value: Value) => Encoded,
-): Encoded | undefined {
-  return value === undefined ? undefined : encode(field, value);
+function writeInstructions(writer: Writer, action: Instructions): void {
+  const { instructions, lookupTables } = encodeInstructions(action);
+  for (const { programId, accounts, data } of instructions) {
+    writer.uint32(INSTRUCTIONS.instructions).fork().uint32(INSTRUCTION.programId).bytes(programId);
+    for (const { pubkey, isSigner, isWritable } of accounts) {
+      writer.uint32(INSTRUCTION.accounts).fork().uint32(ACCOUNT.pubkey).bytes(pubkey);
+      if (isSigner) writer.uint32(ACCOUNT.isSigner).bool(true);
+      if (isWritable) writer.uint32(ACCOUNT.isWritable).bool(true);
+      writer.ldelim();
+    }
+    writer.uint32(INSTRUCTION.data).bytes(data).ldelim();
+  }
+  for (const table of lookupTables) writer.uint32(INSTRUCTIONS.lookupTables).bytes(table);
 }
 
-function encodeUint64(field: string, value: number | bigint): bigint {
-  return BigInt(checkUint64(field, value));
+function writeAddress(writer: Writer, key: number, field: string, address: Address): void {
+  writer.uint32(key).bytes(encodeAddress(field, address));
+}
+
+function writeUint32(writer: Writer, key: number, field: string, value: number | undefined): void {
+  if (value !== undefined) writer.uint32(key).uint32(checkUint32(field, value));
+}
+
+function writeUint64(writer: Writer, key: number, field: string, value: number | bigint | undefined): void {
+  if (value === undefined) return;
+  const checked = checkUint64(field, value);
+  const split = (bits: bigint) => ({ low: Number(bits & 0xffff_ffffn), high: Number(bits >> 32n), unsigned: true });
+  writer.uint32(key).uint64(typeof checked === "bigint" ? split(checked) : checked);
 }

@@ -9,13 +9,22 @@ const ADDRESS_BYTES = 32;
 /** Decoding base58 takes longer than all other work on an account, and a bot's accounts recur. */
 const MAX_CACHED_ADDRESS_COUNT = 10_000;
 const decodedAddresses = new Map<string, Uint8Array>();
+/** A `PublicKey` is immutable, and converts a big number for each `toBytes`. */
+const convertedKeys = new WeakMap<object, Uint8Array>();
 
 export function encodeAddress(field: string, address: Address): Uint8Array {
   let bytes: Uint8Array | undefined;
   if (typeof address === "string") bytes = decodedAddresses.get(address) ?? decodeAddress(address);
-  else bytes = address instanceof Uint8Array ? address : address?.toBytes?.();
+  else bytes = address instanceof Uint8Array ? address : (convertedKeys.get(address) ?? convertKey(address));
   if (bytes?.length !== ADDRESS_BYTES)
     throw createFieldError(field, address, "a PublicKey, or 32 bytes, raw or base58");
+  return bytes;
+}
+
+function convertKey(key: { toBytes(): Uint8Array }): Uint8Array | undefined {
+  // The copy does not keep a pooled buffer alive.
+  const bytes = key?.toBytes?.().slice();
+  if (bytes) convertedKeys.set(key, bytes);
   return bytes;
 }
 

@@ -63,7 +63,7 @@ test("concatenated calls are one batch", () => {
   const intents: Intent[] = [
     { intentId: "a😀", action },
     { intentId: "@7:b", action },
-    { intentId: "c", action: custom, pinnedSlot: 0 },
+    { intentId: "c", action: custom, pinnedSlot: 2n ** 63n + 1n },
   ];
   const encoded = new Uint8Array(Buffer.concat(intents.map((intent, index) => encodeSubmit(index + 1, intent, 5, 99))));
   const messages = fromBinary(CallBatchSchema, encoded).calls.map(({ tag, operation, defaultPinSlot }, index) => {
@@ -73,7 +73,7 @@ test("concatenated calls are one batch", () => {
   });
   assert.deepEqual(
     messages.map((message) => message.pinnedSlot),
-    [undefined, undefined, 0n],
+    [undefined, undefined, 2n ** 63n + 1n],
   );
   assert.deepEqual(messages[2]?.action.value, {
     $typeName: "quorate.v1.Custom",

@@ -8,12 +8,13 @@ import { create } from "@bufbuild/protobuf";
 import { parse } from "smol-toml";
 
 import type { Answer } from "../src/answers.js";
+import type { DecodedBatch } from "../src/decoding.js";
 import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../src/encoding.js";
 import { ProvisionalReplySchema, ServerStateSchema } from "../src/generated/quorate/v1/executor_pb.js";
 import { InDoubtError, RejectedError } from "../src/index.js";
 import { Call, type Kind } from "../src/routing/call.js";
 import { ClockOffset } from "../src/routing/clock.js";
-import { type DecodedBatch, Router } from "../src/routing/router.js";
+import { Router } from "../src/routing/router.js";
 import { ReconnectBackoff } from "../src/transport.js";
 import { REPOSITORY } from "./cluster.js";
 

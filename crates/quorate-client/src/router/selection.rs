@@ -59,7 +59,7 @@ impl<C> Router<C> {
         let best = self.list_best(candidates, now_us);
         let previous = self.previous_endpoint;
         let is_batch_open =
-            best.contains(previous) && (1..MAX_TURN_LENGTH).contains(&self.get_link(previous).outbox.len());
+            best.contains(previous) && !self.get_link(previous).outbox.len().is_multiple_of(MAX_TURN_LENGTH);
         if !is_batch_open {
             self.previous_endpoint = best.iter().find(|&index| index > previous).or(best.iter().next())?;
         }

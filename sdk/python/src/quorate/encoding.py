@@ -2,6 +2,7 @@
 
 import base64
 import re
+import struct
 from collections.abc import Iterable, Mapping
 from typing import Any, TypeVar
 
@@ -16,6 +17,10 @@ from .v1.executor_pb2 import Call, CallBatch
 MAX_INTENT_ID_BYTES = 128
 MAX_INTENT_BYTES = 16 << 10
 SLOT_BOUND_ID = re.compile(r"@(0|[1-9][0-9]*):.", re.DOTALL)
+BINCODE_HEADER = struct.Struct("<32sQ")
+BINCODE_ACCOUNT = struct.Struct("32sBB")
+# One entry of `Instruction.accounts` on the wire, with its pubkey, is_signer and is_writable.
+ACCOUNT_TEMPLATE = b"\x12\x26\x0a\x20%b\x10%c\x18%c"
 PING_TAG = 0
 ENCODED_PING = CallBatch(calls=[Call(tag=PING_TAG)]).SerializeToString()
 
@@ -103,14 +108,20 @@ def write_action(message: intent_pb2.Intent, action: Action) -> None:
 def write_instructions(message: intent_pb2.Instructions, action: Instructions) -> None:
     message.lookup_tables.extend(encode_addresses("lookup_tables", action.lookup_tables))
     for instruction in check_list("instructions", action.instructions):
-        if not isinstance(instruction, Instruction):
+        if isinstance(instruction, Instruction):
+            write_solders_instruction(message.instructions.add(), instruction)
+        else:
             write_json_instruction(message.instructions.add(), instruction)
-            continue
-        add_account = message.instructions.add(
-            program_id=bytes(instruction.program_id), data=instruction.data
-        ).accounts.add
-        for account in instruction.accounts:
-            add_account(pubkey=bytes(account.pubkey), is_signer=account.is_signer, is_writable=account.is_writable)
+
+
+def write_solders_instruction(message: intent_pb2.Instruction, instruction: Instruction) -> None:
+    """Reads the bincode form, because an object for each account takes several times as long."""
+    serialized = bytes(instruction)
+    message.program_id, account_count = BINCODE_HEADER.unpack_from(serialized)
+    accounts_end = BINCODE_HEADER.size + account_count * BINCODE_ACCOUNT.size
+    accounts = BINCODE_ACCOUNT.iter_unpack(serialized[BINCODE_HEADER.size : accounts_end])
+    message.MergeFromString(b"".join([ACCOUNT_TEMPLATE % account for account in accounts]))
+    message.data = instruction.data
 
 
 def write_json_instruction(message: intent_pb2.Instruction, instruction: Any) -> None:

@@ -71,7 +71,7 @@ export class LinkTable {
   selectLink(candidates: readonly Link[], now: number): Link {
     const best = this.#listBest(candidates, now);
     const previous = best.find((link) => link.index === this.#previousIndex);
-    if (previous && previous.outbox.length > 0 && previous.outbox.length < MAX_TURN_LENGTH) return previous;
+    if (previous && previous.outbox.length % MAX_TURN_LENGTH !== 0) return previous;
     const next = best.find((link) => link.index > this.#previousIndex) ?? best[0]!;
     this.#previousIndex = next.index;
     return next;

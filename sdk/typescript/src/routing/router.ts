@@ -6,9 +6,10 @@
 import { equals } from "@bufbuild/protobuf";
 
 import type { Answer } from "../answers.js";
+import type { DecodedBatch } from "../decoding.js";
 import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../encoding.js";
 import { RejectedError } from "../errors.js";
-import type { ProvisionalReply, ServerState } from "../generated/quorate/v1/executor_pb.js";
+import type { ProvisionalReply } from "../generated/quorate/v1/executor_pb.js";
 import { ProvisionalSchema } from "../generated/quorate/v1/preview_pb.js";
 import type { Call, Copy } from "./call.js";
 import { ClockOffset } from "./clock.js";
@@ -20,14 +21,6 @@ const MAX_BATCH_CALL_COUNT = 1_024;
 /** The margin holds one more intent. */
 const MAX_BATCH_BYTES = (256 << 10) - 2 * MAX_INTENT_BYTES;
 const MAX_PIN_LEAD_SLOTS = 16;
-
-export interface DecodedBatch {
-  readonly acknowledgedTags: readonly number[];
-  readonly replies: readonly (readonly [number, Answer | RejectedError])[];
-  readonly provisionalReplies?: readonly ProvisionalReply[];
-  readonly state?: ServerState;
-  readonly timeMs?: number;
-}
 
 export class Router {
   readonly table: LinkTable;

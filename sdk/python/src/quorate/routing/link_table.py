@@ -59,7 +59,7 @@ class LinkTable:
         """The best executors take turns. A turn lasts until its batch is sent, so spreading does not shrink batches."""
         best = {link.index: link for link in self._list_best(candidates, now)}
         previous = best.get(self._previous_index)
-        if previous is None or not 0 < len(previous.outbox) < MAX_TURN_LENGTH:
+        if previous is None or len(previous.outbox) % MAX_TURN_LENGTH == 0:
             self._previous_index = min(best, key=lambda index: (index <= self._previous_index, index))
         return best[self._previous_index]
 

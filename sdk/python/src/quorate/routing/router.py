@@ -50,6 +50,7 @@ class Router:
         return min(self.scheduler.get_timer(), *[link.ping_due_at for link in self.table.links.values()], inf)
 
     def handle_timer(self, now: float) -> None:
+        self.scheduler.route = None
         self.scheduler.handle_timer(now)
         for link in self.table.links.values():
             if now >= link.ping_due_at:
@@ -59,6 +60,7 @@ class Router:
     def handle_connected(self, index: int, first_batch: ReplyBatch, opened_at: float, now: float) -> None:
         link = self.table.links[index] = Link(index, first_batch.state, now - opened_at)
         self.table.connection_errors.pop(index, None)
+        self.scheduler.route = None
         self.scheduler.on_output(index)
         self._record_cluster_time(link, first_batch, opened_at, now)
         self.table.update_pin(now)
@@ -66,7 +68,7 @@ class Router:
 
     def handle_disconnected(self, index: int, error: RejectedError, now: float) -> None:
         """Reports that a stream has ended or did not open."""
-        self.table.connection_errors[index] = error
+        self.table.connection_errors[index], self.scheduler.route = error, None
         if (link := self.table.links.pop(index, None)) is None:
             return
         self.scheduler.statistics.disconnect_count += 1
@@ -85,6 +87,7 @@ class Router:
         if (link := self.table.links.get(index)) is None:
             return
         previous_health, calls = link.get_health(now), self.scheduler.calls
+        self.scheduler.route = None
         if has_state := batch.HasField("state"):
             link.update_state(batch.state)
         if batch.acknowledged_tags:

@@ -10,7 +10,7 @@ from ..errors import InDoubtError, QuorateError, RejectedError, create_unreachab
 from .budget import Backlog, RetryBudget
 from .call import Call
 from .link import Health, Link
-from .link_table import SCORE_TOLERANCE_MS, LinkTable
+from .link_table import MAX_TURN_LENGTH, SCORE_TOLERANCE_MS, LinkTable
 
 # Past its deadline, a call is checked this often for copies at failed executors.
 REVIEW_INTERVAL_MS = 500
@@ -48,6 +48,16 @@ def get_response_times(call: Call, link: Link, now: float) -> tuple[float, float
     return sent_at + link.get_answer_time_ms(), inf
 
 
+@dataclass(slots=True)
+class Route:
+    """The choice for a new call. The calls that join the same message reuse it, because choosing is slow."""
+
+    link: Link
+    score_ms: float
+    alternative_score_ms: float
+    acknowledgement_timeout_ms: float
+
+
 class Scheduler:
     def __init__(self, table: LinkTable, on_output: Callable[[int], None]) -> None:
         """`on_output` gets the index of an endpoint that has calls to send."""
@@ -58,12 +68,14 @@ class Scheduler:
         # The calls that a hedge can still help; see `Call.is_live`.
         self._live_count = 0
         self._backlog = Backlog()
+        # Any input other than a new call resets it.
+        self.route: Route | None = None
         # A heap of times and tags. An entry is stale unless its time is its call's `review_at`.
         self._reviews: list[tuple[float, int]] = []
 
     def start_call(self, call: Call, now: float) -> None:
         """Raises `RejectedError` if no executor will take the call."""
-        if self.table.has_permanent_error():
+        if self.route is None and self.table.has_permanent_error():
             raise self.table.explain_unavailability()
         if call.fixed_index is not None and call.fixed_index not in self.table.links:
             raise self.table.explain_unavailability(call.fixed_index)
@@ -74,6 +86,10 @@ class Scheduler:
         self.budget.record_call()
         if call.fixed_index is not None:
             self.queue_copy(call, self.table.links[call.fixed_index], now)
+        elif call.kind == "submit" and call.is_live and (route := self._find_route(now)) is not None:
+            self._add_copy(call, route.link, route.score_ms, now)
+            last_chance_at = get_last_chance_time(call, now + route.link.round_trip_ms, route.alternative_score_ms)
+            self._schedule_review(call, min(last_chance_at, now + route.acknowledgement_timeout_ms))
         elif not self._send_to_best_link(call, now):
             self._hold_call(call)
 
@@ -115,12 +131,7 @@ class Scheduler:
             self._backlog.calls.popleft()
 
     def queue_copy(self, call: Call, link: Link, now: float) -> None:
-        call.waiting[link.index] = now
-        call.tried |= 1 << link.index
-        call.acknowledged &= ~(1 << link.index)
-        call.sent_score_ms, call.is_backlogged = link.get_score_ms(now), False
-        link.outbox.append(call)
-        self.on_output(link.index)
+        self._add_copy(call, link, link.get_score_ms(now), now)
         self.schedule_hedge(call, link, find_best_score_ms(self.table.list_alternatives(call.tried), now), now)
 
     def try_send_extra_copy(self, call: Call, links: Sequence[Link], now: float, capacity: int | None = None) -> bool:
@@ -162,6 +173,29 @@ class Scheduler:
             self._review_copies(call, now)
         elif (not call.is_live and call.backoff_count == 0) or not self._send_to_best_link(call, now):
             self._hold_call(call)
+
+    def _find_route(self, now: float) -> Route | None:
+        """Returns None while an executor is stalled, or none is healthy."""
+        if self.route is None or len(self.route.link.outbox) % MAX_TURN_LENGTH == 0:
+            self.route = None
+            if any(link.stalled_since is not None for link in self.table.links.values()):
+                return None
+            if links := self.table.list_alternatives(0):
+                link = self.table.select_link(links, now)
+                alternative_score_ms = find_best_score_ms([other for other in links if other is not link], now)
+                self.route = Route(
+                    link, link.get_score_ms(now), alternative_score_ms, link.get_acknowledgement_timeout_ms(now)
+                )
+        return self.route
+
+    def _add_copy(self, call: Call, link: Link, score_ms: float, now: float) -> None:
+        call.waiting[link.index] = now
+        call.tried |= 1 << link.index
+        call.acknowledged &= ~(1 << link.index)
+        call.sent_score_ms, call.is_backlogged = score_ms, False
+        if not link.outbox:
+            self.on_output(link.index)
+        link.outbox.append(call)
 
     def _review_copies(self, call: Call, now: float) -> None:
         """Hedges the call if its newest copy is overdue."""

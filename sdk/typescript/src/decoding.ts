@@ -1,0 +1,144 @@
+/** Decodes the stream's responses. What each intent gets is read directly, which is several times faster than reflection. */
+
+import { fromBinary } from "@bufbuild/protobuf";
+import protobuf, { type Reader } from "protobufjs/minimal.js";
+
+import type { Answer, Submitted } from "./answers.js";
+import { encodeBase58 } from "./base58.js";
+import { createUnreachableError, RejectedError } from "./errors.js";
+import { listFieldKeys } from "./field-keys.js";
+import {
+  HelloSchema,
+  type ProvisionalReply,
+  ProvisionalReplySchema,
+  ReplyBatchSchema,
+  ReplySchema,
+  type ServerState,
+  ServerStateSchema,
+} from "./generated/quorate/v1/executor_pb.js";
+import { ErrorSchema, IntentAnswerSchema, SubmittedSchema } from "./generated/quorate/v1/intent_pb.js";
+
+const BATCH = listFieldKeys(ReplyBatchSchema);
+const REPLY = listFieldKeys(ReplySchema);
+const ANSWER = listFieldKeys(IntentAnswerSchema);
+const SUBMITTED = listFieldKeys(SubmittedSchema);
+const WIRE_TYPE_MASK = 7;
+
+export interface DecodedBatch {
+  acknowledgedTags: number[];
+  replies: (readonly [number, Answer | RejectedError])[];
+  provisionalReplies?: ProvisionalReply[];
+  state?: ServerState;
+  timeMs?: number;
+}
+
+/** Decodes the batches of one stream. */
+export class BatchDecoder {
+  #executorNames: readonly string[] = [];
+
+  decodeBatch(encoded: Buffer): DecodedBatch {
+    const reader = protobuf.Reader.create(encoded);
+    const batch: DecodedBatch = {
+      acknowledgedTags: [],
+      replies: [],
+      provisionalReplies: undefined,
+      state: undefined,
+      timeMs: undefined,
+    };
+    while (reader.pos < reader.len) {
+      const key = reader.uint32();
+      if (key === BATCH.replies) batch.replies.push(this.#readReply(reader));
+      else if (key === BATCH.acknowledgedTags) {
+        for (const end = readEnd(reader); reader.pos < end;) batch.acknowledgedTags.push(readNumber(reader));
+      } else if (key === BATCH.state) batch.state = fromBinary(ServerStateSchema, reader.bytes());
+      else if (key === BATCH.timeMs) batch.timeMs = readNumber(reader);
+      else if (key === BATCH.hello) this.#executorNames = fromBinary(HelloSchema, reader.bytes()).executorNames;
+      else if (key === BATCH.provisionalReplies)
+        (batch.provisionalReplies ??= []).push(fromBinary(ProvisionalReplySchema, reader.bytes()));
+      else reader.skipType(key & WIRE_TYPE_MASK);
+    }
+    return batch;
+  }
+
+  #readReply(reader: Reader): [number, Answer | RejectedError] {
+    let tag = 0;
+    let result: Answer | RejectedError | undefined;
+    for (const end = readEnd(reader); reader.pos < end;) {
+      const key = reader.uint32();
+      if (key === REPLY.tag) tag = readNumber(reader);
+      else if (key === REPLY.answer) result = this.#decodeAnswer(reader.bytes());
+      else if (key === REPLY.error) {
+        const { httpStatus, code, message } = fromBinary(ErrorSchema, reader.bytes());
+        result = new RejectedError(httpStatus, code, message);
+      } else reader.skipType(key & WIRE_TYPE_MASK);
+    }
+    // The router treats a call with this code as in doubt.
+    return [tag, result ?? createUnreachableError("the executor's reply has no known status")];
+  }
+
+  #decodeAnswer(encoded: Uint8Array): Answer | undefined {
+    if (encoded[0] === ANSWER.submitted) return this.#readSubmitted(protobuf.Reader.create(encoded).skip(1));
+    const { status } = fromBinary(IntentAnswerSchema, encoded);
+    switch (status.case) {
+      case "certified": {
+        const { pinnedSlot, voterMask, simulation } = status.value;
+        return {
+          status: "certified",
+          pinnedSlot: Number(pinnedSlot),
+          voters: this.#listVoters(voterMask),
+          ...(simulation && { simulation }),
+        };
+      }
+      case "refused": {
+        const { reason, detail } = status.value;
+        return { status: "refused", reason, ...(detail !== undefined && { detail }) };
+      }
+      case "pending":
+        return { status: "pending", reason: status.value.reason };
+      default:
+        return undefined;
+    }
+  }
+
+  #readSubmitted(reader: Reader): Submitted {
+    const answer: { -readonly [Key in keyof Submitted]: Submitted[Key] } = {
+      status: "submitted",
+      signature: "",
+      slot: 0,
+      pinnedSlot: undefined,
+      voters: [],
+      isConflict: false,
+      hasFailed: false,
+      executionError: undefined,
+      feeLamports: undefined,
+      solanaSlot: undefined,
+    };
+    for (const end = readEnd(reader); reader.pos < end;) {
+      const key = reader.uint32();
+      if (key === SUBMITTED.signature) answer.signature = encodeBase58(reader.bytes());
+      else if (key === SUBMITTED.slot) answer.slot = readNumber(reader);
+      else if (key === SUBMITTED.pinnedSlot) answer.pinnedSlot = readNumber(reader);
+      else if (key === SUBMITTED.voterMask) answer.voters = this.#listVoters(reader.uint32());
+      else if (key === SUBMITTED.conflict) answer.isConflict = reader.bool();
+      else if (key === SUBMITTED.hasFailed) answer.hasFailed = reader.bool();
+      else if (key === SUBMITTED.executionError) answer.executionError = reader.string();
+      else if (key === SUBMITTED.feeLamports) answer.feeLamports = readNumber(reader);
+      else if (key === SUBMITTED.solanaSlot) answer.solanaSlot = readNumber(reader);
+      else reader.skipType(key & WIRE_TYPE_MASK);
+    }
+    return answer;
+  }
+
+  #listVoters(mask: number): string[] {
+    return this.#executorNames.filter((_, index) => (mask >> index) & 1);
+  }
+}
+
+/** Reads the length of an embedded value, and returns the position of its end. */
+function readEnd(reader: Reader): number {
+  return reader.uint32() + reader.pos;
+}
+
+function readNumber(reader: Reader): number {
+  return protobuf.util.LongBits.from(reader.uint64()).toNumber(true);
+}
