@@ -29,3 +29,10 @@ A cursor named a sequence number and the key before it. After a wipe the peers' 
 matched although other outcomes had moved across the cursor. A running hash of all keys would be exact, but costs 8 bytes per
 record or a scan. A store now records a random id and its length at every start, and a cursor is valid if each start since
 its own found at least that many outcomes. That also covers a restored backup.
+
+## Two ways in which the first export was silently incomplete
+
+It read the first ready executor, and an isolated one is ready. It now prefers one that reaches a quorum and has followed the
+ledger. And an executor that was cut off from its peers stores their landings from blocks, without a token, so a token filter
+dropped them for good. Records are immutable, and a second record per key would repeat keys in the stream. Such outcomes
+therefore pass the filter, and the command completes them from the peers.

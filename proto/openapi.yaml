@@ -125,7 +125,7 @@ paths:
           schema: { type: integer, minimum: 0 }
         - name: token
           in: query
-          description: Only outcomes of the API token with this name.
+          description: Only outcomes of the API token with this name, and those with a time whose token is unknown.
           schema: { type: string }
         - name: limit
           in: query
@@ -155,9 +155,9 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [intent_ids]
               properties:
                 intent_ids: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/IntentId" } }
+                intent_keys: { type: array, maxItems: 1000, items: { type: string, pattern: "^[0-9a-f]{32}$" } }
             example: { intent_ids: [a] }
       responses:
         "200":

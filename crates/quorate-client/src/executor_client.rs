@@ -136,9 +136,22 @@ impl ExecutorClient {
 
     /// Returns the outcomes that this executor has stored for `intent_ids`, in their order.
     pub async fn find_outcomes(&self, intent_ids: &[String]) -> Result<Vec<StoredOutcome>, ApiError> {
+        self.find_in_chunks(intent_ids, |intent_ids| FindOutcomesRequest { intent_ids, ..Default::default() }).await
+    }
+
+    /// As [`Self::find_outcomes`], for values of `StoredOutcome::intent_key`.
+    pub async fn find_outcomes_by_key(&self, intent_keys: &[String]) -> Result<Vec<StoredOutcome>, ApiError> {
+        self.find_in_chunks(intent_keys, |intent_keys| FindOutcomesRequest { intent_keys, ..Default::default() }).await
+    }
+
+    async fn find_in_chunks(
+        &self,
+        values: &[String],
+        create_request: fn(Vec<String>) -> FindOutcomesRequest,
+    ) -> Result<Vec<StoredOutcome>, ApiError> {
         let (mut client, mut outcomes) = (self.connect().await?, Vec::new());
-        for intent_ids in intent_ids.chunks(MAX_OUTCOME_PAGE_LENGTH) {
-            let request = FindOutcomesRequest { intent_ids: intent_ids.to_vec() };
+        for chunk in values.chunks(MAX_OUTCOME_PAGE_LENGTH) {
+            let request = create_request(chunk.to_vec());
             outcomes.extend(client.find_outcomes(request).await?.into_inner().outcomes);
         }
         Ok(outcomes)

@@ -140,8 +140,8 @@ impl Executor for GrpcService {
     }
 
     async fn find_outcomes(&self, request: Request<FindOutcomesRequest>) -> Result<Response<FoundOutcomes>, Status> {
-        let (caller, FindOutcomesRequest { intent_ids }) = self.authorize(request, Scope::Read)?;
-        self.respond(self.service.find_outcomes(&caller, intent_ids).await)
+        let (caller, request) = self.authorize(request, Scope::Read)?;
+        self.respond(self.service.find_outcomes(&caller, request).await)
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Result<Response<ExecutorStatus>, Status> {

@@ -13,7 +13,8 @@ use axum::{Extension, Json, Router};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use quorate_api::limits::{MAX_JSON_BODY_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
-    ClearedAlarms, ExecutorStatus, Explanation, FoundOutcomes, OutcomePage, StopState, StreamOutcomesRequest,
+    ClearedAlarms, ExecutorStatus, Explanation, FindOutcomesRequest, FoundOutcomes, OutcomePage, StopState,
+    StreamOutcomesRequest,
 };
 use quorate_api::{ApiError, ErrorCode, parse_intent_json};
 use quorate_config::Scope;
@@ -253,10 +254,11 @@ async fn list_outcomes(
     Ok(Json(OutcomeReader::open(service, caller, request).await?.read_page(limit, wait).await?))
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct FindBody {
     intent_ids: Vec<String>,
+    intent_keys: Vec<String>,
 }
 
 async fn find_outcomes(
@@ -265,9 +267,9 @@ async fn find_outcomes(
     body: Body,
 ) -> Result<Json<FoundOutcomes>, HttpError> {
     let (caller, body) = authorize_with_body(authentication, Scope::Read, body).await?;
-    let body: FindBody =
+    let FindBody { intent_ids, intent_keys } =
         serde_json::from_slice(&body).map_err(|error| ErrorCode::MalformedRequest.with_message(error))?;
-    Ok(Json(service.find_outcomes(&caller, body.intent_ids).await?))
+    Ok(Json(service.find_outcomes(&caller, FindOutcomesRequest { intent_ids, intent_keys }).await?))
 }
 
 async fn get_status(

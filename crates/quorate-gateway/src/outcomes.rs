@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
-use quorate_api::proto::{FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
+use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
 use quorate_protocol::{IntentKey, TokenId};
 use quorate_storage::{OutcomeFilter, VERSION_1_EPOCH};
@@ -101,21 +101,28 @@ impl Service {
     pub async fn find_outcomes(
         self: &Arc<Self>,
         caller: &Caller,
-        intent_ids: Vec<String>,
+        FindOutcomesRequest { intent_ids, intent_keys }: FindOutcomesRequest,
     ) -> Result<FoundOutcomes, ApiError> {
-        if intent_ids.len() > MAX_OUTCOME_PAGE_LENGTH {
+        let count = intent_ids.len() + intent_keys.len();
+        if count > MAX_OUTCOME_PAGE_LENGTH {
             let message =
-                format_args!("intent_ids: expected at most {MAX_OUTCOME_PAGE_LENGTH}, got {}", intent_ids.len());
+                format_args!("intent_ids and intent_keys: expected at most {MAX_OUTCOME_PAGE_LENGTH}, got {count}");
             return Err(ErrorCode::RequestTooLarge.with_message(message));
         }
-        intent_ids.iter().try_for_each(|intent_id| parse_intent_id(intent_id).map(drop))?;
+        let parse_id = |id: String| parse_intent_id(&id).map(|_| (IntentKey::from_intent_id(&id), Some(id)));
+        let parse_key = |text: String| match IntentKey::from_hex(text.as_bytes()) {
+            Some(key) => Ok((key, None)),
+            None => Err(ApiError::from_field("intent_keys", format_args!("{text:?}"), "32 hex digits")),
+        };
+        let keys = intent_ids.into_iter().map(parse_id).chain(intent_keys.into_iter().map(parse_key));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
         check_ready(&self.get_engine_state())?;
         let find = move |service: &Self| {
             let (store, names, mut outcomes) = (service.engine.get_outcome_store(), service.update_names(), Vec::new());
-            for intent_id in intent_ids {
-                if let Some(outcome) = store.read(IntentKey::from_intent_id(&intent_id)).map_err(report_disk_error)? {
+            for (key, intent_id) in keys {
+                if let Some(outcome) = store.read(key).map_err(report_disk_error)? {
                     let outcome = names.describe_outcome(&outcome, &service.settings.executor_names);
-                    outcomes.push(StoredOutcome { intent_id: Some(intent_id), ..outcome });
+                    outcomes.push(StoredOutcome { intent_id, ..outcome });
                 }
             }
             Ok(FoundOutcomes { outcomes })

@@ -16,6 +16,7 @@ pub struct OutcomeFilter {
     pub since_ms: Option<u64>,
     /// Exclusive.
     pub until_ms: Option<u64>,
+    /// An outcome whose token is unknown, as when it came from a block alone, may be this token's and matches.
     pub token: Option<TokenId>,
 }
 
@@ -24,7 +25,7 @@ impl OutcomeFilter {
         let time_ms = outcome.details.time_ms.map(u64::from);
         self.since_ms.is_none_or(|since_ms| time_ms.is_some_and(|time_ms| time_ms >= since_ms))
             && self.until_ms.is_none_or(|until_ms| time_ms.is_some_and(|time_ms| time_ms < until_ms))
-            && self.token.is_none_or(|token| outcome.details.token == Some(token))
+            && self.token.is_none_or(|token| outcome.details.token.map_or(time_ms.is_some(), |known| known == token))
     }
 }
 

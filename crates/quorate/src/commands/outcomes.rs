@@ -1,5 +1,6 @@
 //! `quorate outcomes`: exports one executor's outcomes for bookkeeping.
 
+use std::collections::HashMap;
 use std::io::{BufWriter, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -93,28 +94,62 @@ fn read_ids(path: &Path) -> anyhow::Result<Vec<String>> {
     Ok(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned).collect())
 }
 
+/// An executor that was cut off knows landings from blocks alone, which name no token. Fills those in from `peers`, and
+/// removes each peer that fails.
+async fn complete_outcomes(outcomes: &mut [StoredOutcome], peers: &mut Vec<ExecutorClient>) {
+    let is_incomplete = |outcome: &StoredOutcome| outcome.time_ms.is_some() && outcome.token.is_none();
+    for peer in peers.clone() {
+        let mut incomplete: HashMap<_, _> = outcomes
+            .iter_mut()
+            .filter(|outcome| is_incomplete(outcome))
+            .map(|outcome| (outcome.intent_key.clone(), outcome))
+            .collect();
+        if incomplete.is_empty() {
+            return;
+        }
+        let Ok(found) = peer.find_outcomes_by_key(&incomplete.keys().cloned().collect::<Vec<_>>()).await else {
+            peers.retain(|other| other.get_name() != peer.get_name());
+            continue;
+        };
+        for complete in found.into_iter().filter(|outcome| outcome.token.is_some()) {
+            if let Some(outcome) = incomplete.remove(&complete.intent_key) {
+                *outcome = StoredOutcome { time_ms: outcome.time_ms, intent_id: outcome.intent_id.take(), ..complete };
+            }
+        }
+    }
+}
+
 /// Returns the ids of `--ids` that have no outcome.
 async fn export_outcomes(
     arguments: Arguments,
     executor: &ExecutorClient,
     mut write_outcome: impl FnMut(&StoredOutcome) -> std::io::Result<()>,
 ) -> anyhow::Result<Vec<String>> {
+    let mut peers = arguments.client.list_executors()?;
+    peers.retain(|peer| peer.get_name() != executor.get_name());
     if let Some(path) = &arguments.ids {
         let mut intent_ids = read_ids(path)?;
-        let outcomes = executor.find_outcomes(&intent_ids).await?;
+        let mut outcomes = executor.find_outcomes(&intent_ids).await?;
+        complete_outcomes(&mut outcomes, &mut peers).await;
         outcomes.iter().try_for_each(write_outcome)?;
         let mut found_ids = outcomes.iter().flat_map(|outcome| &outcome.intent_id).peekable();
         intent_ids.retain(|intent_id| found_ids.next_if_eq(&intent_id).is_none());
         return Ok(intent_ids);
     }
     let Arguments { since: since_ms, until: until_ms, token, .. } = arguments;
-    let mut subscription =
-        executor.subscribe_matching_outcomes(StreamOutcomesRequest { cursor: None, since_ms, until_ms, token });
+    let mut subscription = executor.subscribe_matching_outcomes(StreamOutcomesRequest {
+        cursor: None,
+        since_ms,
+        until_ms,
+        token: token.clone(),
+    });
     let mut end_position = None;
     loop {
         let page = tokio::time::timeout(PAGE_TIMEOUT, subscription.read_page()).await;
-        let page =
+        let mut page =
             page.with_context(|| format!("the export is incomplete: {} sent no page", executor.get_name()))??;
+        complete_outcomes(&mut page.outcomes, &mut peers).await;
+        page.outcomes.retain(|outcome| token.is_none() || outcome.token.is_none() || outcome.token == token);
         page.outcomes.iter().try_for_each(&mut write_outcome)?;
         if page.position >= *end_position.get_or_insert(page.end_position) {
             return Ok(Vec::new());

@@ -97,10 +97,17 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     }
 
     let isolated_name = &cluster.description.executors[0].name;
-    cluster.apply_fault(FaultKind::Partition { one_way: false }, isolated_name);
+    let fault_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, isolated_name);
     wait_until(async || cluster.run_command(&["outcomes", "--executor", isolated_name]).0 == 3).await;
-    cluster.submit(1, &quorate_api::Intent { intent_id: "unseen".into(), ..late }).await;
+    let unseen = cluster.submit(1, &create_intent("unseen", 3)).await;
     assert_eq!(export(&[]).len(), 3);
+    wait_until(async || cluster.get(0, "/v1/outcomes?wait_ms=0").await.1["position"] == 3).await;
+    assert!(cluster.get(0, "/v1/outcomes").await.1["outcomes"][2]["token"].is_null());
+    cluster.cluster.undo_fault(fault_id).unwrap();
+    wait_until(async || cluster.run_command(&["outcomes", "--executor", isolated_name]).0 == 0).await;
+    let rows = export(&["--executor", isolated_name, "--token", token]);
+    assert_eq!((rows[2]["token"].as_str(), &rows[2]["fee_lamports"]), (Some(token), &unseen["fee_lamports"]));
+    assert_eq!(export(&["--executor", isolated_name, "--token", "other"]).len(), 0);
 
     let ids_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&ids_file, "\u{feff}=first\r\nnever fired\r\n").unwrap();

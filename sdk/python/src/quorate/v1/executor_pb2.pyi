@@ -142,10 +142,12 @@ class StreamOutcomesRequest(_message.Message):
     def __init__(self, cursor: _Optional[str] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
 class FindOutcomesRequest(_message.Message):
-    __slots__ = ("intent_ids",)
+    __slots__ = ("intent_ids", "intent_keys")
     INTENT_IDS_FIELD_NUMBER: _ClassVar[int]
+    INTENT_KEYS_FIELD_NUMBER: _ClassVar[int]
     intent_ids: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, intent_ids: _Optional[_Iterable[str]] = ...) -> None: ...
+    intent_keys: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, intent_ids: _Optional[_Iterable[str]] = ..., intent_keys: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ()
