@@ -43,9 +43,6 @@ pub struct Arguments {
     /// For a new cluster: the length of a slot [default: 400]
     #[arg(long)]
     slot_ms: Option<u64>,
-    /// Passes one more argument to `quorate ledger`, as in --ledger-argument=--finality-slots=32.
-    #[arg(long = "ledger-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
-    ledger_arguments: Vec<String>,
     /// For a new cluster: the seed of the market [default: 1]
     #[arg(long)]
     seed: Option<u64>,
@@ -70,7 +67,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     options.ledger_arguments = arguments.ledger_argument;
     options.load_shim = true;
-    options.ledger_arguments = arguments.ledger_arguments;
     options.executor_program = arguments.executor_binary;
     options.seed = arguments.seed.unwrap_or(options.seed);
     options.account_count = arguments.account_count.unwrap_or(options.account_count);
