@@ -48,7 +48,7 @@ pub enum IntentStatus {
 impl IntentStatus {
     pub const NAMES: [&'static str; 4] = ["submitted", "refused", "pending", "certified"];
 
-    /// Returns `None` for [`Answer::Unknown`].
+    /// Returns `None` for [`Answer::Unknown`] and [`Answer::OutsideRetention`], which are errors.
     pub fn from_answer(answer: Answer) -> Option<Self> {
         Some(match answer {
             Answer::Final { outcome: Outcome { status, pinned_slot, voters, details, .. }, is_conflict } => {
@@ -76,7 +76,7 @@ impl IntentStatus {
                 Self::Certified { pinned_slot, voters, simulation: None }
             }
             Answer::Pending(reason) => Self::Pending { reason: reason.to_code().into() },
-            Answer::Unknown => return None,
+            Answer::Unknown | Answer::OutsideRetention => return None,
         })
     }
 

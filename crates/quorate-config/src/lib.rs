@@ -32,7 +32,6 @@ pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
 pub use ledger::{LedgerAddresses, LedgerConfig, SolanaConfig};
 use quorate_api::config::{client_config, error};
-pub use quorate_protocol::CollisionPolicy;
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use signers::KeyEntry;
 pub use summary::ConfigurationSummary;

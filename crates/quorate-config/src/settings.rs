@@ -1,6 +1,6 @@
 //! The tunable values of an executor.
 
-use quorate_protocol::{Cluster, ClusterSettings, CollisionPolicy, ExecutorIndex};
+use quorate_protocol::{Cluster, ClusterSettings, ExecutorIndex};
 use quorate_transaction::BLOCKHASH_HISTORY_SLOTS;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,9 @@ pub struct Settings {
     pub shard_count: Option<usize>,
     /// The memory for the outcome store's filters. Absent: the store's default.
     pub filter_budget_bytes: Option<u64>,
-    pub collision_policy: CollisionPolicy,
+    /// The files that release 0.1.0 wrote have this key. It has no effect.
+    #[serde(skip_serializing)]
+    pub collision_policy: Option<String>,
     pub vote_timeout_ms: u64,
     pub suspicion_timeout_ms: u64,
     /// Absent: outcomes of slot-bound ids are kept forever.
@@ -35,7 +37,7 @@ impl Default for Settings {
             slot_ms: 400,
             shard_count: None,
             filter_budget_bytes: None,
-            collision_policy: CollisionPolicy::default(),
+            collision_policy: None,
             vote_timeout_ms: 15,
             suspicion_timeout_ms: 50,
             slot_bound_retention_slots: None,
@@ -73,7 +75,6 @@ impl Settings {
             peer_delays_us: indexes().map(list_delays_us).collect(),
             ledger_delays_us: indexes().map(|index| to_us(topology.get_ledger_delay_ms(index))).collect(),
             lifetime_slots: self.lifetime_slots,
-            collision_policy: self.collision_policy,
             vote_timeout_us: self.vote_timeout_ms * 1000,
             suspicion_timeout_us: self.suspicion_timeout_ms * 1000,
         })

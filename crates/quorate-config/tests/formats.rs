@@ -49,7 +49,6 @@ fn invalid_executor_configurations_name_the_key() {
         ("vote_timeout_ms = 15", "vote_timeout_ms = 0", "settings.vote_timeout_ms = 0"),
         ("vote_timeout_ms = 15", "vote_timeout_ms = -1", "vote_timeout_ms = -1"),
         ("vote_timeout_ms = 15", "slot_bound_retention_slots = 8", "settings.slot_bound_retention_slots = 8"),
-        ("collision_policy = \"adaptive\"", "collision_policy = \"none\"", "unknown variant `none`"),
     ];
     for (original, replacement, expected) in cases {
         let message = ExecutorConfig::parse(&EXECUTOR.replace(original, replacement)).unwrap_err().to_string();

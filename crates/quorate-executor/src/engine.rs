@@ -65,7 +65,8 @@ impl Engine for ExecutorEngine {
     }
 
     fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
-        self.query(key, bound_slot, waiter);
+        let timeout_us = u64::from(waiter.timeout_ms) * 1000;
+        self.node.settle(key, bound_slot, waiter, timeout_us);
     }
 
     fn get_time_ms(&self) -> u64 {

@@ -12,25 +12,43 @@ use tokio::sync::watch;
 
 use crate::engine::{EngineState, Rejection};
 
-/// Estimates how far the ledger has advanced since the engine last reported a new slot.
+/// Estimates how far the ledger may be ahead of the newest slot that the engine has reported.
 pub(crate) struct SlotClock {
     slot_duration: Duration,
-    newest: Mutex<(Slot, Instant)>,
+    newest: Mutex<SlotReport>,
+}
+
+struct SlotReport {
+    slot: Slot,
+    time: Instant,
+    /// The slots that the engine had not caught up with at `time`.
+    lag_slots: f64,
 }
 
 impl SlotClock {
     pub fn new(slot_duration: Duration) -> Self {
-        Self { slot_duration, newest: Mutex::new((0, Instant::now())) }
+        Self { slot_duration, newest: Mutex::new(SlotReport { slot: 0, time: Instant::now(), lag_slots: 0.0 }) }
     }
 
     pub async fn follow_continuously(&self, mut engine_state: watch::Receiver<EngineState>) {
-        while let Ok(state) = engine_state.wait_for(|state| state.newest_slot != self.newest.lock().0).await {
-            *self.newest.lock() = (state.newest_slot, Instant::now());
+        while let Ok(state) = engine_state.wait_for(|state| state.newest_slot != self.newest.lock().slot).await {
+            self.record_slot(state.newest_slot, Instant::now());
         }
     }
 
-    fn count_missed_slots(&self) -> u64 {
-        self.newest.lock().1.elapsed().div_duration_f64(self.slot_duration) as u64
+    /// After a pause the engine reports old slots first, so a report ends only as much lag as it advances. A ledger that
+    /// was slow or down never makes up the rest, which decays by half a slot per slot of steady reports.
+    fn record_slot(&self, slot: Slot, time: Instant) {
+        let mut newest = self.newest.lock();
+        let elapsed_slots = (time - newest.time).div_duration_f64(self.slot_duration);
+        let lag_slots = newest.lag_slots + elapsed_slots - slot.saturating_sub(newest.slot) as f64;
+        *newest = SlotReport { slot, time, lag_slots: (lag_slots - elapsed_slots.min(1.0) / 2.0).max(0.0) };
+    }
+
+    /// Returns the highest slot that the ledger can have reached at `time`.
+    fn estimate_ledger_slot(&self, time: Instant) -> Slot {
+        let newest = self.newest.lock();
+        newest.slot + (newest.lag_slots + (time - newest.time).div_duration_f64(self.slot_duration)) as u64
     }
 }
 
@@ -59,7 +77,8 @@ impl Admission<'_> {
         }
         self.check_pin_lead("pinned_slot", pinned_slot)?;
         let key = if intent.is_dry_run {
-            IntentKey::from_dry_run(&intent.intent_id, triggered_at_ms)
+            let parameters = [triggered_at_ms, pinned_slot, intent.window_ms.into(), token.0.get().into()];
+            IntentKey::from_dry_run(&intent.intent_id, parameters, &body)
         } else {
             IntentKey::from_intent_id(&intent.intent_id)
         };
@@ -109,8 +128,9 @@ impl Admission<'_> {
     fn check_pin_lead(&self, field: &str, slot: Slot) -> Result<(), ApiError> {
         let newest_slot = self.state.newest_slot;
         let lead = slot.saturating_sub(newest_slot);
-        // An executor that is cut off from the ledger and its peers must not call a correct pin invalid.
-        if lead > MAX_PIN_LEAD_SLOTS && lead - MAX_PIN_LEAD_SLOTS > self.slot_clock.count_missed_slots() {
+        // An executor that was paused, or is cut off from the ledger and its peers, must not call a correct pin invalid.
+        if lead > MAX_PIN_LEAD_SLOTS && slot - MAX_PIN_LEAD_SLOTS > self.slot_clock.estimate_ledger_slot(Instant::now())
+        {
             return Err(ErrorCode::InvalidPin.with_message(format_args!(
                 "{field}: expected at most {MAX_PIN_LEAD_SLOTS} slots after the newest slot {newest_slot}, got {slot}"
             )));
@@ -130,5 +150,26 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
         Rejection::StaleFeed => ErrorCode::StaleFeed
             .with_message(format_args!("the state feeds are more than {MAX_FEED_LAG_SLOTS} slots behind the ledger")),
         Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOT_DURATION: Duration = Duration::from_millis(400);
+
+    #[test]
+    fn old_slots_after_a_pause_do_not_lower_the_estimate_until_reports_are_steady() {
+        let clock = SlotClock::new(SLOT_DURATION);
+        let start = Instant::now();
+        clock.record_slot(300, start);
+        let resumed = start + 25 * SLOT_DURATION;
+        for slot in 301..305 {
+            clock.record_slot(slot, resumed);
+            assert_eq!(clock.estimate_ledger_slot(resumed), 324);
+        }
+        (1..=50).for_each(|count| clock.record_slot(304 + u64::from(count), resumed + count * SLOT_DURATION));
+        assert_eq!(clock.estimate_ledger_slot(resumed + 50 * SLOT_DURATION), 354);
     }
 }

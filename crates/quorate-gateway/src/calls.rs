@@ -204,6 +204,8 @@ impl CallTable {
                     let detail = service.builder.find_refusal_detail(key, reason);
                     Ok(IntentStatus::Refused { reason: reason.to_code().into(), detail })
                 }
+                Reply::Answer(Answer::OutsideRetention) => Err(ErrorCode::OutsideRetention
+                    .with_message(format_args!("the slot of intent key {key} has left the retention"))),
                 Reply::Answer(answer) => IntentStatus::from_answer(answer).ok_or_else(|| {
                     ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))
                 }),

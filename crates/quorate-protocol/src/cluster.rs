@@ -1,22 +1,6 @@
 //! The fixed description of a cluster, as one executor sees it.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Quorums};
-
-/// Which executors a first vote excludes. Every choice is safe; see `journal/collision-policy.md`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CollisionPolicy {
-    /// `SuspectedOnly` until votes split between requests, then `PreferredPair` for as long as they do.
-    #[default]
-    Adaptive,
-    /// Every certificate contains the preferred pair. No collision is lost to one undetected fault, and the first
-    /// certificate needs two syncs in series. Choose it if bots collide rarely and such an intent must never miss.
-    PreferredPair,
-    /// The lowest latency. A collision during an undetected fault can miss. Choose it if bots never collide.
-    SuspectedOnly,
-}
 
 #[derive(Clone, Debug)]
 pub struct ClusterSettings {
@@ -28,7 +12,6 @@ pub struct ClusterSettings {
     /// The one-way delay from each executor to the ledger.
     pub ledger_delays_us: Vec<u64>,
     pub lifetime_slots: u64,
-    pub collision_policy: CollisionPolicy,
     pub vote_timeout_us: u64,
     pub suspicion_timeout_us: u64,
 }
@@ -41,11 +24,16 @@ pub struct Cluster {
     pub members: ExecutorSet,
     pub peers: ExecutorSet,
     /// The executors with the lowest total delay to their peers: two of three or five, three of seven.
-    pub preferred_pair: ExecutorSet,
+    pub preferred_set: ExecutorSet,
     /// The executor with the highest total delay to its peers.
     pub remote_index: ExecutorIndex,
     /// The longest round trip between two executors.
     pub max_round_trip_us: u64,
+    pub min_ledger_delay_us: u64,
+    /// By ingress, see [`Cluster::get_remaining_delay_us`].
+    remaining_delays_us: Vec<u64>,
+    /// By ingress, see [`Cluster::get_spare_executors`].
+    spare_executors: Vec<ExecutorSet>,
     /// The peers, nearest first.
     peers_by_delay: Vec<ExecutorIndex>,
 }
@@ -66,8 +54,26 @@ impl Cluster {
         by_total_delay.sort_by_key(|&index| settings.peer_delays_us[index].iter().sum::<u64>());
         let mut peers_by_delay: Vec<ExecutorIndex> = peers.iter().collect();
         peers_by_delay.sort_by_key(|&index| settings.peer_delays_us[settings.own_index][index]);
+        let remote = ExecutorSet::from_index(by_total_delay[executor_count - 1]);
+        let compute_quorum_delay_us = |ingress: ExecutorIndex, voters: ExecutorSet| {
+            let mut delays_us: Vec<u64> = voters.iter().map(|voter| settings.peer_delays_us[ingress][voter]).collect();
+            delays_us.sort_unstable();
+            delays_us[quorums.get_size() - 1]
+        };
+        let compute_remaining_delay_us = |ingress: ExecutorIndex| {
+            compute_quorum_delay_us(ingress, members)
+                .saturating_sub(settings.peer_delays_us[ingress][settings.own_index])
+        };
+        let find_spare_executors = |ingress: ExecutorIndex| {
+            let is_spare =
+                compute_quorum_delay_us(ingress, members - remote) == compute_quorum_delay_us(ingress, members);
+            remote.filter(|index| index != ingress && is_spare)
+        };
         Self {
-            preferred_pair: by_total_delay.iter().copied().take((quorums.get_size() - 1).max(2)).collect(),
+            remaining_delays_us: members.iter().map(compute_remaining_delay_us).collect(),
+            spare_executors: members.iter().map(find_spare_executors).collect(),
+            min_ledger_delay_us: settings.ledger_delays_us.iter().min().copied().unwrap_or(0),
+            preferred_set: by_total_delay.iter().copied().take((quorums.get_size() - 1).max(2)).collect(),
             remote_index: by_total_delay[executor_count - 1],
             max_round_trip_us: 2 * settings.peer_delays_us.iter().flatten().max().copied().unwrap_or(0),
             settings,
@@ -88,6 +94,17 @@ impl Cluster {
 
     pub fn get_delay_us(&self, sender: ExecutorIndex, receiver: ExecutorIndex) -> u64 {
         self.settings.peer_delays_us[sender][receiver]
+    }
+
+    /// Returns how much later than this executor the nearest quorum of `ingress` has a request, and so at least how long
+    /// this executor's vote travels to the first certificate.
+    pub fn get_remaining_delay_us(&self, ingress: ExecutorIndex) -> u64 {
+        self.remaining_delays_us[ingress]
+    }
+
+    /// Returns the most remote executor if the requests of `ingress` reach a quorum as soon without it.
+    pub fn get_spare_executors(&self, ingress: ExecutorIndex) -> ExecutorSet {
+        self.spare_executors[ingress]
     }
 
     /// Returns the peers in `candidates`, nearest first.

@@ -5,8 +5,8 @@
 //! argument, and hold whatever depends on a log record until the driver reports the record's sync. The executor
 //! process and the simulator drive the same code.
 //!
-//! [`Tally`] holds the rules on which safety rests. Everything in `shard::policy` and `shard::submission` affects only
-//! latency and liveness. `docs/protocol.md` has the argument.
+//! `rules/` holds the checks on which safety rests, and the shard affects only latency and liveness.
+//! `docs/protocol.md` has the argument.
 
 mod cluster;
 mod coordinator;
@@ -17,10 +17,10 @@ mod rules;
 mod shard;
 pub mod wire;
 
-pub use cluster::{Cluster, ClusterSettings, CollisionPolicy};
+pub use cluster::{Cluster, ClusterSettings};
 pub use coordinator::{
-    CLOCK_TOLERANCE_US, CatchUpReply, CatchUpRequest, Coordinator, Effect, Heartbeat, LocalStatus, LogPosition,
-    PeerStatus, Phase, Progress, StorePosition, View,
+    CLOCK_TOLERANCE_US, CatchUpReply, CatchUpRequest, CatchUpScope, Coordinator, Effect, Heartbeat, LocalStatus,
+    LogPosition, PeerStatus, Phase, Progress, StorePosition, View,
 };
 pub use health::{
     Condition, Conditions, HealthInput, HealthMonitor, HealthReport, IntentCounts, Judgement, MAX_FEED_LAG_SLOTS,
@@ -29,9 +29,11 @@ pub use health::{
 pub use incarnation::{Incarnation, Incarnations};
 pub use quorate_types::*;
 pub use rules::{
-    Certificate, Close, MAX_ROUND_COUNT, Quorums, Record, Tally, UnsyncedRecord, Version, Viability, Vote,
+    Certificate, CertifiedTransaction, Close, IntentKind, MAX_ROUND_COUNT, Quorums, Record, SendWindow, StoreCoverage,
+    Tally, UnsyncedRecord, Verdict, Version, Viability, Vote, is_answer_durable, is_intent_unknown,
+    judge_missing_outcome,
 };
 pub use shard::{
-    BuildResults, CertifiedTransaction, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup,
-    MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, UnfinishedIntent,
+    BuildResults, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, MAX_BUILD_BATCH_COUNT,
+    OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, UnfinishedIntent,
 };

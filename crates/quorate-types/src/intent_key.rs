@@ -20,8 +20,10 @@ impl IntentKey {
     }
 
     /// Returns the key of a dry run. `0xff` is invalid in UTF-8, so a dry run never consumes an intent id.
-    pub fn from_dry_run(intent_id: &str, triggered_at_ms: u64) -> Self {
-        Self(hash_parts(&[&[0xff], &triggered_at_ms.to_le_bytes(), intent_id.as_bytes()]))
+    /// It covers the request's `parameters` and `body`, so that only equal dry runs share a result.
+    pub fn from_dry_run(intent_id: &str, parameters: [u64; 4], body: &[u8]) -> Self {
+        let body_hash: [u8; 16] = hash_parts(&[body]);
+        Self(hash_parts(&[&[0xff], parameters.map(u64::to_le_bytes).as_flattened(), &body_hash, intent_id.as_bytes()]))
     }
 
     /// Parses the `Display` form. Returns `None` unless `text` is 32 hex digits.

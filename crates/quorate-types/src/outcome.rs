@@ -204,4 +204,6 @@ pub enum Answer {
     Pending(PendingReason),
     /// A quorum has no record of the intent.
     Unknown,
+    /// The id is slot-bound, and its outcome may have been dropped.
+    OutsideRetention,
 }

@@ -38,7 +38,7 @@ define_refusal_reasons! {
     StalePin = 6, "stale_pin", "The pinned slot is more than 4 slots behind the newest slot.";
     PinUnavailable = 7, "pin_unavailable", "The pinned slot did not reach a quorum before the deadline.";
     Stopped = 8, "stopped", "An operator has applied the emergency stop.";
-    DryRun = 9, "dry_run", "The request was a dry run, which is never sent.";
+    DryRun = 9, "dry_run", "Only in outcomes of release 0.1.0: the request was a dry run.";
     Expired = 10, "expired", "The expiry slot of a slot-bound id passed without a landing.";
     PositionHealthy = 11, "position_healthy", "The position is healthy at the pinned slot.";
     AccountNotFound = 12, "account_not_found", "An account that the action reads does not exist at the pinned slot.";
@@ -57,6 +57,7 @@ define_refusal_reasons! {
     StrategyPanicked = 30, "strategy_panicked", "A custom strategy panicked on the request.";
     PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap on the fees or transfers of the current period.";
     SignerNotAllowed = 32, "signer_not_allowed", "The transaction needs a signature of an authority that the limits do not allow.";
+    NotStarted = 40, "not_started", "The id was settled before any trigger for it had arrived.";
 }
 
 impl RefusalReason {

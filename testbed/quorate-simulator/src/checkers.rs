@@ -22,6 +22,8 @@ pub enum Guarantee {
     TrueAnswers,
     /// A final answer is on a quorum of disks, and no executor later denies the intent.
     DurableAnswers,
+    /// A dry run or a read stores no outcome.
+    NoSpuriousOutcome,
     /// A sender has heard from a quorum since the trigger.
     SilentMinority,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
@@ -47,12 +49,13 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, IntentKey, &IntentHistory) -> Result<(), String>;
 
-const CHECKERS: [(Guarantee, Checker); 8] = [
+const CHECKERS: [(Guarantee, Checker); 9] = [
     (Guarantee::AtMostOnce, check_at_most_once),
     (Guarantee::QuorumMatch, check_quorum_match),
     (Guarantee::Deadline, check_deadline),
     (Guarantee::TrueAnswers, check_true_answers),
     (Guarantee::DurableAnswers, check_durable_answers),
+    (Guarantee::NoSpuriousOutcome, check_spurious_outcome),
     (Guarantee::SilentMinority, check_silent_minority),
     (Guarantee::GaplessFollower, check_follower_gaps),
     (Guarantee::NoFalseAlarm, check_alarms),
@@ -152,7 +155,7 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
 }
 
 fn check_durable_answers(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
-    let answers = intent.iter_answers().filter(|(call, _)| !call.request.flags.is_slot_bound);
+    let answers = intent.iter_answers().filter(|(call, _)| !call.request.flags.is_dry_run);
     let finals = answers.clone().map(|(_, given)| given).filter(|given| matches!(given.answer, Answer::Final { .. }));
     // The answer for a slot-bound id follows from the ledger alone.
     let needs_quorum = intent.calls.iter().all(|call| !call.request.flags.is_slot_bound);
@@ -168,6 +171,14 @@ fn check_durable_answers(history: &History, _: IntentKey, intent: &IntentHistory
         }
     }
     Ok(())
+}
+
+fn check_spurious_outcome(_: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    let has_effect = intent.calls.iter().any(|call| !call.is_query && !call.request.flags.is_dry_run);
+    if has_effect || intent.outcome_holders.is_empty() {
+        return Ok(());
+    }
+    Err(format!("executors={:?} stored an outcome of a dry run or a read", intent.outcome_holders))
 }
 
 fn check_silent_minority(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {

@@ -47,6 +47,8 @@ pub struct Trigger {
     pub window_ms: u64,
     pub flags: RequestFlags,
     pub is_query: bool,
+    /// The call settles the id, and starts nothing.
+    pub settles: bool,
     /// The only executors that get the call. By default the client hedges and resends to any.
     pub executors: Option<ExecutorSet>,
     /// The client ends directly after its first send.
@@ -63,6 +65,7 @@ impl Trigger {
             window_ms: 300,
             flags: RequestFlags::default(),
             is_query: false,
+            settles: false,
             executors: None,
             is_abandoned: false,
         }
@@ -189,6 +192,9 @@ impl Clients {
             (_, Some(first)) if first.flags.is_slot_bound => request.pinned_slot = first.pinned_slot,
             (Pin::Default(offset), _) => request.pinned_slot = default_slot.saturating_add_signed(offset),
             (Pin::First { .. }, None) => {}
+        }
+        if trigger.settles {
+            request.deadline_ms = 0;
         }
         let id = CallId { key, index: calls.len(), serial: self.states.len() };
         let Trigger { is_query, region_index, executors, .. } = *trigger;

@@ -8,7 +8,6 @@ use std::time::Instant;
 use clap::{Args, Parser};
 use quorate_bench::load::workload::{Workload, WorkloadOverrides};
 use quorate_config::Topology;
-use quorate_protocol::CollisionPolicy;
 use quorate_simulator::load::{LoadSettings, run_workload};
 use quorate_simulator::model::{Bounds, check_model};
 use quorate_simulator::study::{Case, Measurement, Traffic};
@@ -36,7 +35,7 @@ enum Command {
         #[arg(long)]
         large: bool,
     },
-    /// Measures misses, latency and ledger copies by collision policy.
+    /// Measures misses, latency and ledger copies by traffic and fault count.
     Study(StudyArguments),
     /// Runs a workload file at a reduced scale, and prints its figures by second.
     Load(LoadArguments),
@@ -61,7 +60,7 @@ struct StudyArguments {
     /// The number of runs per case.
     #[arg(long, default_value_t = 200)]
     seed_count: u64,
-    /// Runs only the cases whose name contains this text, such as Adaptive/Redundant/1.
+    /// Runs only the cases whose name contains this text, such as Redundant/1.
     #[arg(long, default_value = "")]
     case: String,
     /// Prints every step of this seed in the first such case, and measures nothing.
@@ -140,26 +139,18 @@ fn run_study(arguments: &StudyArguments) -> bool {
     let mut is_safe = true;
     for fault_count in 0..=2 {
         for traffic in [Traffic::Uncontested, Traffic::Redundant, Traffic::FirstRedundant, Traffic::Repinned] {
-            for policy in [CollisionPolicy::Adaptive, CollisionPolicy::PreferredPair, CollisionPolicy::SuspectedOnly] {
-                let case = Case {
-                    topology_name: &arguments.topology,
-                    policy,
-                    hedging: arguments.hedging,
-                    traffic,
-                    fault_count,
-                };
-                let name = format!("{policy:?}/{traffic:?}/{fault_count}");
-                if !name.contains(&arguments.case) {
-                    continue;
-                }
-                if let Some(seed) = arguments.replay {
-                    return replay_scenario(case.create_scenario(seed));
-                }
-                let measurements = (0..arguments.seed_count).into_par_iter().map(|seed| case.measure_seed(seed));
-                let measurement = measurements.reduce(Measurement::default, Measurement::merge);
-                is_safe &= measurement.violations.is_empty();
-                print_measurement(&name, measurement);
+            let case = Case { topology_name: &arguments.topology, hedging: arguments.hedging, traffic, fault_count };
+            let name = format!("{traffic:?}/{fault_count}");
+            if !name.contains(&arguments.case) {
+                continue;
             }
+            if let Some(seed) = arguments.replay {
+                return replay_scenario(case.create_scenario(seed));
+            }
+            let measurements = (0..arguments.seed_count).into_par_iter().map(|seed| case.measure_seed(seed));
+            let measurement = measurements.reduce(Measurement::default, Measurement::merge);
+            is_safe &= measurement.violations.is_empty();
+            print_measurement(&name, measurement);
         }
     }
     is_safe

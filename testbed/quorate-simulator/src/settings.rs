@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::ops::RangeInclusive;
 
 use quorate_config::Topology;
-use quorate_protocol::{Cluster, CollisionPolicy, ExecutorIndex};
+use quorate_protocol::{Cluster, ExecutorIndex};
 
 use crate::{Costs, Hedging, MS, SECOND};
 
@@ -18,7 +18,6 @@ pub struct Settings {
     pub retention_slots: Option<u64>,
     /// Whether an executor rejects a ledger other than its own, as the product does.
     pub checks_ledger_identity: bool,
-    pub collision_policy: CollisionPolicy,
     pub hedging: Hedging,
     pub shard_count: usize,
     pub sync_us: RangeInclusive<u64>,
@@ -48,7 +47,6 @@ impl Settings {
             lifetime_slots: 8,
             retention_slots: None,
             checks_ledger_identity: true,
-            collision_policy: CollisionPolicy::default(),
             hedging: Hedging::default(),
             shard_count: 1,
             sync_us: 300..=1_200,
@@ -70,13 +68,8 @@ impl Settings {
     }
 
     pub fn create_cluster(&self, own_index: ExecutorIndex) -> Cluster {
-        let Self { lifetime_slots, collision_policy, retention_slots: slot_bound_retention_slots, .. } = *self;
-        let settings = quorate_config::Settings {
-            lifetime_slots,
-            collision_policy,
-            slot_bound_retention_slots,
-            ..Default::default()
-        };
+        let Self { lifetime_slots, retention_slots: slot_bound_retention_slots, .. } = *self;
+        let settings = quorate_config::Settings { lifetime_slots, slot_bound_retention_slots, ..Default::default() };
         settings.create_cluster(&self.topology, own_index)
     }
 }

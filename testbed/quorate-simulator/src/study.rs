@@ -1,8 +1,8 @@
-//! The liveness study: misses, latency and ledger copies by collision policy, with the product's default settings.
+//! The liveness study: misses, latency and ledger copies by traffic and fault count, with the product's default settings.
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::{CollisionPolicy, ExecutorSet};
+use quorate_protocol::ExecutorSet;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +29,7 @@ pub enum Traffic {
     Uncontested,
     /// Two bots in different regions fire each intent with different pins.
     Redundant,
-    /// As `Redundant`, but only three intents, around the first fault, so the adaptive policy has not switched.
+    /// As `Redundant`, but only three intents, around the first fault.
     FirstRedundant,
     /// Each intent is fired again with another pin, in any region.
     Repinned,
@@ -38,7 +38,6 @@ pub enum Traffic {
 #[derive(Clone, Copy, Debug)]
 pub struct Case<'a> {
     pub topology_name: &'a str,
-    pub policy: CollisionPolicy,
     pub hedging: Hedging,
     pub traffic: Traffic,
     /// The number of faulty executors. Their faults overlap, and are undone before the triggers end.
@@ -99,7 +98,7 @@ impl Case<'_> {
     pub fn create_scenario(&self, seed: u64) -> Scenario {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let defaults = Settings::from_built_in(seed, self.topology_name);
-        let settings = Settings { collision_policy: self.policy, hedging: self.hedging, ..defaults };
+        let settings = Settings { hedging: self.hedging, ..defaults };
         let (executor_count, region_count) =
             (settings.topology.get_executor_count(), settings.topology.get_region_count());
         let fault_us = WARMUP_US + 200 * MS + random.random_range(0..settings.slot_us);

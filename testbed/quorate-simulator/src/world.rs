@@ -1,6 +1,6 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
-use quorate_protocol::{Answer, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_protocol::{Answer, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
 
 use crate::client::{CallId, Clients};
 use crate::environment::{Environment, Event, MachineIndex, ProcessId, to_executor_index};
@@ -102,6 +102,25 @@ impl World {
     pub fn find_max_clock_lag_us(&self) -> i64 {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         processes.map(|process| process.compute_clock_lag_us(self.environment.now_us)).max().unwrap_or(0)
+    }
+
+    pub fn list_outcomes(&self, index: ExecutorIndex) -> Vec<Outcome> {
+        self.machines[index].process.iter().flat_map(Process::list_outcomes).collect()
+    }
+
+    /// Returns an executor and an outcome that it lacks although another has it, and no retention can have dropped it.
+    pub fn find_missing_outcome(&self) -> Option<(ExecutorIndex, Outcome)> {
+        let all = self.environment.settings.topology.get_all_executors();
+        let stores: Vec<Vec<Outcome>> = all.iter().map(|index| self.list_outcomes(index)).collect();
+        let get_floor = |index| self.find_coordinator(index).map_or(0, |own| own.get_progress().retention_floor);
+        let floor = all.iter().map(get_floor).max().unwrap_or(0);
+        let is_retained = |outcome: &&Outcome| {
+            let request = &self.get_history().intents[&outcome.key].calls[0].request;
+            !request.flags.is_slot_bound || request.pinned_slot >= floor
+        };
+        stores.iter().flatten().filter(is_retained).find_map(|outcome| {
+            Some((stores.iter().position(|store| store.iter().all(|stored| stored.key != outcome.key))?, *outcome))
+        })
     }
 
     pub fn get_open_call_count(&self) -> usize {

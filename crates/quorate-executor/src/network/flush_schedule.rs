@@ -75,7 +75,7 @@ impl FlushSchedule {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{ClusterSettings, CollisionPolicy, IntentKey, Request};
+    use quorate_protocol::{ClusterSettings, IntentKey, Request};
 
     use super::*;
 
@@ -89,7 +89,6 @@ mod tests {
             peer_delays_us: regions.map(|from| regions.map(|to| delays_us[from][to]).into()).into(),
             ledger_delays_us: ledger_delays_us.into(),
             lifetime_slots: 8,
-            collision_policy: CollisionPolicy::Adaptive,
             vote_timeout_us: 15_000,
             suspicion_timeout_us: 50_000,
         });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use quorate_protocol::node::{CatchUpStream, CopyCounts};
 use quorate_protocol::wire::CatchUpFrame;
-use quorate_protocol::{CatchUpRequest, ExecutorIndex};
+use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex};
 use quorate_scheduling::Placement;
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamListener};
@@ -57,6 +57,7 @@ impl Tasks {
         let result = block_on(self.node.fetch_state(peer, request, stream));
         let (peer, duration_ms) = (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
         match result {
+            Ok((_, counts)) if request.scope != CatchUpScope::Recovery && counts.outcome_count == 0 => {}
             Ok((_, CopyCounts { outcome_count, unfinished_count })) => {
                 tracing::info!(peer, outcome_count, unfinished_count, duration_ms, "copied a peer's state");
             }

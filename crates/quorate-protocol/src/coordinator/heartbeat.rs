@@ -40,8 +40,8 @@ pub struct Heartbeat {
     pub build_delay_us: u64,
     pub can_submit: bool,
     pub health: HealthReport,
-    /// The sender has recently counted votes that split between requests.
-    pub has_collisions: bool,
+    /// The peers that the sender suspects.
+    pub suspected: ExecutorSet,
     /// The peers that the sender does not hear.
     pub silent: ExecutorSet,
     /// The sequence of the sender's newest synced progress record. It counts only while the sender is active.
@@ -51,4 +51,6 @@ pub struct Heartbeat {
     /// The number of outcomes that the sender has synced, and the highest slot in which one landed.
     pub outcome_count: u64,
     pub highest_outcome_slot: Slot,
+    /// No outcome of the sender from this sequence number on is a refusal.
+    pub refusal_end: u64,
 }

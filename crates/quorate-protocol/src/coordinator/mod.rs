@@ -7,34 +7,32 @@ mod clock;
 mod heartbeat;
 mod progress;
 mod recovery;
+mod refusal_copies;
 mod view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 pub use clock::CLOCK_TOLERANCE_US;
 pub use heartbeat::{Heartbeat, Phase};
 pub use progress::{LogPosition, Progress, StorePosition};
-pub use recovery::{CatchUpReply, CatchUpRequest};
+pub use recovery::{CatchUpReply, CatchUpRequest, CatchUpScope};
 pub use view::{PeerStatus, View};
 
 use self::heartbeat::ClockSample;
 use self::recovery::Recovery;
+use self::refusal_copies::RefusalCopies;
 use self::view::Peer;
 use crate::{
-    Cluster, CollisionPolicy, ExecutorIndex, ExecutorSet, HealthReport, Incarnation, Incarnations, LogSequence,
-    MAX_EXECUTOR_COUNT, Slot,
+    Cluster, ExecutorIndex, ExecutorSet, HealthReport, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Slot,
 };
 
 const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 const PROGRESS_INTERVAL_US: u64 = 100_000;
 /// A peer's clock is left out after this much silence, if a quorum of clocks remains.
 const CLOCK_EXPIRY_US: u64 = 10_000_000;
-/// The adaptive policy uses the preferred pair after this many split votes, each within the timeout of the last...
-const COLLISION_THRESHOLD: u64 = 4;
-const COLLISION_GAP_US: u64 = 3_000_000;
-/// ...and for this long after such a series.
-const COLLISION_HOLD_US: u64 = 60_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
@@ -84,6 +82,8 @@ pub struct LocalStatus {
     pub outcome_count: u64,
     /// At least the highest slot in which one of them landed.
     pub highest_outcome_slot: Slot,
+    /// No outcome from this sequence number on is a refusal.
+    pub refusal_end: u64,
 }
 
 pub struct Coordinator {
@@ -104,9 +104,7 @@ pub struct Coordinator {
     synced_sequence: LogSequence,
     next_heartbeat_us: u64,
     next_progress_us: u64,
-    /// The length of the current series of split votes, and the time of its last.
-    collision_series: (u64, u64),
-    collisions_until_us: u64,
+    refusal_copies: RefusalCopies,
 }
 
 impl Coordinator {
@@ -119,6 +117,7 @@ impl Coordinator {
             phase: Phase::Starting,
             incarnation: None,
             effects: [Effect::MergeIncarnations(progress.incarnations)].into(),
+            refusal_copies: RefusalCopies::new(&progress),
             progress,
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
             local: LocalStatus::default(),
@@ -129,8 +128,6 @@ impl Coordinator {
             synced_sequence: 0,
             next_heartbeat_us: 0,
             next_progress_us: 0,
-            collision_series: (0, 0),
-            collisions_until_us: 0,
         }
     }
 
@@ -222,23 +219,16 @@ impl Coordinator {
         self.synced_sequence = sequence;
     }
 
-    /// Reports `count` occurrences of [`Event::SplitVote`](crate::Event::SplitVote).
-    pub fn handle_split_votes(&mut self, now_us: u64, count: u64) {
-        let (length, last_us) = self.collision_series;
-        self.collision_series = (count + if now_us - last_us <= COLLISION_GAP_US { length } else { 0 }, now_us);
-        if self.collision_series.0 >= COLLISION_THRESHOLD {
-            self.collisions_until_us = now_us + COLLISION_HOLD_US;
-        }
-    }
-
     /// Reports that the outcome store has synced `count` outcomes.
     pub fn raise_outcome_count(&mut self, count: u64) {
         self.progress.outcome_count = self.progress.outcome_count.max(count);
     }
 
-    /// Raises the retention floor. The driver drops outcomes below it only after a later progress record is synced.
+    /// Raises the retention floor. The driver drops outcomes below it only after a later progress record is synced, and
+    /// every shard has the new view.
     pub fn raise_retention_floor(&mut self, slot: Slot) {
         self.progress.retention_floor = self.progress.retention_floor.max(slot);
+        self.view.retention_floor = self.progress.retention_floor;
     }
 
     /// Appends the present progress to the log, and returns its sequence.
@@ -266,11 +256,13 @@ impl Coordinator {
             self.advance_recovery(now_us);
         } else if now_us >= self.next_progress_us && self.synced_sequence == self.appended_sequence {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
-            for (peer, copy_position) in self.peers.iter_mut().zip(&mut self.progress.copy_positions) {
-                if let Some((position, _)) =
-                    peer.next_copy_position.take_if(|next| next.1 <= self.progress.followed_slot)
-                {
-                    *copy_position = position;
+            self.copy_refusals(now_us);
+            for (index, peer) in self.peers.iter_mut().enumerate() {
+                let is_covered = |&mut (position, slot): &mut _| {
+                    slot <= self.progress.followed_slot && self.refusal_copies.covers_position(index, &position)
+                };
+                if let Some((position, _)) = peer.next_copy_position.take_if(is_covered) {
+                    self.progress.copy_positions[index] = position;
                 }
             }
             self.append_progress();
@@ -297,13 +289,14 @@ impl Coordinator {
             build_delay_us: self.local.build_delay_us,
             can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded,
             health: self.health,
-            has_collisions: now_us < self.collisions_until_us,
+            suspected: self.view.suspected,
             silent: self.silent,
             log_sequence: self.synced_sequence.min(self.progress.log_position.sequence),
             seen_position: (!peer.is_active() || self.silent.contains(receiver))
                 .then_some(self.progress.seen_positions[receiver]),
             outcome_count: self.local.outcome_count,
             highest_outcome_slot: self.local.highest_outcome_slot,
+            refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
         }
     }
 
@@ -317,8 +310,13 @@ impl Coordinator {
             peers[peer].heartbeat.backlog_us.max(link_delay_us) > settings.suspicion_timeout_us
         };
         let suspected = inactive | all_peers.filter(is_slow);
-        let has_collisions = now_us < self.collisions_until_us
-            || (all_peers - inactive).iter().any(|peer| peers[peer].heartbeat.has_collisions);
+        let get_reply_time_us = |peer: ExecutorIndex| {
+            peers[peer].clock.round_trip_us.unwrap_or(0).max(get_round_trip_us(peer)) + peers[peer].heartbeat.backlog_us
+        };
+        let mut reply_times_us: SmallVec<[(u64, ExecutorIndex); MAX_EXECUTOR_COUNT]> =
+            (all_peers - inactive).iter().map(|peer| (get_reply_time_us(peer), peer)).collect();
+        reply_times_us.sort_unstable();
+        let quorum_reply = reply_times_us.get(self.cluster.get_quorum_size() - 2);
         let find_offset_us = |contributors: ExecutorSet| {
             let offsets_us =
                 contributors.iter().filter_map(|peer| peers[peer].clock.bound_wall_offset_us(get_round_trip_us(peer)));
@@ -333,10 +331,10 @@ impl Coordinator {
             suspected,
             unable_to_submit: suspected | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
-            uses_preferred_pair: match settings.collision_policy {
-                CollisionPolicy::Adaptive => has_collisions,
-                policy => policy == CollisionPolicy::PreferredPair,
-            },
+            suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
+            quorum_excess_us: quorum_reply
+                .map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000),
+            retention_floor: self.progress.retention_floor,
             clock_offset_us: self.clock_offset_us.unwrap_or(self.local.wall_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
         };

@@ -15,7 +15,7 @@ pub struct LogPosition {
 }
 
 /// A point in an executor's outcome store. The incarnation qualifies it, because a rollback reuses counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StorePosition {
     pub incarnation: Incarnation,
     pub outcome_count: u64,

@@ -10,11 +10,20 @@ const FETCH_RETRY_US: u64 = 100_000;
 /// How long heartbeats are awaited before recovery concludes that too few peers are active.
 const DISCOVERY_MARGIN_US: u64 = 100_000;
 
-/// Asks a peer to sync `incarnations`, then to send its outcomes from `position` and its unfinished intents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatchUpScope {
+    /// Every outcome, and the unfinished intents.
+    Recovery,
+    /// The refusals that an active executor lacks, except those of slot-bound ids below its retention floor.
+    Refusals { retention_floor: Slot },
+}
+
+/// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatchUpRequest {
     pub incarnations: Incarnations,
     pub position: StorePosition,
+    pub scope: CatchUpScope,
 }
 
 /// The peer's state at a moment before it listed its unfinished intents and the last of its outcomes.
@@ -26,6 +35,8 @@ pub struct CatchUpReply {
     pub seen_position: LogPosition,
     pub followed_slot: Slot,
     pub retention_floor: Slot,
+    /// For each executor, a position in its store before which the requester now has every refusal.
+    pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,18 +75,26 @@ impl Coordinator {
     }
 
     pub fn create_catch_up_reply(&self, requester: ExecutorIndex) -> Option<CatchUpReply> {
+        let (own_index, mut refusal_positions) = (self.cluster.get_own_index(), self.progress.copy_positions);
+        let incarnation = self.progress.incarnations.0[own_index];
+        refusal_positions[own_index] = StorePosition { incarnation, outcome_count: self.local.outcome_count };
         matches!(self.phase, Phase::Recovering | Phase::Active).then_some(CatchUpReply {
             incarnations: self.progress.incarnations,
             phase: self.phase,
             seen_position: self.progress.seen_positions[requester],
             followed_slot: self.progress.followed_slot,
             retention_floor: self.progress.retention_floor,
+            refusal_positions,
         })
     }
 
     /// Completes an [`Effect::FetchState`]. Before it passes a reply, the driver has synced the copied outcomes, and
     /// the shards have appended their closes of the copied intents.
     pub fn handle_catch_up_result(&mut self, now_us: u64, peer: ExecutorIndex, reply: Option<CatchUpReply>) {
+        self.refusal_copies.handle_result(peer, reply.as_ref());
+        if self.phase == Phase::Active {
+            return;
+        }
         self.recovery.sources[peer] =
             Source { is_fetching: false, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
         if let Some(reply) = reply {
@@ -211,7 +230,11 @@ impl Coordinator {
                 source.is_fetching = true;
                 source.newest_slot = self.peers[peer].heartbeat.newest_slot;
                 let position = self.progress.copy_positions[peer];
-                let request = CatchUpRequest { incarnations: self.progress.incarnations, position };
+                let request = CatchUpRequest {
+                    incarnations: self.progress.incarnations,
+                    position,
+                    scope: CatchUpScope::Recovery,
+                };
                 self.effects.push_back(Effect::FetchState { peer, request });
             }
         }

@@ -18,7 +18,12 @@ pub struct View {
     pub unable_to_submit: ExecutorSet,
     /// The executors that each peer does not hear.
     pub silent_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
-    pub uses_preferred_pair: bool,
+    /// The executors that each peer suspects.
+    pub suspected_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
+    /// By how much queues and backlogs delay a reply of the fastest quorum, in whole milliseconds.
+    pub quorum_excess_us: u64,
+    /// Outcomes of slot-bound ids below this slot may have been dropped.
+    pub retention_floor: Slot,
     /// Cluster time minus the monotonic clock. Without a bound it is the last bounded value, or the wall clock's.
     pub clock_offset_us: i64,
     pub is_clock_bounded: bool,

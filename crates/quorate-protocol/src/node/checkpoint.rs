@@ -17,6 +17,8 @@ impl<D: Driver> Node<D> {
                 self.driver.truncate_log(ticket);
             }
             self.driver.sync_log().await;
+            // Every shard then has the new floor, and so cannot take a dropped outcome for one that never was.
+            self.ask_shards(ShardInput::Flush).await;
             self.driver.set_retention_floor(retention_floor);
         }
     }

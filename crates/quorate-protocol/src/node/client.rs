@@ -62,11 +62,20 @@ impl<D: Driver> Node<D> {
 
     /// Reads an intent. `bound_slot` is the slot of a slot-bound id.
     pub fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: D::Waiter, timeout_us: u64) {
+        self.start_query(key, bound_slot, false, waiter, timeout_us);
+    }
+
+    /// Waits for the outcome of a known intent, and refuses an unknown one without starting it.
+    pub fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: D::Waiter, timeout_us: u64) {
+        self.start_query(key, bound_slot, true, waiter, timeout_us);
+    }
+
+    fn start_query(&self, key: IntentKey, bound_slot: Option<Slot>, settles: bool, waiter: D::Waiter, timeout_us: u64) {
         if let Err(rejection) = self.check_ready(key) {
             return self.driver.send_reply(waiter, Reply::Rejected(rejection));
         }
         let mut batches = self.create_shard_batches();
-        batches.push(key.to_prefix(), ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us });
+        batches.push(key.to_prefix(), ShardInput::ClientQuery { key, bound_slot, settles, waiter, timeout_us });
         self.send_to_shards(&mut batches);
     }
 

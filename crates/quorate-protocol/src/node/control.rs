@@ -145,7 +145,6 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                 self.channel.send_frame(now_us, receivers, &Frame::Message(message), delivery);
             }
             ControlInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
-            ControlInput::Event(_, Event::SplitVote) => self.coordinator.handle_split_votes(now_us, 1),
             ControlInput::Event(_, Event::UnknownLanding { slot }) => self.coordinator.handle_unknown_landing(slot),
             ControlInput::Event(..) => {}
             ControlInput::Followed { shard_index, slot } => self.followed_slots[shard_index] = slot,
@@ -176,11 +175,16 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
     /// Appends the present progress, with the retention floor raised as far as the settings permit. Returns the floor.
     fn append_checkpoint(&mut self, outcome_count: u64) -> Slot {
         self.coordinator.raise_outcome_count(outcome_count);
-        let followed_slot = self.coordinator.get_progress().followed_slot;
-        let retention_slots = self.node.settings.retention_slots;
-        self.coordinator.raise_retention_floor(retention_slots.map_or(0, |count| followed_slot.saturating_sub(count)));
+        self.raise_retention_floor(self.coordinator.get_progress().followed_slot);
         self.coordinator.append_progress();
         self.coordinator.get_progress().retention_floor
+    }
+
+    /// Raises the floor to the retention's distance from `slot`, and publishes it to the shards.
+    fn raise_retention_floor(&mut self, slot: Slot) {
+        self.coordinator
+            .raise_retention_floor(self.node.settings.retention_slots.map_or(0, |count| slot.saturating_sub(count)));
+        self.node.view.store(Arc::new(self.coordinator.get_view()));
     }
 
     fn advance_coordinator(&mut self) {
@@ -201,6 +205,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             build_delay_us,
             outcome_count: store.synced_count,
             highest_outcome_slot: store.highest_slot,
+            refusal_end: node.refusal_end.load(Ordering::Relaxed),
         };
         let previous_us = std::mem::replace(&mut self.advanced_us, driver.get_monotonic_us());
         self.coordinator.advance(self.advanced_us, &local);
@@ -254,7 +259,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                     self.node.broadcast_input(|| ShardInput::Block { slot: followed_slot });
                     self.tasks.push_back(Task::ScanBlocks { followed_slot });
                 }
-                Effect::Activate => self.tasks.push_back(Task::Activate),
+                Effect::Activate => {
+                    // A log that was rolled back has a lower floor than the store has applied.
+                    self.raise_retention_floor(self.node.driver.get_ledger_status().newest_slot.unwrap_or(0));
+                    self.tasks.push_back(Task::Activate);
+                }
                 Effect::Stop => self.is_superseded = true,
             }
         }

@@ -22,6 +22,8 @@ pub enum ShardInput<W> {
     ClientQuery {
         key: IntentKey,
         bound_slot: Option<Slot>,
+        /// Whether an unknown intent is refused, rather than reported as unknown.
+        settles: bool,
         waiter: W,
         timeout_us: u64,
     },

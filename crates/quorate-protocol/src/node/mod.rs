@@ -66,6 +66,8 @@ pub struct Node<D> {
     ledger_slot: AtomicU64,
     /// The default pin is too far behind `ledger_slot` for a new intent.
     is_pin_stale: AtomicBool,
+    /// No stored outcome from this sequence number on is a refusal.
+    refusal_end: AtomicU64,
     /// A copy from a peer holds this for reading while it changes local state. The activation sets it to false.
     is_import_allowed: async_lock::RwLock<bool>,
 }
@@ -84,6 +86,7 @@ impl<D: Driver> Node<D> {
             is_ready: AtomicBool::new(false),
             ledger_slot: AtomicU64::new(0),
             is_pin_stale: AtomicBool::new(false),
+            refusal_end: AtomicU64::new(0),
             is_import_allowed: async_lock::RwLock::new(true),
         };
         node.restore_intents(unfinished);
@@ -144,9 +147,14 @@ impl<D: Driver> Node<D> {
         (0..self.settings.shard_count).for_each(|index| self.driver.send_to_shard(index, &mut vec![create_input()]));
     }
 
+    /// Reports that any outcome now in the store may be a refusal.
+    fn note_refusal(&self) {
+        self.refusal_end.fetch_max(self.driver.get_store_status().outcome_count, Ordering::Relaxed);
+    }
+
     fn restore_intents(&self, intents: &[UnfinishedIntent]) {
         let mut batches = self.create_shard_batches();
-        intents.iter().for_each(|intent| batches.push(intent.key.to_prefix(), ShardInput::Restore(*intent)));
+        intents.iter().for_each(|intent| batches.push(intent.terms.key.to_prefix(), ShardInput::Restore(*intent)));
         batches.iter_mut().for_each(|(shard_index, batch)| self.driver.send_to_shard(shard_index, batch));
     }
 

@@ -24,8 +24,8 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
     for record in records {
         match record {
             // A later record of an intent restates the earlier ones.
-            LogRecord::Intent { key, deadline_ms, record } => {
-                unfinished.insert(key, UnfinishedIntent::from_record(key, deadline_ms, &record));
+            LogRecord::Intent { terms, record } => {
+                unfinished.insert(terms.key, UnfinishedIntent::from_record(terms, &record));
             }
             LogRecord::Outcome(outcome) => {
                 unfinished.remove(&outcome.key);

@@ -48,7 +48,8 @@ pub struct Close {
     pub max_expiry_slot: Slot,
     #[serde(with = "reason_number")]
     pub reason: RefusalReason,
-    /// The author has restarted, so its earlier votes count as unknown, not as absent.
+    /// The author has restarted, or some of its ballots have not arrived. Those that are missing count as unknown, not
+    /// as absent.
     pub has_lost_votes: bool,
 }
 

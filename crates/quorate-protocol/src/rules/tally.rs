@@ -35,7 +35,7 @@ impl Viability {
         }
     }
 
-    fn unite(self, other: Self) -> Self {
+    fn compute_union(self, other: Self) -> Self {
         match other {
             Self::None => self,
             Self::One(version) if self.permits(&version) => other,
@@ -52,55 +52,65 @@ struct PackedBallot {
     excluded: ExecutorSet,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct PackedRecord {
-    round_count: u8,
-    ballots: [PackedBallot; MAX_ROUND_COUNT],
-    close: Option<Close>,
-}
-
-impl PackedRecord {
-    /// Returns `None` if the author may have voted, or may still vote, in `round`.
-    fn get_known_ballot(&self, round: usize) -> Option<PackedBallot> {
-        match self.close {
-            _ if round < usize::from(self.round_count) => Some(self.ballots[round]),
-            Some(close) if !close.has_lost_votes => Some(PackedBallot::default()),
-            _ => None,
-        }
-    }
-}
-
 /// The newest synced record of each executor's current incarnation, this executor's included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tally {
     /// The executors with a record.
     authors: ExecutorSet,
     closed: ExecutorSet,
+    round_counts: [u8; MAX_EXECUTOR_COUNT],
+    /// By round and author. Most intents have one round, one version and no close.
+    ballots: SmallVec<[[PackedBallot; MAX_EXECUTOR_COUNT]; 1]>,
     versions: SmallVec<[Version; 1]>,
-    records: [PackedRecord; MAX_EXECUTOR_COUNT],
+    closes: Option<Box<[Option<Close>; MAX_EXECUTOR_COUNT]>>,
 }
 
 impl Tally {
-    /// Stores `record` unless a later one of `author` is known. Returns whether it was stored.
+    /// Adds what `record` says beyond the known record of `author`. Returns whether there was anything.
     pub fn merge_record(&mut self, author: ExecutorIndex, record: &Record) -> bool {
-        let known = &self.records[author];
-        let known_progress = (usize::from(known.round_count), known.close.is_some());
-        if (record.ballots.len(), record.close.is_some()) <= known_progress {
+        let mut is_new = false;
+        for (round, &ballot) in record.ballots.iter().enumerate() {
+            is_new |= self.merge_ballot(author, round, ballot);
+        }
+        record.close.is_some_and(|close| self.merge_close(author, record.ballots.len(), close)) || is_new
+    }
+
+    /// Adds a ballot of `author` if exactly its earlier ones are known. Returns whether it did.
+    pub fn merge_ballot(&mut self, author: ExecutorIndex, round: usize, ballot: Option<Vote>) -> bool {
+        if round != self.get_round_count(author) || round >= MAX_ROUND_COUNT {
             return false;
         }
-        let mut packed = PackedRecord { round_count: record.ballots.len() as u8, close: record.close, ..*known };
-        for (round, ballot) in record.ballots.iter().enumerate() {
-            packed.ballots[round] = ballot.map_or_else(PackedBallot::default, |vote| PackedBallot {
-                version_number: self.intern_version(vote.version),
-                excluded: vote.excluded,
-            });
+        if round == self.ballots.len() {
+            self.ballots.push(Default::default());
         }
-        self.records[author] = packed;
+        self.ballots[round][author] = ballot.map_or_else(PackedBallot::default, |vote| PackedBallot {
+            version_number: self.intern_version(vote.version),
+            excluded: vote.excluded,
+        });
+        self.round_counts[author] += 1;
         self.authors.insert(author);
-        if record.close.is_some() {
-            self.closed.insert(author);
-        }
         true
+    }
+
+    /// Adds the close with which `author` ended `round_count` rounds. If some of those ballots are not known, they
+    /// count as lost, never as skips. Returns whether the close says anything new.
+    pub fn merge_close(&mut self, author: ExecutorIndex, round_count: usize, mut close: Close) -> bool {
+        close.has_lost_votes |= round_count != self.get_round_count(author);
+        if self.get_close(author).is_some_and(|known| close.has_lost_votes || !known.has_lost_votes) {
+            return false;
+        }
+        self.closes.get_or_insert_default()[author] = Some(close);
+        self.authors.insert(author);
+        self.closed.insert(author);
+        true
+    }
+
+    /// Returns `None` if `author` may have voted, or may still vote, in `round`.
+    fn get_known_ballot(&self, author: ExecutorIndex, round: usize) -> Option<PackedBallot> {
+        if round < self.get_round_count(author) {
+            return Some(self.ballots[round][author]);
+        }
+        self.get_close(author).filter(|close| !close.has_lost_votes).map(|_| PackedBallot::default())
     }
 
     fn intern_version(&mut self, version: Version) -> u8 {
@@ -113,7 +123,10 @@ impl Tally {
 
     /// Forgets the record of a superseded incarnation.
     pub fn discard_record(&mut self, author: ExecutorIndex) {
-        self.records[author] = PackedRecord::default();
+        self.round_counts[author] = 0;
+        if let Some(closes) = &mut self.closes {
+            closes[author] = None;
+        }
         self.authors.remove(author);
         self.closed.remove(author);
     }
@@ -127,7 +140,7 @@ impl Tally {
     }
 
     pub fn get_close(&self, author: ExecutorIndex) -> Option<Close> {
-        self.records[author].close
+        self.closes.as_ref()?[author]
     }
 
     /// Returns every version that a record has named, discarded records included.
@@ -142,15 +155,15 @@ impl Tally {
 
     /// Returns the number of rounds that `author` is known to have entered.
     pub fn get_round_count(&self, author: ExecutorIndex) -> usize {
-        usize::from(self.records[author].round_count)
+        usize::from(self.round_counts[author])
     }
 
     pub fn get_max_round_count(&self) -> usize {
-        self.authors.iter().map(|author| self.get_round_count(author)).max().unwrap_or(0)
+        self.round_counts.into_iter().max().map_or(0, usize::from)
     }
 
     pub fn get_vote(&self, author: ExecutorIndex, round: usize) -> Option<Vote> {
-        let ballot = self.records[author].get_known_ballot(round)?;
+        let ballot = self.get_known_ballot(author, round)?;
         let version = self.versions[usize::from(ballot.version_number.checked_sub(1)?)];
         Some(Vote { version, excluded: ballot.excluded })
     }
@@ -179,7 +192,7 @@ impl Tally {
     /// Returns what `quorum` could still certify in `round`.
     fn evaluate_quorum(&self, quorum: ExecutorSet, round: usize) -> Viability {
         let mut agreed_number = None;
-        for ballot in quorum.iter().filter_map(|member| self.records[member].get_known_ballot(round)) {
+        for ballot in quorum.iter().filter_map(|member| self.get_known_ballot(member, round)) {
             let is_compatible = ballot.version_number != 0 && (ballot.excluded & quorum).is_empty();
             if !is_compatible || *agreed_number.get_or_insert(ballot.version_number) != ballot.version_number {
                 return Viability::None;
@@ -189,9 +202,9 @@ impl Tally {
     }
 
     /// Returns the versions that are viable in `round`, given that the executors in `absent` do not vote in it.
-    fn compute_viability(&self, quorums: &Quorums, round: usize, absent: ExecutorSet) -> Viability {
+    pub fn compute_viability(&self, quorums: &Quorums, round: usize, absent: ExecutorSet) -> Viability {
         let possible = quorums.iter().filter(|&quorum| (quorum & absent).is_empty());
-        possible.map(|quorum| self.evaluate_quorum(quorum, round)).fold(Viability::None, Viability::unite)
+        possible.map(|quorum| self.evaluate_quorum(quorum, round)).fold(Viability::None, Viability::compute_union)
     }
 
     /// Returns the versions that are viable before `round`. `voter` may vote in `round` only for a version that the
@@ -202,7 +215,20 @@ impl Tally {
             let absent = if is_skipped { ExecutorSet::from_index(voter) } else { ExecutorSet::EMPTY };
             self.compute_viability(quorums, earlier_round, absent)
         });
-        viabilities.fold(Viability::None, Viability::unite)
+        viabilities.fold(Viability::None, Viability::compute_union)
+    }
+
+    /// Returns the record of `voter` with `ballot` in `round`, or `None` if another version is viable before it.
+    pub fn add_own_ballot(
+        &self,
+        quorums: &Quorums,
+        voter: ExecutorIndex,
+        round: usize,
+        ballot: Option<Vote>,
+    ) -> Option<Record> {
+        let is_permitted =
+            ballot.is_none_or(|vote| self.compute_earlier_viability(quorums, voter, round).permits(&vote.version));
+        is_permitted.then(|| self.get_record(voter).with_ballot(round, ballot))
     }
 
     /// Returns whether the intent can never land, given that no block through `followed_slot` contains it.

@@ -1,17 +1,30 @@
 //! The state that all intents of a shard share, and the handle through which one intent acts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use super::build_queue::BuildQueue;
 use super::ledger_link::LedgerLink;
-use super::retry_budget::RetryBudget;
+use super::retry_budget::{RetryBudget, Urgency};
+use super::table::IntentIndex;
+use super::timer::{Timer, Timers};
 use super::unfinished_counts::UnfinishedCounts;
-use super::{Delivery, Event, Host, LogSequence};
-use crate::wire::{LogRecord, Message};
-use crate::{Cluster, ExecutorSet, Incarnations, IntentKey, Slot, View};
+use super::{Delivery, Event, Host, LogSequence, Priority};
+use crate::wire::{IntentTerms, LogRecord, Message};
+use crate::{
+    Cluster, ExecutorIndex, ExecutorSet, Incarnations, IntentKey, IntentKind, MAX_EXECUTOR_COUNT, Slot, StoreCoverage,
+    View,
+};
 
 /// The time beyond a round trip after which an expected message counts as lost.
 const RETRY_MARGIN_US: u64 = 20_000;
+const MAX_BACKOFF_US: u64 = 1_000_000;
+/// How long a vote may precede its request, on links without queues, before the request counts as lost.
+const REQUEST_GRACE_US: u64 = 3_000;
+/// How long beyond the longest round trip late messages are expected.
+const LINGER_MARGIN_US: u64 = 100_000;
+/// How long the policy expects further mismatches after one.
+const MISMATCH_HOLD_US: u64 = 2_000_000;
 
 pub(super) struct SharedState {
     pub cluster: Arc<Cluster>,
@@ -20,52 +33,158 @@ pub(super) struct SharedState {
     /// False during recovery: the shard then records, but neither sends, votes nor answers.
     pub is_active: bool,
     pub synced_sequence: LogSequence,
-    /// Every landing through this slot has an outcome.
-    pub followed_slot: Slot,
-    /// Landings that wait for a lookup, and so hold back `followed_slot`.
+    pub coverage: StoreCoverage,
+    /// Landings that wait for a lookup, and so hold back the followed slot.
     pub deferred_landing_count: usize,
-    /// Until then votes go out in full, because a recent compact vote did not match.
-    pub full_votes_until_us: u64,
-    /// Limits the repetitions before an intent's deadline.
-    pub voting_retries: RetryBudget,
-    /// Limits the repetitions that only serve the answer.
-    pub outcome_retries: RetryBudget,
-    /// Until then a certificate may need every executor's vote, because a recent intent had a mismatch.
-    pub mismatch_until_us: u64,
+    pub retries: RetryBudget,
+    /// Until these times each executor's bytes are expected to differ from this one's, because they recently did.
+    mismatch_until_us: [u64; MAX_EXECUTOR_COUNT],
     pub ledger_link: LedgerLink,
     pub log_epoch: u64,
     /// The number of unfinished intents whose newest log record is from an even and from an odd epoch.
     pub epoch_intent_counts: [usize; 2],
     pub unfinished: UnfinishedCounts,
-    /// Intents with a request to build, and the time at which each entered the queue.
-    pub build_queue: VecDeque<(u64, IntentKey)>,
-    pub sync_waiters: VecDeque<(LogSequence, IntentKey)>,
+    pub build_queue: BuildQueue,
+    /// Expired intents that wait for their turn to ask the peers for closes.
+    pub settlement_queue: VecDeque<IntentIndex>,
+    pub sync_waiters: VecDeque<(LogSequence, IntentIndex)>,
     /// Intents whose pinned slot has not arrived.
-    pub slot_waiters: Vec<IntentKey>,
-    /// Intents whose outcome may follow from the next block.
-    pub block_waiters: Vec<IntentKey>,
+    pub slot_waiters: Vec<IntentIndex>,
+    /// Intents by the followed slot at which they can take a step.
+    pub block_waiters: BTreeMap<Slot, Vec<IntentIndex>>,
+}
+
+impl SharedState {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self {
+            coverage: StoreCoverage { lifetime_slots: cluster.settings.lifetime_slots, ..StoreCoverage::default() },
+            cluster,
+            view: View::default(),
+            incarnations: Incarnations::default(),
+            is_active: false,
+            synced_sequence: 0,
+            deferred_landing_count: 0,
+            retries: RetryBudget::default(),
+            mismatch_until_us: Default::default(),
+            ledger_link: LedgerLink::default(),
+            log_epoch: 0,
+            epoch_intent_counts: [0; 2],
+            unfinished: UnfinishedCounts::default(),
+            build_queue: BuildQueue::default(),
+            settlement_queue: VecDeque::new(),
+            sync_waiters: VecDeque::new(),
+            slot_waiters: Vec::new(),
+            block_waiters: BTreeMap::new(),
+        }
+    }
+
+    /// Returns how long a message may precede the request that it refers to.
+    pub fn get_request_grace_us(&self) -> u64 {
+        REQUEST_GRACE_US + self.view.quorum_excess_us / 2
+    }
+}
+
+/// What an intent has in every stage.
+pub(super) struct Header {
+    pub key: IntentKey,
+    pub kind: IntentKind,
+    /// The earliest deadline known. `None` if only a query or an outcome has named the intent.
+    pub deadline_ms: Option<u64>,
+    pub timers: Timers,
+    /// Whether the intent is in the shard's list of intents to advance.
+    pub is_dirty: bool,
+    /// The slot under which the intent is in `block_waiters`.
+    awaited_slot: Slot,
+    /// The number of times that [`Timer::Retry`] has expired in the present stage.
+    retry_count: u8,
+}
+
+impl Header {
+    pub fn new(key: IntentKey) -> Self {
+        let (kind, timers) = Default::default();
+        Self { key, kind, deadline_ms: None, timers, is_dirty: false, awaited_slot: 0, retry_count: 0 }
+    }
+
+    /// Only some inputs name the kind, and the others leave it `Ordinary`.
+    pub fn learn_kind(&mut self, kind: IntentKind) {
+        if kind != IntentKind::Ordinary {
+            self.kind = kind;
+        }
+    }
+
+    pub fn learn_deadline(&mut self, deadline_ms: u64) {
+        self.deadline_ms = Some(self.deadline_ms.map_or(deadline_ms, |known_ms| known_ms.min(deadline_ms)));
+    }
+
+    pub fn get_terms(&self) -> IntentTerms {
+        IntentTerms { key: self.key, kind: self.kind, deadline_ms: self.deadline_ms.unwrap_or(0) }
+    }
+
+    /// Orders executors that are otherwise equal, differently for each intent. The key's first bytes select the shard.
+    pub fn get_tie_order(&self, index: ExecutorIndex) -> (u8, ExecutorIndex) {
+        (self.key.0[8 + index], index)
+    }
+
+    pub fn restart_backoff(&mut self) {
+        self.timers.stop(Timer::Retry);
+        self.retry_count = 0;
+    }
 }
 
 pub(super) struct Context<'a, H> {
     pub host: &'a mut H,
     pub shared: &'a mut SharedState,
-    pub key: IntentKey,
+    pub header: &'a mut Header,
+    pub index: IntentIndex,
     pub now_us: u64,
-    /// The earliest time at which the intent asked to be advanced again.
-    pub wake_us: u64,
 }
 
-impl<'a, H: Host> Context<'a, H> {
-    pub fn new(host: &'a mut H, shared: &'a mut SharedState, key: IntentKey, now_us: u64) -> Self {
-        Self { host, shared, key, now_us, wake_us: u64::MAX }
+impl<H: Host> Context<'_, H> {
+    /// Sets `timer` to `due_us`, and returns whether that time has come.
+    pub fn await_time(&mut self, timer: Timer, due_us: u64) -> bool {
+        self.header.timers.set(timer, due_us);
+        due_us <= self.now_us
     }
 
-    /// Returns whether `time_us` has come. If not, the intent is advanced again at that time.
-    pub fn poll_timer(&mut self, time_us: u64) -> bool {
-        if self.now_us < time_us {
-            self.wake_us = self.wake_us.min(time_us);
+    /// Starts `timer` if it is stopped, and returns whether it has expired.
+    pub fn await_timeout(&mut self, timer: Timer, timeout_us: u64) -> bool {
+        if self.header.timers.is_stopped(timer) {
+            self.header.timers.set(timer, self.now_us + timeout_us);
         }
-        self.now_us >= time_us
+        self.header.timers.has_expired(timer, self.now_us)
+    }
+
+    /// Returns whether no further message is expected, counted from the first call.
+    pub fn await_linger(&mut self) -> bool {
+        self.await_timeout(Timer::Linger, self.shared.cluster.max_round_trip_us + LINGER_MARGIN_US)
+    }
+
+    /// Returns whether the peers' replies are overdue, counted from the first call. Each expiry doubles the timeout.
+    pub fn await_retry(&mut self) -> bool {
+        let is_due = self.header.timers.has_expired(Timer::Retry, self.now_us);
+        if is_due || self.header.timers.is_stopped(Timer::Retry) {
+            self.header.retry_count = self.header.retry_count.saturating_add(is_due.into());
+            let timeout_us = compute_backoff_us(self.compute_reply_timeout_us(), self.header.retry_count.into());
+            self.header.timers.set(Timer::Retry, self.now_us + timeout_us);
+        }
+        is_due
+    }
+
+    /// Returns whether `slot` is followed. If not, the intent is advanced again once it is.
+    pub fn await_block(&mut self, slot: Slot) -> bool {
+        let followed_slot = self.shared.coverage.followed_slot;
+        if slot > followed_slot && !(followed_slot + 1..=slot).contains(&self.header.awaited_slot) {
+            self.header.awaited_slot = slot;
+            self.shared.block_waiters.entry(slot).or_default().push(self.index);
+        }
+        slot <= followed_slot
+    }
+
+    /// Returns the time within which the nearest healthy quorum answers a message, at its present delays.
+    fn compute_reply_timeout_us(&self) -> u64 {
+        let (cluster, view) = (&self.shared.cluster, &self.shared.view);
+        let delay_us = cluster.find_quorum_delay_us(view.suspected).or(cluster.find_quorum_delay_us(view.inactive));
+        delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us) + view.quorum_excess_us + RETRY_MARGIN_US
     }
 
     /// Converts a deadline in cluster time to the monotonic clock.
@@ -73,28 +192,56 @@ impl<'a, H: Host> Context<'a, H> {
         deadline_ms.saturating_mul(1000).saturating_add_signed(-self.shared.view.clock_offset_us)
     }
 
-    /// Returns Unix time on the cluster's clock.
-    pub fn get_cluster_time_ms(&self) -> u64 {
-        self.now_us.saturating_add_signed(self.shared.view.clock_offset_us) / 1000
+    /// Returns the deadline on the monotonic clock, or zero if there is none.
+    pub fn get_deadline_us(&self) -> u64 {
+        self.header.deadline_ms.map_or(0, |deadline_ms| self.to_monotonic_us(deadline_ms))
     }
 
-    /// Returns the time within which the nearest healthy quorum answers a message.
-    pub fn compute_reply_timeout_us(&self) -> u64 {
-        let cluster = &self.shared.cluster;
-        let delay_us = cluster.find_quorum_delay_us(self.shared.view.suspected);
-        delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us) + RETRY_MARGIN_US
+    /// Returns whether the intent has a deadline that has not passed.
+    pub fn is_open(&self) -> bool {
+        self.now_us < self.get_deadline_us()
+    }
+
+    /// Returns Unix time on the cluster's clock.
+    pub fn get_cluster_time_us(&self) -> u64 {
+        self.now_us.saturating_add_signed(self.shared.view.clock_offset_us)
+    }
+
+    /// Returns the active peers that hear this executor.
+    pub fn get_reachable_peers(&self) -> ExecutorSet {
+        let (cluster, view) = (&self.shared.cluster, &self.shared.view);
+        (cluster.peers - view.inactive).filter(|peer| !view.silent_at[peer].contains(cluster.get_own_index()))
+    }
+
+    pub fn try_take_tokens(&mut self, count: usize, urgency: Urgency) -> bool {
+        self.shared.retries.try_take_tokens(self.now_us, count, urgency)
+    }
+
+    pub fn note_mismatch(&mut self, peers: ExecutorSet) {
+        peers.iter().for_each(|peer| self.shared.mismatch_until_us[peer] = self.now_us + MISMATCH_HOLD_US);
+    }
+
+    /// Returns the peers whose bytes have recently differed from this executor's.
+    pub fn get_divergent_peers(&self) -> ExecutorSet {
+        self.shared.cluster.peers.filter(|peer| self.now_us < self.shared.mismatch_until_us[peer])
     }
 
     /// Appends `record`. The intent is advanced again when the record is synced.
     pub fn append_log(&mut self, record: LogRecord) -> LogSequence {
         let sequence = self.host.append_log(record);
-        self.shared.sync_waiters.push_back((sequence, self.key));
+        self.shared.sync_waiters.push_back((sequence, self.index));
         sequence
     }
 
+    /// Sends a message that helps the intent to land if it is open, and else only to get its outcome.
     pub fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
+        let live = Delivery { priority: Priority::Live, expires_us: self.get_deadline_us() };
+        self.send_with_delivery(receivers, message, if self.is_open() { live } else { Delivery::REPAIR });
+    }
+
+    pub fn send_with_delivery(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery) {
         if self.shared.is_active && !receivers.is_empty() {
-            self.host.send_message(receivers, message, Delivery::LIVE);
+            self.host.send_message(receivers, message, delivery);
         }
     }
 
@@ -103,35 +250,11 @@ impl<'a, H: Host> Context<'a, H> {
     }
 
     pub fn report_event(&mut self, event: Event) {
-        self.host.report_event(self.key, event);
+        self.host.report_event(self.header.key, event);
     }
 }
 
-/// A timer for a message that is repeated at doubling intervals until it has its effect.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Backoff {
-    due_us: u64,
-    /// Zero until the first poll.
-    interval_us: u64,
-}
-
-impl Backoff {
-    const MAX_INTERVAL_US: u64 = 1_000_000;
-
-    /// Returns whether a repetition is due. The first poll starts the timer with `first_interval_us`.
-    pub fn poll<H: Host>(
-        &mut self,
-        context: &mut Context<H>,
-        first_interval_us: impl FnOnce(&Context<H>) -> u64,
-    ) -> bool {
-        let is_started = self.interval_us > 0;
-        if is_started && !context.poll_timer(self.due_us) {
-            return false;
-        }
-        self.interval_us =
-            if is_started { (2 * self.interval_us).min(Self::MAX_INTERVAL_US) } else { first_interval_us(context) };
-        self.due_us = context.now_us + self.interval_us;
-        context.poll_timer(self.due_us);
-        is_started
-    }
+/// Returns `interval_us`, doubled `attempt_count` times.
+pub(super) fn compute_backoff_us(interval_us: u64, attempt_count: u64) -> u64 {
+    interval_us.saturating_mul(1 << attempt_count.min(20)).min(MAX_BACKOFF_US)
 }

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{CertifiedTransaction, Event};
-use crate::wire::{LogRecord, Message};
+use super::Event;
+use crate::wire::{IntentTerms, LogRecord, Message};
 use crate::{
-    Answer, BuildError, BuiltTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, Record, Request,
-    Signature, Slot,
+    Answer, BuildError, BuiltTransaction, CertifiedTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome,
+    Record, Request, Signature, Slot,
 };
 
 /// Orders the log appends of one shard or coordinator. It starts above zero and never decreases.
@@ -33,14 +33,13 @@ pub struct Landing {
 /// What recovery needs to close an intent that has no outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnfinishedIntent {
-    pub key: IntentKey,
-    pub deadline_ms: u64,
+    pub terms: IntentTerms,
     pub max_expiry_slot: Slot,
 }
 
 impl UnfinishedIntent {
-    pub fn from_record(key: IntentKey, deadline_ms: u64, record: &Record) -> Self {
-        Self { key, deadline_ms, max_expiry_slot: record.get_max_expiry_slot() }
+    pub fn from_record(terms: IntentTerms, record: &Record) -> Self {
+        Self { terms, max_expiry_slot: record.get_max_expiry_slot() }
     }
 }
 

@@ -1,6 +1,8 @@
 //! What a shard knows of its link to the ledger, and what follows for the timing and the number of its copies.
 //! `journal/separate-machines.md` has the measurements.
 
+use super::retry_budget::{RetryBudget, Urgency};
+
 /// The time between one submitter's expected receipt and the next one's send follows the ledger's recent delay within
 /// this range. Otherwise a slow ledger would get every copy, and get slower.
 const MIN_STAGGER_US: u64 = 5_000;
@@ -8,7 +10,7 @@ const MAX_STAGGER_US: u64 = 20_000;
 const RECEIPT_SAMPLE_COUNT: u64 = 64;
 /// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
 /// preemption inside the system call.
-const FIRST_MARGIN_US: u64 = 3_000;
+pub(super) const FIRST_MARGIN_US: u64 = 3_000;
 const REPEAT_MARGIN_US: u64 = 8_000;
 /// The link is congested while its peak queue delay exceeds this...
 const CONGESTION_DELAY_US: u64 = 20_000;
@@ -17,10 +19,8 @@ const CONGESTION_DELAY_US: u64 = 20_000;
 const SLOW_RECEIPT_COUNT: u64 = 32;
 /// Slow receipts count for this long after the last one.
 const SLOW_RECEIPT_EXPIRY_US: u64 = 100_000;
-/// A congested link gets one repeated copy from each executor per this many certificates...
-const CERTIFICATES_PER_REPEAT: u64 = 16;
-/// ...after a burst of this many from each shard.
-const REPEAT_BURST_COUNT: u64 = 128;
+/// What a repeated copy on a congested link takes from the retry budget. A copy is as large as this many exchanges.
+const REPEAT_TOKEN_COUNT: usize = 8;
 
 /// The measured delay of the link to the ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,8 +49,6 @@ pub(super) struct LedgerLink {
     /// The number of slow receipts since the last timely one.
     slow_receipt_count: u64,
     newest_receipt_us: u64,
-    /// The number of certificates that pay for the repeated copies so far.
-    repeat_debt: u64,
 }
 
 impl LedgerLink {
@@ -75,29 +73,17 @@ impl LedgerLink {
         }
     }
 
-    pub fn count_certificate(&mut self) {
-        self.repeat_debt = self.repeat_debt.saturating_sub(1);
-    }
-
     fn is_congested(&self, now_us: u64) -> bool {
         self.delay.peak_queue_us > CONGESTION_DELAY_US
             || self.slow_receipt_count >= SLOW_RECEIPT_COUNT && now_us < self.newest_receipt_us + SLOW_RECEIPT_EXPIRY_US
     }
 
     /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
-    pub fn try_admit_copy(&mut self, now_us: u64, rank: CopyRank) -> bool {
-        if self.delay.is_stalled {
-            return false;
-        }
-        if rank == 0 || !self.is_congested(now_us) {
-            return true;
-        }
-        let debt = self.repeat_debt + CERTIFICATES_PER_REPEAT;
-        let is_admitted = debt <= REPEAT_BURST_COUNT * CERTIFICATES_PER_REPEAT;
-        if is_admitted {
-            self.repeat_debt = debt;
-        }
-        is_admitted
+    pub fn try_admit_copy(&self, now_us: u64, rank: CopyRank, retries: &mut RetryBudget) -> bool {
+        !self.delay.is_stalled
+            && (rank == 0
+                || !self.is_congested(now_us)
+                || retries.try_take_tokens(now_us, REPEAT_TOKEN_COUNT, Urgency::Low))
     }
 }
 
@@ -112,18 +98,16 @@ mod tests {
         }
     }
 
-    fn count_admitted_copies(link: &mut LedgerLink, rank: CopyRank) -> u64 {
-        (0..1_000).filter(|_| link.try_admit_copy(0, rank)).count() as u64
+    fn count_admitted_copies(link: &LedgerLink, rank: CopyRank) -> usize {
+        let mut retries = RetryBudget::default();
+        (0..1_000).filter(|_| link.try_admit_copy(0, rank, &mut retries)).count()
     }
 
     #[test]
     fn only_repeats_on_a_congested_link_are_limited() {
-        assert_eq!(count_admitted_copies(&mut create_link(0, 5_000), 1), 1_000);
-        let mut link = create_link(0, 30_000);
-        assert_eq!(count_admitted_copies(&mut link, 1), REPEAT_BURST_COUNT);
-        assert_eq!(count_admitted_copies(&mut link, 0), 1_000);
-        (0..3 * CERTIFICATES_PER_REPEAT).for_each(|_| link.count_certificate());
-        assert_eq!(count_admitted_copies(&mut link, 1), 3);
+        assert_eq!(count_admitted_copies(&create_link(0, 5_000), 1), 1_000);
+        assert_eq!(count_admitted_copies(&create_link(0, 30_000), 1), 312);
+        assert_eq!(count_admitted_copies(&create_link(0, 30_000), 0), 1_000);
     }
 
     #[test]
@@ -140,7 +124,7 @@ mod tests {
     fn stalled_link_admits_no_copy() {
         let mut link = create_link(0, 0);
         link.delay.is_stalled = true;
-        assert!(!link.try_admit_copy(0, 0) && !link.try_admit_copy(0, 1));
+        assert_eq!((count_admitted_copies(&link, 0), count_admitted_copies(&link, 1)), (0, 0));
     }
 
     #[test]

@@ -3,9 +3,10 @@
 use smallvec::SmallVec;
 
 use super::compact::{CompactContent, CompactMessage};
+use super::table::IntentIndex;
 use super::{Host, Shard};
 use crate::wire::{KeyHead, Message};
-use crate::{ExecutorIndex, IntentKey};
+use crate::{ExecutorIndex, KeyPrefix};
 
 impl<H: Host> Shard<H> {
     /// Handles a message of the current incarnation of `sender`.
@@ -15,65 +16,76 @@ impl<H: Host> Shard<H> {
         }
         let prefix = message.get_prefix();
         let (check, content) = match message {
-            Message::CompactVote { check, excluded, .. } => (check, CompactContent::Vote { excluded }),
-            Message::CompactOutcome { check, slot_offset, voters, .. } => {
-                (check, CompactContent::Outcome { slot_offset, voters })
-            }
+            Message::CompactVote { check, round, excluded, .. } => (check, CompactContent::Vote { round, excluded }),
+            Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
             message => return self.handle_full_message(sender, message),
         };
         let compact = CompactMessage { sender, check, content, received_us: self.now_us };
-        let keys: SmallVec<[IntentKey; 1]> = self.intents.iter_keys(prefix).collect();
-        if keys.is_empty() {
+        let indexes = self.list_by_prefix(prefix);
+        if indexes.is_empty() {
             self.early_messages.insert(prefix, compact);
         }
-        for key in keys {
-            self.update_loaded_intent(key, |intent, _| intent.handle_compact_message(compact));
+        for index in indexes {
+            self.update_voting(index, |voting, _| voting.handle_compact_message(compact));
         }
+    }
+
+    fn list_by_prefix(&self, prefix: KeyPrefix) -> SmallVec<[IntentIndex; 2]> {
+        self.intents.iter_by_prefix(prefix).collect()
     }
 
     fn handle_full_message(&mut self, sender: ExecutorIndex, message: Message) {
         let prefix = message.get_prefix();
         match message {
-            Message::Request { request, is_ingress } => self.update_intent(request.key, |intent, context| {
+            Message::Request { request, is_ingress } => self.load_and_update(request.key, |intent, context| {
                 intent.handle_peer_request(context, sender, request, is_ingress);
             }),
-            Message::Record { key, deadline_ms, author, record } => {
+            Message::Record { terms, author, record } => {
                 let (author, incarnation) = author.unwrap_or((sender, self.shared.incarnations.0[sender]));
                 if self.shared.cluster.peers.contains(author)
                     && self.shared.incarnations.is_current(author, incarnation)
                 {
-                    self.update_intent(key, |intent, context| {
-                        intent.handle_record(context, sender, author, deadline_ms, &record);
+                    self.load_and_update(terms.key, |intent, context| {
+                        context.header.learn_kind(terms.kind);
+                        context.header.learn_deadline(terms.deadline_ms);
+                        intent.handle_record(context, author, &record);
                     });
                 }
             }
+            Message::Close { terms, round_count, close, needs_reply } => {
+                self.load_and_update(terms.key, |intent, context| {
+                    context.header.learn_kind(terms.kind);
+                    // The close of a late or settled copy does not cut short a request that others can still land.
+                    context.header.deadline_ms.get_or_insert(terms.deadline_ms);
+                    intent.handle_close(context, sender, round_count.into(), close, needs_reply);
+                })
+            }
             Message::Outcome { outcome, is_synced, is_ingress } => {
-                self.update_intent(outcome.key, |intent, context| {
+                self.load_and_update(outcome.key, |intent, context| {
                     intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress);
                 })
             }
-            Message::Query { key, needs_records, is_ingress, query_id } => self.update_intent(key, |intent, _| {
+            Message::Query { key, needs_records, is_ingress, query_id } => self.load_and_update(key, |intent, _| {
                 intent.handle_query(sender, needs_records, is_ingress);
-                if let Some(voting) = intent.get_voting() {
-                    voting.query_ids[sender] = query_id;
+                if let Some(voting) = intent.get_voting_mut() {
+                    voting.set_query_id(sender, query_id);
                 }
             }),
-            Message::NoRecord { key, query_id } => self.update_loaded_intent(key, |intent, context| {
-                let own_index = context.shared.cluster.get_own_index();
-                if intent.get_voting().is_some_and(|voting| voting.query_ids[own_index] == query_id) {
-                    intent.unaware.insert(sender);
-                }
-                true
+            Message::NoRecord { key, query_id } => self.update_by_key(key, |intent, context| {
+                intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
             }),
             Message::OutcomeAcknowledgement { head } => {
-                let key = self.intents.iter_keys(prefix).find(|&key| KeyHead::from(key) == head);
-                if let Some(key) = key {
-                    self.update_intent(key, |intent, _| intent.acknowledged.insert(sender));
+                for index in self.list_by_prefix(prefix) {
+                    self.update_intent(index, |intent, context| {
+                        if KeyHead::from(context.header.key) == head {
+                            intent.handle_acknowledgement(sender);
+                        }
+                    });
                 }
             }
             Message::PrefixQuery { .. } => {
-                for key in self.intents.iter_keys(prefix).collect::<Vec<_>>() {
-                    self.update_intent(key, |intent, _| intent.handle_query(sender, true, false));
+                for index in self.list_by_prefix(prefix) {
+                    self.update_intent(index, |intent, _| intent.handle_query(sender, true, false));
                 }
             }
             Message::CompactVote { .. } | Message::CompactOutcome { .. } => unreachable!("message={message:?}"),

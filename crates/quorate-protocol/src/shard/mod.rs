@@ -3,22 +3,19 @@
 //! The driver passes input to the `handle_*` methods, then calls [`Shard::advance`]. Building is the only slow step, so
 //! it has its own call, [`Shard::build_next`], which the driver interleaves with new input.
 
-mod candidate;
+mod build_queue;
 mod compact;
 mod context;
 mod event;
-mod exchange;
 mod finished;
 mod host;
 mod intent;
 mod ledger_link;
 mod messages;
-mod policy;
 mod prefetch;
 mod retry_budget;
-mod submission;
 mod table;
-mod timer_wheel;
+mod timer;
 mod unfinished_counts;
 mod voting;
 
@@ -29,71 +26,53 @@ pub use host::{
     BuildResults, Delivery, Host, Landing, LogSequence, Lookup, MAX_BUILD_BATCH_COUNT, Priority, UnfinishedIntent,
 };
 pub use ledger_link::LedgerDelay;
-pub use submission::CertifiedTransaction;
+use smallvec::SmallVec;
 pub use table::PREFETCH_BATCH_COUNT;
 
-use self::candidate::Candidate;
 use self::compact::EarlyMessages;
 use self::context::{Context, SharedState};
 use self::intent::{Client, Intent};
-use self::retry_budget::RetryBudget;
-use self::table::IntentTable;
-use self::timer_wheel::{Tick, TimerWheel};
+use self::retry_budget::Urgency;
+use self::table::{Entry, IntentIndex, IntentTable};
+use self::timer::TimerWheel;
+use self::voting::{Candidate, Voting};
 use crate::wire::Message;
 use crate::{
-    Cluster, ExecutorSet, Incarnations, IntentKey, KeyPrefix, Outcome, OutcomeDetails, OutcomeStatus, Request, Slot,
-    TokenId, View,
+    Cluster, ExecutorSet, Incarnations, IntentKey, IntentKind, KeyPrefix, Outcome, OutcomeDetails, OutcomeStatus,
+    Request, Slot, TokenId, View,
 };
 
-/// Enough to repair what the transport's redundancy leaves. One repetition costs the cluster as much as five intents.
-const VOTING_RETRIES_PER_S: u64 = 250;
-/// Enough to finish, within seconds, the intents that piled up during a partition.
-const OUTCOME_RETRIES_PER_S: u64 = 5_000;
+/// A batch of expired intents starts its settlement at most this often. A build that has waited as long is a backlog.
+const SETTLEMENT_INTERVAL_US: u64 = 1_000;
+const SETTLEMENT_BATCH_COUNT: usize = 32;
+/// Under a backlog a batch has this size, so that expired intents cannot fill the memory.
+const BACKLOG_SETTLEMENT_BATCH_COUNT: usize = 2;
 
 pub struct Shard<H: Host> {
     pub host: H,
     shared: SharedState,
     intents: IntentTable<H::Waiter>,
-    dirty_keys: Vec<IntentKey>,
+    dirty_indexes: Vec<IntentIndex>,
     timers: TimerWheel,
     early_messages: EarlyMessages,
     /// The newest block passed to [`Shard::handle_block`].
     received_slot: Slot,
+    next_settlement_us: u64,
     now_us: u64,
 }
 
 impl<H: Host> Shard<H> {
     /// Creates a shard in recovery. It handles no message and no client before [`Shard::activate`].
     pub fn new(cluster: Arc<Cluster>, host: H) -> Self {
-        let shared = SharedState {
-            cluster,
-            view: View::default(),
-            incarnations: Incarnations::default(),
-            is_active: false,
-            synced_sequence: 0,
-            followed_slot: 0,
-            deferred_landing_count: 0,
-            full_votes_until_us: 0,
-            voting_retries: RetryBudget::new(VOTING_RETRIES_PER_S),
-            outcome_retries: RetryBudget::new(OUTCOME_RETRIES_PER_S),
-            mismatch_until_us: 0,
-            ledger_link: Default::default(),
-            log_epoch: 0,
-            epoch_intent_counts: [0; 2],
-            unfinished: Default::default(),
-            build_queue: Default::default(),
-            sync_waiters: Default::default(),
-            slot_waiters: Vec::new(),
-            block_waiters: Vec::new(),
-        };
         Self {
             host,
-            shared,
+            shared: SharedState::new(cluster),
             intents: IntentTable::new(),
-            dirty_keys: Vec::new(),
+            dirty_indexes: Vec::new(),
             timers: TimerWheel::new(),
             early_messages: EarlyMessages::default(),
             received_slot: 0,
+            next_settlement_us: 0,
             now_us: 0,
         }
     }
@@ -104,7 +83,13 @@ impl<H: Host> Shard<H> {
     }
 
     pub fn set_view(&mut self, view: View) {
+        self.raise_retention_floor(view.retention_floor);
         self.shared.view = view;
+    }
+
+    /// Reports that the store may lack the outcomes of slot-bound ids below `slot`. It must precede their removal.
+    pub fn raise_retention_floor(&mut self, slot: Slot) {
+        self.shared.coverage.retention_floor = self.shared.coverage.retention_floor.max(slot);
     }
 
     pub fn set_ledger_delay(&mut self, delay: LedgerDelay) {
@@ -113,52 +98,77 @@ impl<H: Host> Shard<H> {
 
     /// Announces input for the intents with `prefixes`, of which there should be at most [`PREFETCH_BATCH_COUNT`].
     pub fn prefetch_intents(&self, prefixes: impl Iterator<Item = KeyPrefix>) {
-        self.intents.prefetch(prefixes);
+        self.intents.prefetch_intents(prefixes.filter_map(|prefix| self.intents.iter_by_prefix(prefix).next()));
     }
 
-    /// Loads the intent if necessary, applies `update`, and marks the intent to be advanced.
-    fn update_intent(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<H::Waiter>, &mut Context<H>)) {
-        let mut context = Context::new(&mut self.host, &mut self.shared, key, self.now_us);
-        let load = || Intent::load(&mut context, self.early_messages.take(key.to_prefix()));
-        let intent = self.intents.get_or_insert_with(key, load);
+    /// Returns the intent at `index`, if there is one, and the context in which it acts.
+    fn open_intent(&mut self, index: IntentIndex) -> Option<(&mut Intent<H::Waiter>, Context<'_, H>)> {
+        let Entry { header, intent } = self.intents.get_mut(index)?;
+        Some((intent, Context { host: &mut self.host, shared: &mut self.shared, header, index, now_us: self.now_us }))
+    }
+
+    /// Applies `update` if there is an intent at `index`, and marks the intent to be advanced.
+    fn update_intent(&mut self, index: IntentIndex, update: impl FnOnce(&mut Intent<H::Waiter>, &mut Context<H>)) {
+        let Some((intent, mut context)) = self.open_intent(index) else { return };
         update(intent, &mut context);
-        mark_dirty(&mut self.dirty_keys, key, intent);
+        if !std::mem::replace(&mut context.header.is_dirty, true) {
+            self.dirty_indexes.push(index);
+        }
     }
 
-    /// Applies `update` if the intent is in memory, and marks the intent to be advanced if `update` returns true.
-    fn update_loaded_intent(
-        &mut self,
-        key: IntentKey,
-        update: impl FnOnce(&mut Intent<H::Waiter>, &mut Context<H>) -> bool,
-    ) {
-        let mut context = Context::new(&mut self.host, &mut self.shared, key, self.now_us);
-        if let Some(intent) = self.intents.get_mut(key)
-            && update(intent, &mut context)
-        {
-            mark_dirty(&mut self.dirty_keys, key, intent);
+    /// Does the same only if the intent has no outcome.
+    fn update_voting(&mut self, index: IntentIndex, update: impl FnOnce(&mut Voting, &mut Context<H>)) {
+        if self.intents.get(index).is_some_and(|entry| entry.intent.get_voting().is_some()) {
+            self.update_intent(index, |intent, context| {
+                update(intent.get_voting_mut().expect("it was checked"), context)
+            });
+        }
+    }
+
+    fn update_by_key(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<H::Waiter>, &mut Context<H>)) {
+        if let Some(index) = self.intents.find_index(key) {
+            self.update_intent(index, update);
+        }
+    }
+
+    fn load_intent(&mut self, key: IntentKey) -> IntentIndex {
+        self.intents.find_index(key).unwrap_or_else(|| {
+            let intent = Intent::new(self.host.find_outcome(key), self.early_messages.take(key.to_prefix()));
+            self.shared.unfinished.total_count += usize::from(intent.get_voting().is_some());
+            self.shared.retries.count_intent();
+            self.intents.insert(key, intent)
+        })
+    }
+
+    fn load_and_update(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<H::Waiter>, &mut Context<H>)) {
+        let index = self.load_intent(key);
+        self.update_intent(index, update);
+    }
+
+    /// Marks the intents with `indexes` to be advanced.
+    fn wake_intents(&mut self, indexes: &[IntentIndex]) {
+        for batch in indexes.chunks(PREFETCH_BATCH_COUNT) {
+            self.intents.prefetch_intents(batch.iter().copied());
+            batch.iter().for_each(|&index| self.update_intent(index, |_, _| ()));
         }
     }
 
     /// Closes an intent that this executor's disk or a peer's recovery reply knows, unless it has an outcome.
     pub fn restore_intent(&mut self, unfinished: &UnfinishedIntent) {
-        assert!(!self.shared.is_active, "restore_intent after activation: key={}", unfinished.key);
-        self.update_intent(unfinished.key, |intent, context| {
-            if let Some(voting) = intent.get_voting() {
-                voting.restore(context, unfinished);
-            }
-        });
+        let terms = unfinished.terms;
+        assert!(!self.shared.is_active, "restore_intent after activation: key={}", terms.key);
+        if terms.kind != IntentKind::DryRun {
+            let index = self.load_intent(terms.key);
+            self.update_intent(index, |_, context| context.header.learn_kind(terms.kind));
+            self.update_voting(index, |voting, context| voting.restore(context, unfinished));
+        }
     }
 
     /// Ends recovery. Recovery copies outcomes into the store without the shard, so restored intents are looked up again.
     pub fn activate(&mut self) {
         self.shared.is_active = true;
-        let keys: Vec<IntentKey> = self.intents.iter_mut().map(|(key, _)| key).collect();
-        for key in keys {
-            self.update_loaded_intent(key, |intent, context| {
-                intent.reload(context);
-                true
-            });
-        }
+        self.intents.list_indexes().into_iter().for_each(|index| self.update_intent(index, Intent::reload));
+        self.update_followed_slot();
     }
 
     pub fn is_active(&self) -> bool {
@@ -168,7 +178,12 @@ impl<H: Host> Shard<H> {
     /// Returns the intents that a recovering peer must close.
     pub fn list_unfinished_intents(&mut self) -> Vec<UnfinishedIntent> {
         let own_index = self.shared.cluster.get_own_index();
-        self.intents.iter_mut().filter_map(|(key, intent)| intent.get_voting()?.to_unfinished(key, own_index)).collect()
+        let entries = self.intents.list_indexes().into_iter().filter_map(|index| self.intents.get(index));
+        let to_unfinished = |Entry { header, intent }: &Entry<H::Waiter>| {
+            let max_expiry_slot = intent.get_voting()?.get_records().find_max_expiry_slot(own_index)?;
+            (header.kind != IntentKind::DryRun).then(|| UnfinishedIntent { terms: header.get_terms(), max_expiry_slot })
+        };
+        entries.filter_map(to_unfinished).collect()
     }
 
     /// Discards what superseded incarnations said. The driver calls it before it passes a message that carried them.
@@ -178,29 +193,24 @@ impl<H: Host> Shard<H> {
             return;
         }
         self.early_messages.discard_senders(superseded);
-        for (key, intent) in self.intents.iter_mut() {
-            intent.acknowledged = intent.acknowledged - superseded;
-            intent.unaware = intent.unaware - superseded;
-            if let Some(voting) = intent.get_voting() {
-                voting.discard_executors(superseded);
-                mark_dirty(&mut self.dirty_keys, key, intent);
-            }
+        for index in self.intents.list_indexes() {
+            self.update_intent(index, |intent, _| intent.discard_executors(superseded));
         }
+    }
+
+    fn create_client(&self, key: IntentKey, waiter: H::Waiter, timeout_us: u64) -> Client<H::Waiter> {
+        assert!(self.shared.is_active, "client call during recovery: key={key}");
+        Client { waiter, action_hash: None, expiry_us: self.now_us + timeout_us }
     }
 
     /// Starts or joins the intent. `waiter` gets one answer, at the latest after `timeout_us`.
     pub fn handle_client_request(&mut self, request: Request, waiter: H::Waiter, timeout_us: u64) {
-        assert!(self.shared.is_active, "client request during recovery: key={}", request.key);
-        let bound_slot = request.flags.is_slot_bound.then_some(request.pinned_slot);
-        let candidate = Candidate::new(request, self.shared.cluster.get_own_index());
-        let client = Client { waiter, action_hash: Some(candidate.action_hash), expiry_us: self.now_us + timeout_us };
-        self.update_intent(candidate.request.key, |intent, context| {
-            intent.add_client(client, bound_slot);
-            intent.handle_client_request(context, candidate);
-        });
+        let (key, candidate) = (request.key, Candidate::new(request, self.shared.cluster.get_own_index()));
+        let client = Client { action_hash: Some(candidate.action_hash), ..self.create_client(key, waiter, timeout_us) };
+        self.load_and_update(key, |intent, context| intent.handle_client_request(context, client, candidate));
     }
 
-    /// Reads the intent's outcome. `bound_slot` is the pinned slot of a slot-bound id.
+    /// Reads the intent's outcome, and stores nothing. `bound_slot` is the pinned slot of a slot-bound id.
     pub fn handle_client_query(
         &mut self,
         key: IntentKey,
@@ -208,45 +218,56 @@ impl<H: Host> Shard<H> {
         waiter: H::Waiter,
         timeout_us: u64,
     ) {
-        assert!(self.shared.is_active, "client query during recovery: key={key}");
-        let client = Client { waiter, action_hash: None, expiry_us: self.now_us + timeout_us };
-        self.update_intent(key, |intent, context| {
-            intent.add_client(client, bound_slot);
-            intent.handle_client_query(context);
+        let client = self.create_client(key, waiter, timeout_us);
+        self.load_and_update(key, |intent, context| {
+            context.header.learn_kind(IntentKind::from_bound_slot(bound_slot));
+            intent.handle_client_query(context, client);
+        });
+    }
+
+    /// Waits for the outcome of a known intent, and refuses an unknown one without starting it.
+    pub fn handle_client_settle(
+        &mut self,
+        key: IntentKey,
+        bound_slot: Option<Slot>,
+        waiter: H::Waiter,
+        timeout_us: u64,
+    ) {
+        let client = self.create_client(key, waiter, timeout_us);
+        self.load_and_update(key, |intent, context| {
+            context.header.learn_kind(IntentKind::from_bound_slot(bound_slot));
+            intent.handle_client_settle(context, client);
         });
     }
 
     /// Reports that every append through `sequence` is durable.
     pub fn handle_synced(&mut self, sequence: LogSequence) {
         self.shared.synced_sequence = sequence;
-        let synced = self.shared.sync_waiters.iter().take_while(|waiter| waiter.0 <= sequence);
-        self.intents.prefetch(synced.map(|waiter| waiter.1.to_prefix()).take(4 * PREFETCH_BATCH_COUNT));
-        while let Some((_, key)) = self.shared.sync_waiters.pop_front_if(|waiter| waiter.0 <= sequence) {
-            self.update_loaded_intent(key, |_, _| true);
+        while let Some((_, index)) = self.shared.sync_waiters.pop_front_if(|waiter| waiter.0 <= sequence) {
+            self.update_intent(index, |_, _| ());
         }
     }
 
     /// Completes a [`Lookup::Deferred`].
     pub fn handle_lookup(&mut self, key: IntentKey, stored: Option<Outcome>) {
-        self.update_loaded_intent(key, |intent, context| {
-            intent.handle_lookup(context, stored);
-            true
-        });
+        self.update_by_key(key, |intent, context| intent.handle_lookup(context, stored));
         self.update_followed_slot();
     }
 
     /// Reports that the ledger has accepted, now or earlier, the bytes that this executor submitted for `key`.
     pub fn handle_receipt(&mut self, key: IntentKey, slot: Slot) {
-        self.update_loaded_intent(key, |intent, context| {
-            let outcome = intent.get_voting().and_then(|voting| voting.handle_receipt(context, slot));
-            outcome.is_some_and(|outcome| intent.learn_outcome(context, outcome, OutcomeSource::Receipt))
+        self.update_by_key(key, |intent, context| {
+            if let Some(outcome) = intent.get_voting().and_then(|voting| voting.handle_receipt(context, slot)) {
+                intent.learn_outcome(context, outcome, OutcomeSource::Receipt);
+            }
         });
     }
 
     /// Reports that the state of a new slot is available for builds.
     pub fn handle_new_slot(&mut self) {
-        let waiters = self.shared.slot_waiters.drain(..).map(|key| (self.now_us, key));
-        self.shared.build_queue.extend(waiters);
+        for index in std::mem::take(&mut self.shared.slot_waiters) {
+            self.update_voting(index, |voting, _| voting.handle_new_slot());
+        }
     }
 
     /// Reports that every landing through `slot` is in the outcome store or was passed to [`Shard::handle_landings`].
@@ -257,47 +278,49 @@ impl<H: Host> Shard<H> {
 
     /// Handles some of this shard's landings in the block of `slot`, ahead of [`Shard::handle_block`].
     pub fn handle_landings(&mut self, slot: Slot, landings: &[Landing]) {
-        for &Landing { key, signature, fee_payer, execution } in landings {
-            let outcome = Outcome {
-                key,
-                status: OutcomeStatus::Submitted { signature, slot },
-                pinned_slot: None,
-                action_hash: None,
-                voters: ExecutorSet::EMPTY,
-                is_slot_bound: false,
-                details: OutcomeDetails { fee_payer: Some(fee_payer), execution, ..OutcomeDetails::default() },
-            };
-            self.update_intent(key, |intent, context| {
-                intent.learn_outcome(context, outcome, OutcomeSource::Block);
-            });
+        for batch in landings.chunks(PREFETCH_BATCH_COUNT) {
+            self.prefetch_intents(batch.iter().map(|landing| landing.key.to_prefix()));
+            for &Landing { key, signature, fee_payer, execution } in batch {
+                let outcome = Outcome {
+                    key,
+                    status: OutcomeStatus::Submitted { signature, slot },
+                    pinned_slot: None,
+                    action_hash: None,
+                    voters: ExecutorSet::EMPTY,
+                    is_slot_bound: false,
+                    details: OutcomeDetails { fee_payer: Some(fee_payer), execution, ..OutcomeDetails::default() },
+                };
+                self.load_and_update(key, |intent, context| {
+                    _ = intent.learn_outcome(context, outcome, OutcomeSource::Block)
+                });
+            }
         }
     }
 
     fn update_followed_slot(&mut self) {
-        if self.shared.deferred_landing_count == 0 && self.shared.followed_slot < self.received_slot {
-            self.shared.followed_slot = self.received_slot;
-            for key in std::mem::take(&mut self.shared.block_waiters) {
-                self.update_loaded_intent(key, |intent, _| std::mem::take(&mut intent.awaits_block));
-            }
+        if self.shared.deferred_landing_count == 0 && self.shared.coverage.followed_slot < self.received_slot {
+            self.shared.coverage.followed_slot = self.received_slot;
+            let later = self.shared.block_waiters.split_off(&(self.received_slot + 1));
+            std::mem::replace(&mut self.shared.block_waiters, later)
+                .values()
+                .for_each(|indexes| self.wake_intents(indexes));
         }
     }
 
     /// Returns the slot through which every landing has been passed to [`Host::append_log`] or was in the store.
     pub fn get_followed_slot(&self) -> Slot {
-        self.shared.followed_slot
+        self.shared.coverage.followed_slot
     }
 
     /// Appends the records of long-lived intents again. Afterwards no unfinished intent depends on a log record from
     /// before the previous call.
     pub fn start_log_epoch(&mut self) {
-        let (epoch, own_index) = (self.shared.log_epoch, self.shared.cluster.get_own_index());
-        if self.shared.epoch_intent_counts[(epoch as usize + 1) % 2] > 0 {
-            for (key, intent) in self.intents.iter_mut() {
-                if let Some(voting) =
-                    intent.get_voting().filter(|voting| voting.log_epoch.is_some_and(|logged| logged < epoch))
+        if self.shared.epoch_intent_counts[(self.shared.log_epoch as usize + 1) % 2] > 0 {
+            for index in self.intents.list_indexes() {
+                if let Some((intent, mut context)) = self.open_intent(index)
+                    && let Some(voting) = intent.get_voting_mut()
                 {
-                    let mut context = Context::new(&mut self.host, &mut self.shared, key, self.now_us);
-                    voting.log_record(&mut context, voting.get_own_record(own_index));
+                    voting.renew_log_record(&mut context);
                 }
             }
         }
@@ -306,51 +329,85 @@ impl<H: Host> Shard<H> {
 
     /// Handles the expired timers, and takes every step that the input so far allows, except builds.
     pub fn advance(&mut self) {
-        self.early_messages.expire(self.now_us, |prefix, senders| {
-            self.host.send_message(senders, Message::PrefixQuery { prefix }, Delivery::LIVE);
-        });
-        self.timers.expire(self.now_us, |tick, keys| {
-            self.intents.prefetch(keys.iter().map(|key| key.to_prefix()));
-            for &key in keys {
-                if let Some(intent) = self.intents.get_mut(key).filter(|intent| intent.wake_tick == tick) {
-                    intent.wake_tick = Tick::MAX;
-                    mark_dirty(&mut self.dirty_keys, key, intent);
-                }
+        self.query_early_messages();
+        let mut expired: SmallVec<[IntentIndex; 128]> = SmallVec::new();
+        self.timers.expire_entries(self.now_us, |index| expired.push(index));
+        self.wake_intents(&expired);
+        self.grant_settlement_turns();
+        let mut dirty_indexes = std::mem::take(&mut self.dirty_indexes);
+        for index in dirty_indexes.drain(..) {
+            let Some((intent, mut context)) = self.open_intent(index) else { continue };
+            context.header.is_dirty = false;
+            if intent.take_steps(&mut context) {
+                let time_us = context.header.timers.find_next_time_us(context.now_us);
+                self.timers.schedule_intent(index, time_us);
+            } else {
+                self.timers.schedule_intent(index, None);
+                self.intents.remove(index);
+            }
+        }
+        self.dirty_indexes = dirty_indexes;
+    }
+
+    /// Asks for the requests that compact messages have referred to. A slow peer's messages are only late.
+    fn query_early_messages(&mut self) {
+        let (grace_us, shared) = (self.shared.get_request_grace_us(), &mut self.shared);
+        self.early_messages.expire_messages(self.now_us, grace_us, |prefix, sender| {
+            if !shared.view.suspected.contains(sender) && shared.retries.try_take_tokens(self.now_us, 1, Urgency::Low) {
+                self.host.send_message(
+                    ExecutorSet::from_index(sender),
+                    Message::PrefixQuery { prefix },
+                    Delivery::LIVE,
+                );
             }
         });
-        for key in self.dirty_keys.drain(..) {
-            let Some(intent) = self.intents.get_mut(key) else { continue };
-            let mut context = Context::new(&mut self.host, &mut self.shared, key, self.now_us);
-            intent.is_dirty = false;
-            if !intent.advance(&mut context) {
-                if let Some(voting) = intent.get_voting() {
-                    self.shared.unfinished.remove_intent(voting.token);
-                }
-                self.intents.remove(key);
-            } else if context.wake_us != u64::MAX && self.timers.to_tick(context.wake_us) < intent.wake_tick {
-                intent.wake_tick = self.timers.to_tick(context.wake_us);
-                self.timers.insert(intent.wake_tick, key);
-            }
+    }
+
+    fn grant_settlement_turns(&mut self) {
+        if self.shared.settlement_queue.is_empty() || self.now_us < self.next_settlement_us {
+            return;
+        }
+        self.next_settlement_us = self.now_us + SETTLEMENT_INTERVAL_US;
+        let has_backlog = self.get_build_delay_us() > SETTLEMENT_INTERVAL_US;
+        for _ in 0..if has_backlog { BACKLOG_SETTLEMENT_BATCH_COUNT } else { SETTLEMENT_BATCH_COUNT } {
+            let Some(index) = self.shared.settlement_queue.pop_front() else { return };
+            self.update_voting(index, |voting, _| voting.grant_settlement_turn());
         }
     }
 
-    /// Builds the requests of the intent that has waited longest. Returns false if none waits.
+    /// Builds up to [`MAX_BUILD_BATCH_COUNT`] of the most urgent requests, in one call. Returns false if none waits.
     pub fn build_next(&mut self) -> bool {
-        let Some((_, key)) = self.shared.build_queue.pop_front() else { return false };
-        self.update_loaded_intent(key, |intent, context| {
-            intent.get_voting().map(|voting| voting.build_candidates(context)).is_some()
-        });
-        true
+        let mut builds: SmallVec<[(IntentIndex, usize); MAX_BUILD_BATCH_COUNT]> = SmallVec::new();
+        let has_work = self.get_build_queue_length() > 0;
+        while builds.len() < MAX_BUILD_BATCH_COUNT
+            && let Some(index) = self.shared.build_queue.pop()
+        {
+            self.update_voting(index, |voting, context| {
+                let limit = MAX_BUILD_BATCH_COUNT - builds.len();
+                builds.extend(voting.take_builds(context, limit).map(|position| (index, position)));
+            });
+        }
+        let get_request = |&(index, position): &(IntentIndex, usize)| {
+            let voting = self.intents.get(index).and_then(|entry| entry.intent.get_voting());
+            &voting.expect("the build was just taken").get_candidates().as_slice()[position].request
+        };
+        let requests: SmallVec<[&Request; MAX_BUILD_BATCH_COUNT]> = builds.iter().map(get_request).collect();
+        let results = if requests.is_empty() { BuildResults::new() } else { self.host.build_transactions(&requests) };
+        drop(requests);
+        for ((index, position), result) in builds.into_iter().zip(results) {
+            self.update_voting(index, |voting, context| voting.store_build(context, position, result));
+        }
+        has_work
     }
 
     /// Returns the number of intents that wait for [`Shard::build_next`].
     pub fn get_build_queue_length(&self) -> usize {
-        self.shared.build_queue.len()
+        self.shared.build_queue.get_length()
     }
 
-    /// Returns how long the oldest of them has waited.
+    /// Returns how long the next build that the nearest quorum needs has waited.
     pub fn get_build_delay_us(&self) -> u64 {
-        self.shared.build_queue.front().map_or(0, |entry| self.now_us.saturating_sub(entry.0))
+        self.shared.build_queue.get_delay_us(self.now_us)
     }
 
     pub fn get_unfinished_count(&self) -> usize {
@@ -364,12 +421,8 @@ impl<H: Host> Shard<H> {
 
     /// Returns the time at which [`Shard::advance`] has work without new input.
     pub fn find_next_timeout_us(&self) -> Option<u64> {
-        self.timers.find_next_time_us().into_iter().chain(self.early_messages.find_next_time_us()).min()
-    }
-}
-
-fn mark_dirty<W>(dirty_keys: &mut Vec<IntentKey>, key: IntentKey, intent: &mut Intent<W>) {
-    if !std::mem::replace(&mut intent.is_dirty, true) {
-        dirty_keys.push(key);
+        let settlement_us = (!self.shared.settlement_queue.is_empty()).then_some(self.next_settlement_us);
+        let query_us = self.early_messages.find_next_time_us(self.shared.get_request_grace_us());
+        [self.timers.find_next_time_us(), settlement_us, query_us].into_iter().flatten().min()
     }
 }

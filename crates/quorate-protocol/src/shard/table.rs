@@ -1,17 +1,40 @@
-//! The intents of a shard, by key and by key prefix.
+//! The intents of a shard, by index and by key prefix.
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
-use super::intent::{Intent, Stage};
+use super::context::Header;
+use super::intent::Intent;
 use super::prefetch::prefetch_value;
 use crate::{IntentKey, KeyPrefix};
 
 /// A batch of this many intents fits in the first-level cache.
 pub const PREFETCH_BATCH_COUNT: usize = 16;
+/// The table grows by this many entries at a time, so no entry moves and no burst waits for a copy.
+const CHUNK_LENGTH: usize = 256;
 
-/// Hashes only the prefix, so that a compact message finds its intent.
-pub(super) struct IntentTable<W>(HashTable<(IntentKey, Box<Intent<W>>)>);
+/// An intent's position in the table. The shard's queues hold these, and an index is reused after its intent has left.
+/// A queue entry therefore only prompts a look at the intent's own state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct IntentIndex(u32);
+
+impl IntentIndex {
+    pub fn to_usize(self) -> usize {
+        self.0 as usize
+    }
+}
+
+pub(super) struct Entry<W> {
+    pub header: Header,
+    pub intent: Intent<W>,
+}
+
+pub(super) struct IntentTable<W> {
+    /// Hashes only the prefix, so that a compact message finds its intent.
+    indexes: HashTable<(KeyPrefix, IntentIndex)>,
+    chunks: Vec<Box<[Option<Entry<W>>]>>,
+    free_indexes: Vec<IntentIndex>,
+}
 
 /// A prefix is uniform except for its top bits, which select the shard; the multiplication spreads the rest.
 fn hash_prefix(prefix: KeyPrefix) -> u64 {
@@ -20,42 +43,62 @@ fn hash_prefix(prefix: KeyPrefix) -> u64 {
 
 impl<W> IntentTable<W> {
     pub fn new() -> Self {
-        Self(HashTable::new())
+        Self { indexes: HashTable::new(), chunks: Vec::new(), free_indexes: Vec::new() }
     }
 
-    pub fn get_mut(&mut self, key: IntentKey) -> Option<&mut Intent<W>> {
-        self.0.find_mut(hash_prefix(key.to_prefix()), |entry| entry.0 == key).map(|entry| &mut *entry.1)
+    fn get_cell(&self, index: IntentIndex) -> &Option<Entry<W>> {
+        &self.chunks[index.to_usize() / CHUNK_LENGTH][index.to_usize() % CHUNK_LENGTH]
     }
 
-    pub fn get_or_insert_with(&mut self, key: IntentKey, create: impl FnOnce() -> Intent<W>) -> &mut Intent<W> {
-        let hash = hash_prefix(key.to_prefix());
-        let entry = self.0.entry(hash, |entry| entry.0 == key, |entry| hash_prefix(entry.0.to_prefix()));
-        &mut entry.or_insert_with(|| (key, Box::new(create()))).into_mut().1
+    fn get_cell_mut(&mut self, index: IntentIndex) -> &mut Option<Entry<W>> {
+        &mut self.chunks[index.to_usize() / CHUNK_LENGTH][index.to_usize() % CHUNK_LENGTH]
     }
 
-    pub fn iter_keys(&self, prefix: KeyPrefix) -> impl Iterator<Item = IntentKey> {
-        self.0.iter_hash(hash_prefix(prefix)).map(|entry| entry.0).filter(move |key| key.to_prefix() == prefix)
+    pub fn get(&self, index: IntentIndex) -> Option<&Entry<W>> {
+        self.get_cell(index).as_ref()
     }
 
-    /// Starts to load the intents with `prefixes` into the cache.
-    pub fn prefetch(&self, prefixes: impl Iterator<Item = KeyPrefix>) {
-        let find_intent = |prefix| self.0.find(hash_prefix(prefix), |entry| entry.0.to_prefix() == prefix);
-        let intents: SmallVec<[&Intent<W>; PREFETCH_BATCH_COUNT]> =
-            prefixes.filter_map(find_intent).map(|entry| &*entry.1).inspect(|intent| prefetch_value(*intent)).collect();
-        for intent in intents {
-            if let Stage::Voting(voting) = &intent.stage {
-                prefetch_value(&**voting);
-            }
+    pub fn get_mut(&mut self, index: IntentIndex) -> Option<&mut Entry<W>> {
+        self.get_cell_mut(index).as_mut()
+    }
+
+    pub fn iter_by_prefix(&self, prefix: KeyPrefix) -> impl Iterator<Item = IntentIndex> {
+        self.indexes.iter_hash(hash_prefix(prefix)).filter(move |entry| entry.0 == prefix).map(|entry| entry.1)
+    }
+
+    pub fn find_index(&self, key: IntentKey) -> Option<IntentIndex> {
+        self.iter_by_prefix(key.to_prefix()).find(|&index| self.get(index).is_some_and(|entry| entry.header.key == key))
+    }
+
+    pub fn list_indexes(&self) -> Vec<IntentIndex> {
+        self.indexes.iter().map(|entry| entry.1).collect()
+    }
+
+    pub fn insert(&mut self, key: IntentKey, intent: Intent<W>) -> IntentIndex {
+        if self.free_indexes.is_empty() {
+            let start = self.chunks.len() * CHUNK_LENGTH;
+            self.free_indexes.extend((start..start + CHUNK_LENGTH).rev().map(|index| IntentIndex(index as u32)));
+            self.chunks.push(std::iter::repeat_with(|| None).take(CHUNK_LENGTH).collect());
         }
+        let (index, prefix) = (self.free_indexes.pop().expect("a chunk was added"), key.to_prefix());
+        self.indexes.insert_unique(hash_prefix(prefix), (prefix, index), |entry| hash_prefix(entry.0));
+        *self.get_cell_mut(index) = Some(Entry { header: Header::new(key), intent });
+        index
     }
 
-    pub fn remove(&mut self, key: IntentKey) {
-        if let Ok(entry) = self.0.find_entry(hash_prefix(key.to_prefix()), |entry| entry.0 == key) {
-            entry.remove();
+    pub fn remove(&mut self, index: IntentIndex) {
+        let Some(prefix) = self.get(index).map(|entry| entry.header.key.to_prefix()) else { return };
+        *self.get_cell_mut(index) = None;
+        if let Ok(found) = self.indexes.find_entry(hash_prefix(prefix), |entry| entry.1 == index) {
+            found.remove();
         }
+        self.free_indexes.push(index);
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (IntentKey, &mut Intent<W>)> {
-        self.0.iter_mut().map(|entry| (entry.0, &mut *entry.1))
+    /// Starts to load the intents with `indexes` into the cache.
+    pub fn prefetch_intents(&self, indexes: impl Iterator<Item = IntentIndex>) {
+        let cells: SmallVec<[_; PREFETCH_BATCH_COUNT]> =
+            indexes.map(|index| self.get_cell(index)).inspect(|cell| prefetch_value(*cell)).collect();
+        cells.into_iter().flatten().filter_map(|entry| entry.intent.get_voting()).for_each(prefetch_value);
     }
 }

@@ -5,17 +5,19 @@ use std::io::{self, Read, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{PROTOCOL_VERSION, decode_value, encode_value};
-use crate::{CatchUpReply, CatchUpRequest, Outcome, UnfinishedIntent};
+use crate::{CatchUpReply, CatchUpRequest, IntentKey, Outcome, UnfinishedIntent};
 
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
 /// The recovering executor sends `Request`. The peer sends the others, in the order of the variants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpFrame {
-    Request(CatchUpRequest),
+    Request(Box<CatchUpRequest>),
     Outcomes(Vec<Outcome>),
     Unfinished(Vec<UnfinishedIntent>),
-    Reply(CatchUpReply),
+    Reply(Box<CatchUpReply>),
+    /// In a comparison of refusals: some of the peer's or, in return, those of them that the requester lacks.
+    RefusedKeys(Vec<IntentKey>),
 }
 
 impl CatchUpFrame {
@@ -52,20 +54,19 @@ impl CatchUpFrame {
 
 #[cfg(test)]
 mod tests {
-    use crate::IntentKey;
-
     use super::*;
+    use crate::IntentKind;
+    use crate::wire::IntentTerms;
 
     #[test]
     fn frame_has_a_stable_encoding() {
         let frame = CatchUpFrame::Unfinished(vec![UnfinishedIntent {
-            key: IntentKey([7; 16]),
-            deadline_ms: 300,
+            terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
             max_expiry_slot: 9,
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("16000000010201{}ac0209", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("18000000020201{}0101ac0209", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

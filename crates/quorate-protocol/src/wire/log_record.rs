@@ -2,17 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DecodeError, check_version, decode_value, encode_value};
-use crate::{IntentKey, Outcome, Progress, Record};
+use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
+use crate::{IntentKind, Outcome, Progress, Record};
 
-pub const LOG_FORMAT_VERSION: u8 = 1;
+pub const LOG_FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
     /// This executor's vote, skip or close.
     Intent {
-        key: IntentKey,
-        deadline_ms: u64,
+        terms: IntentTerms,
         record: Record,
     },
     Outcome(Outcome),
@@ -26,7 +25,19 @@ impl LogRecord {
     }
 
     pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
+        if let [1, rest @ ..] = input {
+            return Self::decode_version_1(rest);
+        }
         check_version(&mut input, LOG_FORMAT_VERSION)?;
+        decode_value(&mut input)
+    }
+
+    /// In version 1 an intent has no kind.
+    fn decode_version_1(mut input: &[u8]) -> Result<Self, DecodeError> {
+        if let [0, rest @ ..] = input {
+            let (key, deadline_ms, record) = decode_value(&mut &rest[..])?;
+            return Ok(Self::Intent { terms: IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms }, record });
+        }
         decode_value(&mut input)
     }
 }

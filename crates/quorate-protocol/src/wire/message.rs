@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DecodeError, check_range};
+use super::{DecodeError, check_range, sparse_outcome};
 use crate::{
-    ExecutorIndex, ExecutorSet, Incarnation, IntentKey, KeyPrefix, MAX_ROUND_COUNT, Outcome, Record, Request, Version,
+    Close, ExecutorIndex, ExecutorSet, Incarnation, IntentKey, IntentKind, KeyPrefix, MAX_ROUND_COUNT, Outcome, Record,
+    Request, RequestHash, Version,
 };
 
 /// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
@@ -13,12 +14,36 @@ pub struct VoteCheck([u8; 8]);
 
 impl VoteCheck {
     /// `version.request_hash` covers the intent key, and `version.digest` determines the expiry slot.
-    pub fn new(version: &Version, deadline_ms: u64) -> Self {
-        let mut input = [0; 24];
-        input[..16].copy_from_slice(&version.digest.0);
-        input[16..].copy_from_slice(&version.request_hash.0.to_le_bytes());
-        Self(xxhash_rust::xxh3::xxh3_64_with_seed(&input, deadline_ms).to_le_bytes())
+    pub fn new(version: &Version) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(&version.digest.0, version.request_hash.0).to_le_bytes())
     }
+}
+
+/// Four bytes of a request's hash. They name the request to a receiver that has not built it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestTag([u8; 4]);
+
+impl From<RequestHash> for RequestTag {
+    fn from(hash: RequestHash) -> Self {
+        Self((hash.0 as u32).to_le_bytes())
+    }
+}
+
+/// The ledger has accepted a version of the request `request_tag`, `slot_offset` slots after its pinned slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LandingReport {
+    pub request_tag: RequestTag,
+    pub slot_offset: u8,
+    pub voters: ExecutorSet,
+}
+
+/// What an executor that has no request needs in order to take part in an intent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IntentTerms {
+    pub key: IntentKey,
+    pub kind: IntentKind,
+    /// The earliest deadline that the sender knows.
+    pub deadline_ms: u64,
 }
 
 /// The first eight bytes of an intent key.
@@ -36,22 +61,31 @@ impl From<IntentKey> for KeyHead {
 pub enum Message {
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement of the outcome.
     Request { request: Request, is_ingress: bool },
-    /// The sender's record, if that is one vote in round 0. The receiver counts it once its own build matches `check`.
-    CompactVote { prefix: KeyPrefix, check: VoteCheck, excluded: ExecutorSet },
-    /// The ledger has accepted the version that matches `check`, `slot_offset` slots after its pinned slot.
-    CompactOutcome { prefix: KeyPrefix, check: VoteCheck, slot_offset: u8, voters: ExecutorSet },
+    /// The sender's vote in `round`. The receiver counts it once it knows a version that matches `check`, and the
+    /// sender's earlier ballots.
+    CompactVote { prefix: KeyPrefix, check: VoteCheck, round: u8, excluded: ExecutorSet },
+    /// A receiver whose build matches `check` has the outcome. Any other waits for the signature in the block.
+    CompactOutcome { prefix: KeyPrefix, check: VoteCheck, report: LandingReport },
     /// The sender has synced the intent's outcome.
     OutcomeAcknowledgement { head: KeyHead },
     /// The sender's record, or with `author` a record that it forwards.
-    Record { key: IntentKey, deadline_ms: u64, author: Option<(ExecutorIndex, Incarnation)>, record: Box<Record> },
+    Record { terms: IntentTerms, author: Option<(ExecutorIndex, Incarnation)>, record: Box<Record> },
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement.
-    Outcome { outcome: Box<Outcome>, is_synced: bool, is_ingress: bool },
+    Outcome {
+        #[serde(with = "sparse_outcome")]
+        outcome: Box<Outcome>,
+        is_synced: bool,
+        is_ingress: bool,
+    },
     /// Asks for the outcome, and with `needs_records` for the requests and records of an unfinished intent.
     Query { key: IntentKey, needs_records: bool, is_ingress: bool, query_id: u32 },
     /// Asks for everything about the intents with `prefix`, after a compact message that the sender could not match.
     PrefixQuery { prefix: KeyPrefix },
     /// Answers a query for an intent that the sender does not know. `query_id` is the query's.
     NoRecord { key: IntentKey, query_id: u32 },
+    /// The sender has closed the intent after `round_count` rounds. With `needs_reply` it asks for the receiver's close
+    /// or outcome.
+    Close { terms: IntentTerms, round_count: u8, close: Close, needs_reply: bool },
 }
 
 impl Message {
@@ -60,7 +94,8 @@ impl Message {
             Self::Request { request, .. } => request.key.to_prefix(),
             Self::Outcome { outcome, .. } => outcome.key.to_prefix(),
             Self::OutcomeAcknowledgement { head } => head.0,
-            Self::Record { key, .. } | Self::Query { key, .. } | Self::NoRecord { key, .. } => key.to_prefix(),
+            Self::Record { terms, .. } | Self::Close { terms, .. } => terms.key.to_prefix(),
+            Self::Query { key, .. } | Self::NoRecord { key, .. } => key.to_prefix(),
             Self::CompactVote { prefix, .. } | Self::CompactOutcome { prefix, .. } | Self::PrefixQuery { prefix } => {
                 *prefix
             }

@@ -8,12 +8,13 @@ mod log_record;
 mod message;
 mod packet;
 mod request;
+mod sparse_outcome;
 
 pub use catch_up::CatchUpFrame;
 pub use frame::{Frame, decode_frame};
 pub use header::{HeaderCodec, PROTOCOL_VERSION};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
-pub use message::{KeyHead, Message, VoteCheck};
+pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
 pub use packet::PacketCodec;
 
 use serde::Serialize;

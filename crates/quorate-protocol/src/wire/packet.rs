@@ -5,7 +5,7 @@
 //! | `0x40` to `0x4f` | a request, as `request.rs` describes |
 //! | `0x7d` | dictionary entries: the window's start and the first index (varints), a count byte, the addresses |
 //! | `0x7e` | the first entry of the receiver's dictionary that the sender lacks (varint) |
-//! | `0x80` and the excluded set | a compact vote: its prefix and its check |
+//! | `0x80` and the excluded set | a compact vote in round 0: its prefix and its check |
 //! | any other | a [`Frame`] in its general encoding |
 
 use super::dictionary::{Address, Dictionary, EntryIndex, Replica, Replication};
@@ -103,7 +103,7 @@ impl PacketCodec {
         }
         self.frame_bytes.clear();
         match frame {
-            Frame::Message(Message::CompactVote { prefix, check, excluded }) => {
+            Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded }) => {
                 encode_value(&(VOTE_TAG | excluded.0, prefix, check), &mut self.frame_bytes);
             }
             _ => frame.encode(&mut self.frame_bytes),
@@ -191,7 +191,7 @@ impl PacketCodec {
             match *tag {
                 VOTE_TAG.. => {
                     let ((prefix, check), excluded) = (decode_value(input)?, ExecutorSet(tag & !VOTE_TAG));
-                    frames.push(Frame::Message(Message::CompactVote { prefix, check, excluded }));
+                    frames.push(Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded }));
                 }
                 REQUEST_TAG..=LAST_REQUEST_TAG => {
                     frames.extend(decode_request(*tag, input, &mut context, replica.as_deref())?.map(Frame::Message));

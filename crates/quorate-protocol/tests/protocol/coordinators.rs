@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::{Cluster, ClusterSettings, CollisionPolicy, Coordinator, Progress};
+use quorate_protocol::{Cluster, ClusterSettings, Coordinator, Progress};
 
 /// Returns executor 0's view of a cluster with one executor per region and 40 ms between regions.
 pub fn create_cluster(executor_count: usize) -> Cluster {
@@ -12,7 +12,6 @@ pub fn create_cluster(executor_count: usize) -> Cluster {
         peer_delays_us: vec![vec![40_000; executor_count]; executor_count],
         ledger_delays_us: vec![1_000; executor_count],
         lifetime_slots: 8,
-        collision_policy: CollisionPolicy::Adaptive,
         vote_timeout_us: 15_000,
         suspicion_timeout_us: 50_000,
     })

@@ -2,11 +2,13 @@
 
 use std::num::{NonZeroU32, NonZeroU64};
 
-use quorate_protocol::wire::{Frame, HeaderCodec, LogRecord, Message, VoteCheck, decode_frame, encode_value};
+use quorate_protocol::wire::{
+    Frame, HeaderCodec, IntentTerms, LandingReport, LogRecord, Message, VoteCheck, decode_frame, encode_value,
+};
 use quorate_protocol::{
-    ActionHash, CatchUpReply, CatchUpRequest, Execution, ExecutionError, ExecutorSet, FeePayerId, Heartbeat,
-    Incarnation, Incarnations, IntentKey, LogPosition, Outcome, OutcomeDetails, OutcomeStatus, Phase, Progress, Record,
-    RefusalReason, Request, RequestFlags, Signature, StorePosition, TokenId,
+    ActionHash, CatchUpReply, CatchUpRequest, CatchUpScope, Execution, ExecutionError, ExecutorSet, FeePayerId,
+    Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition, Outcome, OutcomeDetails, OutcomeStatus,
+    Phase, Progress, Record, RefusalReason, Request, RequestFlags, Signature, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -14,6 +16,7 @@ use crate::strategies::{create_version, create_vote};
 
 const KEY: IntentKey = IntentKey(*b"0123456789abcdef");
 const DEADLINE_MS: u64 = 1_800_000_000_300;
+const TERMS: IntentTerms = IntentTerms { key: KEY, kind: IntentKind::SlotBound(300), deadline_ms: DEADLINE_MS };
 const INCARNATION: Incarnation = Incarnation { slot: 300, counter: 2, nonce: 3 };
 const INCARNATIONS: Incarnations = Incarnations([INCARNATION; 7]);
 const LOG_POSITION: LogPosition = LogPosition { incarnation: INCARNATION, sequence: 4 };
@@ -55,18 +58,27 @@ fn create_record() -> Record {
 
 /// Returns one frame of each kind.
 pub fn list_frames() -> Vec<Frame> {
-    let (key, prefix, check) = (KEY, KEY.to_prefix(), VoteCheck::new(&create_version(1), DEADLINE_MS));
+    let (key, prefix, check) = (KEY, KEY.to_prefix(), VoteCheck::new(&create_version(1)));
     let (author, record) = (Some((3, INCARNATION)), Box::new(create_record()));
     let messages = [
         Message::Request { request: create_request(), is_ingress: true },
-        Message::CompactVote { prefix, check, excluded: ExecutorSet(0b100) },
-        Message::CompactOutcome { prefix, check, slot_offset: 1, voters: ExecutorSet(0b111) },
+        Message::CompactVote { prefix, check, round: 1, excluded: ExecutorSet(0b100) },
+        Message::CompactOutcome {
+            prefix,
+            check,
+            report: LandingReport {
+                request_tag: create_version(1).request_hash.into(),
+                slot_offset: 1,
+                voters: ExecutorSet(0b111),
+            },
+        },
         Message::OutcomeAcknowledgement { head: key.into() },
-        Message::Record { key, deadline_ms: DEADLINE_MS, author, record },
+        Message::Record { terms: TERMS, author, record },
         Message::Outcome { outcome: Box::new(OUTCOME), is_synced: true, is_ingress: false },
         Message::Query { key, needs_records: true, is_ingress: false, query_id: 7 },
         Message::PrefixQuery { prefix },
         Message::NoRecord { key, query_id: 7 },
+        Message::Close { terms: TERMS, round_count: 2, close: create_record().close.unwrap(), needs_reply: true },
     ];
     let mut heartbeat = Heartbeat {
         phase: Phase::Active,
@@ -95,7 +107,7 @@ fn list_log_records() -> [LogRecord; 4] {
         ..Progress::from_init()
     };
     [
-        LogRecord::Intent { key: KEY, deadline_ms: DEADLINE_MS, record: create_record() },
+        LogRecord::Intent { terms: TERMS, record: create_record() },
         LogRecord::Outcome(OUTCOME),
         LogRecord::Outcome(Outcome { status: OutcomeStatus::Refused { reason: RefusalReason::StalePin }, ..OUTCOME }),
         LogRecord::Progress(Box::new(progress)),
@@ -128,13 +140,15 @@ fn encodings_match_the_golden_vectors() {
     let mut codec = HeaderCodec::new(&INCARNATIONS);
     let full_header = collect_bytes(|bytes| codec.encode_header(1, bytes));
     codec.decode_header(1, &mut &full_header[..]).unwrap();
-    let request = CatchUpRequest { incarnations: INCARNATIONS, position: STORE_POSITION };
+    let request =
+        CatchUpRequest { incarnations: INCARNATIONS, position: STORE_POSITION, scope: CatchUpScope::Recovery };
     let reply = CatchUpReply {
         incarnations: INCARNATIONS,
         phase: Phase::Recovering,
         seen_position: LOG_POSITION,
         followed_slot: 299,
         retention_floor: 17,
+        refusal_positions: [STORE_POSITION; 7],
     };
     let (request_hash, action_hash) = create_request().compute_hashes();
     encodings.extend([
@@ -154,4 +168,17 @@ fn encodings_match_the_golden_vectors() {
 fn intent_key_is_the_start_of_the_sha_256() {
     // The "abc" vector of FIPS 180.
     assert_eq!(IntentKey::from_intent_id("abc").to_string(), "ba7816bf8f01cfea414140de5dae2223");
+}
+
+#[test]
+fn log_records_of_format_version_1_decode() {
+    let lines = include_str!("version_1_log_records.txt").lines();
+    let expected = list_log_records().map(|record| match record {
+        LogRecord::Intent { record, .. } => {
+            LogRecord::Intent { terms: IntentTerms { kind: IntentKind::Ordinary, ..TERMS }, record }
+        }
+        LogRecord::Outcome(outcome) => LogRecord::Outcome(Outcome { details: OutcomeDetails::default(), ..outcome }),
+        progress => progress,
+    });
+    assert_eq!(lines.map(|line| LogRecord::decode(&hex::decode(line).unwrap()).unwrap()).collect::<Vec<_>>(), expected);
 }

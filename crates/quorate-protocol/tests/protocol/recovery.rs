@@ -48,6 +48,7 @@ impl Fixture {
             seen_position: LogPosition::default(),
             followed_slot: 0,
             retention_floor: 0,
+            refusal_positions: Default::default(),
         };
         self.coordinator.handle_catch_up_result(self.now_us, peer, Some(reply));
     }

@@ -139,3 +139,23 @@ fn mismatch_names_the_first_differing_field_of_one_request() {
     assert_eq!(create_version(1).find_mismatch(&create_version(2)), Some("prices"));
     assert_eq!(create_version(1).find_mismatch(&create_version(3)), None);
 }
+
+#[test]
+fn close_whose_ballots_are_missing_proves_no_skip_until_they_arrive() {
+    let record = Record::default().with_ballot(0, create_vote(1, &[])).with_close(RefusalReason::QuorumTimeout);
+    let (quorums, close) = (Quorums::new(5), record.close.unwrap());
+    let mut tally = Tally::default();
+    (0..3).for_each(|author| assert!(tally.merge_close(author, 1, close)));
+    assert_eq!(tally.compute_earlier_viability(&quorums, 4, 1), Viability::Many);
+    assert!(!tally.has_refusal_proof(&quorums, 0) && tally.has_refusal_proof(&quorums, 1));
+    assert!(tally.merge_record(0, &record));
+    assert_eq!(tally.get_record(0), record);
+}
+
+#[test]
+fn own_ballot_is_refused_while_another_version_is_viable() {
+    let records = [1, 1, 3].map(|number| Record::default().with_ballot(0, create_vote(number, &[4])));
+    let (tally, quorums) = (create_tally(&records), Quorums::new(5));
+    assert!(tally.add_own_ballot(&quorums, 2, 1, create_vote(1, &[])).is_some());
+    assert!(tally.add_own_ballot(&quorums, 2, 1, create_vote(3, &[])).is_none());
+}

@@ -1,8 +1,8 @@
 use proptest::prelude::*;
-use quorate_protocol::wire::{DecodeError, Frame, HeaderCodec, LogRecord, Message, decode_frame};
+use quorate_protocol::wire::{DecodeError, Frame, HeaderCodec, IntentTerms, LogRecord, Message, decode_frame};
 use quorate_protocol::{
-    ActionHash, ExecutorSet, Incarnation, Incarnations, IntentKey, MAX_ROUND_COUNT, Outcome, OutcomeStatus, Record,
-    RefusalReason, Request, Signature,
+    ActionHash, ExecutorSet, Incarnation, Incarnations, IntentKey, IntentKind, MAX_ROUND_COUNT, Outcome, OutcomeStatus,
+    Record, RefusalReason, Request, Signature,
 };
 
 use crate::golden_vectors::{encode_frame, list_frames};
@@ -32,14 +32,16 @@ proptest! {
 
     #[test]
     fn records_and_outcomes_round_trip(record in generate_record(), outcome in generate_outcome(), deadline_ms: u64) {
-        let key = outcome.key;
-        for log_record in [LogRecord::Outcome(outcome), LogRecord::Intent { key, deadline_ms, record: record.clone() }] {
+        let terms = IntentTerms { key: outcome.key, kind: IntentKind::from_bound_slot(outcome.pinned_slot), deadline_ms };
+        for log_record in [LogRecord::Outcome(outcome), LogRecord::Intent { terms, record: record.clone() }] {
             let mut bytes = Vec::new();
             log_record.encode(&mut bytes);
             prop_assert_eq!(LogRecord::decode(&bytes), Ok(log_record));
         }
-        let frame = Frame::Message(Message::Record { key, deadline_ms, author: None, record: Box::new(record) });
-        prop_assert_eq!(decode_frame(&mut &encode_frame(&frame)[..], 5), Ok(frame));
+        let outcome = Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false };
+        for frame in [Message::Record { terms, author: None, record: Box::new(record) }, outcome].map(Frame::Message) {
+            prop_assert_eq!(decode_frame(&mut &encode_frame(&frame)[..], 5), Ok(frame));
+        }
     }
 
     #[test]
@@ -55,9 +57,9 @@ proptest! {
     }
 
     #[test]
-    fn other_format_version_is_rejected(version in 2..=u8::MAX, mut bytes: Vec<u8>) {
+    fn other_format_version_is_rejected(version in 3..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        let error = DecodeError::Version { actual: version, expected: 1 };
+        let error = DecodeError::Version { actual: version, expected: 2 };
         prop_assert_eq!(LogRecord::decode(&bytes), Err(error.clone()));
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }
@@ -75,7 +77,11 @@ fn value_that_a_shard_uses_as_an_index_is_checked() {
     let key = IntentKey([1; 16]);
     let create_message = |author, round_count| {
         let record = Box::new(Record { ballots: vec![None; round_count].into(), close: None });
-        Message::Record { key, deadline_ms: 0, author: Some((author, Incarnation::default())), record }
+        Message::Record {
+            terms: IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms: 0 },
+            author: Some((author, Incarnation::default())),
+            record,
+        }
     };
     let body = vec![0; Request::MAX_BODY_BYTES + 1].into();
     let request = Request { key, pinned_slot: 0, deadline_ms: 0, flags: Default::default(), token: None, body };

@@ -23,7 +23,6 @@ use crate::load::schedule::SlotGrid;
 use crate::load::workload::Workload;
 use anyhow::{Context, ensure};
 use quorate_cluster::{ClusterOptions, CpuPlan, LocalCluster};
-use quorate_config::CollisionPolicy;
 use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
 use quorate_simulated_ledger::LedgerRecords;
 
@@ -44,9 +43,6 @@ pub struct BenchOptions {
     /// How bots send their triggers.
     #[arg(long, value_enum, default_value_t)]
     pub protocol: Protocol,
-    /// The executors' collision policy: adaptive, preferred_pair or suspected_only.
-    #[arg(long, value_name = "POLICY", value_parser = parse_collision_policy)]
-    pub collision_policy: Option<CollisionPolicy>,
     /// The number of shard threads per executor.
     #[arg(long)]
     pub shard_count: Option<usize>,
@@ -68,10 +64,6 @@ pub struct BenchOptions {
     /// The most time to spend on reading final answers again [default: a tenth of the duration, at least 2]
     #[arg(long, value_name = "SECONDS")]
     pub reread_s: Option<u64>,
-}
-
-fn parse_collision_policy(text: &str) -> Result<CollisionPolicy, serde_json::Error> {
-    serde_json::from_value(text.replace('-', "_").into())
 }
 
 /// What the threads of a run share.
@@ -196,7 +188,6 @@ fn create_cluster_options(
     }
     let planned_shard_count = cluster.cpu_plan.as_ref().map(CpuPlan::get_shard_count);
     cluster.settings.shard_count = options.shard_count.or(planned_shard_count).or(cluster.settings.shard_count);
-    cluster.settings.collision_policy = options.collision_policy.unwrap_or(cluster.settings.collision_policy);
     Ok(cluster)
 }
 

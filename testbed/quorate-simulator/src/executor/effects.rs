@@ -1,7 +1,7 @@
 //! Carries out what a process does to its disk, its clients and the ledger, and records it in the history.
 
 use quorate_protocol::node::{Replay, ShardInput, Ticket, replay_log};
-use quorate_protocol::wire::LogRecord;
+use quorate_protocol::wire::{IntentTerms, LogRecord};
 use quorate_protocol::{Event, ExecutorIndex};
 use rand::Rng;
 
@@ -30,7 +30,7 @@ pub(super) fn open_disk(environment: &mut Environment, index: ExecutorIndex, dis
 fn sync_log(environment: &mut Environment, index: ExecutorIndex, disk: &mut Disk, ticket: Ticket) {
     for record in disk.log.sync_through(ticket) {
         match record {
-            LogRecord::Intent { key, record, .. } => {
+            LogRecord::Intent { terms: IntentTerms { key, .. }, record } => {
                 let time_us = environment.now_us;
                 let votes = record.ballots.iter().enumerate().filter_map(|(round, ballot)| {
                     Some(SyncedVote { voter: index, round, digest: ballot.as_ref()?.version.digest, time_us })

@@ -47,6 +47,7 @@ pub(crate) struct ReceivedDatagram {
 /// A client's call as the gateway passes it on.
 #[derive(Debug)]
 pub(crate) struct ClientCall {
+    /// A deadline of zero stands for a call that settles the id.
     pub request: Request,
     pub is_query: bool,
     pub waiter: Waiter,
@@ -162,6 +163,12 @@ impl Process {
 
     pub fn copy_disk(&self) -> Disk {
         self.node.get_driver().get_machine().disk.clone()
+    }
+
+    /// Returns the stored outcomes that the retention has kept.
+    pub fn list_outcomes(&self) -> Vec<Outcome> {
+        let store = &self.node.get_driver().get_machine().disk.store;
+        store.read_outcomes(0..store.outcomes.len())
     }
 
     pub fn is_active(&self) -> bool {

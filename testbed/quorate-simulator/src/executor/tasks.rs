@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
 use futures::task::LocalSpawnExt;
 use quorate_protocol::node::Task;
-use quorate_protocol::{CatchUpRequest, ExecutorIndex, ExecutorSet, Phase, Slot};
+use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
 
 use super::stream::{SimulatedStream, Socket};
 use super::{Input, Process, SimulatedNode};
@@ -49,7 +49,9 @@ impl Process {
         self.spawn(async move |node| {
             let stream = socket.map(|socket| SimulatedStream(socket, node.get_driver().clone()));
             let stream = stream.ok_or(io::ErrorKind::HostUnreachable.into());
-            if let Ok((reply, _)) = node.fetch_state(peer, request, stream).await {
+            if let Ok((reply, _)) = node.fetch_state(peer, request, stream).await
+                && request.scope == CatchUpScope::Recovery
+            {
                 let RecoverySources { mut all, mut active } = sources.get();
                 all.insert(peer);
                 if reply.phase == Phase::Active {

@@ -4,7 +4,7 @@
 //! start close to a trigger or a restart, where they interfere with a vote or a recovery.
 
 use quorate_config::Topology;
-use quorate_protocol::{CollisionPolicy, ExecutorSet, RequestFlags};
+use quorate_protocol::{ExecutorSet, RequestFlags};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,13 +86,12 @@ fn draw_settings(seed: u64, random: &mut ChaCha8Rng) -> Settings {
         2..4 => (400 * MS, 8),
         _ => (choose(random, if is_wide { &[80, 120, 200] } else { &[25, 50, 100] }) * MS, random.random_range(2..=10)),
     };
-    settings.collision_policy =
-        choose(random, &[CollisionPolicy::Adaptive, CollisionPolicy::PreferredPair, CollisionPolicy::SuspectedOnly]);
     settings.shard_count = random.random_range(1..=2);
     settings.sync_us = 100..=choose(random, &[1, 1, 5, 20]) * MS;
     settings.jitter_us = choose(random, &[0, 200, 3 * MS]);
     settings.checkpoint_interval_us = choose(random, &[30 * MS, 200 * MS, SECOND]);
     settings.deferred_lookup_fraction = choose(random, &[0.0, 0.05, 0.5]);
+    settings.retention_slots = random.random_bool(0.3).then(|| settings.lifetime_slots + random.random_range(1..=6));
     settings.preemption_fraction = choose(random, &[0.0, 0.1, 0.5]);
     settings.measures_ledger_delay = random.random_bool(0.2);
     settings
@@ -161,6 +160,7 @@ impl Generator {
                 &[300, 300, 300, 300, 1000, 2500, self.scale_us / MS, self.scale_us / MS / 2],
             ),
             executors: self.random.random_bool(0.4).then(|| self.draw_executors(ingress_count)),
+            settles: self.random.random_bool(0.05),
             is_abandoned: self.random.random_bool(0.2),
             ..Trigger::new(intent_number, self.random.random_range(0..self.region_count))
         }

@@ -108,6 +108,9 @@ impl Scenario {
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
+        if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
+            return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));
+        }
         if world.get_history().slewed_us.iter().any(|&slewed_us| slewed_us > 0) {
             // The longest slew takes 720 ms, and its last heartbeats one crossing more.
             world.run_for(SECOND);

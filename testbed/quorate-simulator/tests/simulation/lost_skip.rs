@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::wire::{LogRecord, Message};
+use quorate_protocol::wire::{IntentTerms, LogRecord, Message};
 use quorate_protocol::{
     Answer, BuildResults, BuiltTransaction, CertifiedTransaction, Delivery, Digest, Event, ExecutorIndex, ExecutorSet,
-    FeePayerId, Fingerprint, Host, Incarnation, Incarnations, IntentKey, LogSequence, Lookup, Record, Request, Shard,
-    Signature, Version, Vote,
+    FeePayerId, Fingerprint, Host, Incarnation, Incarnations, IntentKey, IntentKind, LogSequence, Lookup, Record,
+    Request, Shard, Signature, Version, Vote,
 };
 use quorate_simulator::{FaultKind, MS, SECOND};
 
@@ -115,7 +115,14 @@ impl Receiver {
 
     fn receive_record(&mut self, sender: ExecutorIndex, author: Option<(ExecutorIndex, Incarnation)>, record: Record) {
         let record = Box::new(record);
-        self.0.handle_message(sender, Message::Record { key: get_key(), deadline_ms: DEADLINE_MS, author, record });
+        self.0.handle_message(
+            sender,
+            Message::Record {
+                terms: IntentTerms { key: get_key(), kind: IntentKind::Ordinary, deadline_ms: DEADLINE_MS },
+                author,
+                record,
+            },
+        );
     }
 
     fn run_steps(&mut self, times_ms: std::ops::Range<u64>) {

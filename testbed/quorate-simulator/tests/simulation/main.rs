@@ -1,5 +1,6 @@
 //! Scripted and seeded runs of the simulation. Executors are named A to E, and versions x and y.
 
+mod answers;
 mod checkers;
 mod fixture;
 mod lost_skip;

@@ -1,6 +1,6 @@
 //! One schedule for each bug in `journal/simulation.md` and `journal/collision-policy.md` that a script reaches.
 
-use quorate_protocol::{Answer, CollisionPolicy, Phase};
+use quorate_protocol::{Answer, Phase};
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Settings, Trigger, run_seed};
 
 use crate::fixture::*;
@@ -57,8 +57,7 @@ fn denial_of_an_earlier_query_does_not_answer_a_later_one() {
 
 #[test]
 fn certificate_outlives_the_vote_of_a_restarted_voter() {
-    // Under this policy votes travel in full, so D counts them before its own build.
-    let mut world = start_world(Settings { collision_policy: CollisionPolicy::PreferredPair, ..create_settings() });
+    let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::Kill.with_targets([E]));
     world
         .apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets([A, B, C]));

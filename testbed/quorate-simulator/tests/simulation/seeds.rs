@@ -1,6 +1,5 @@
 //! Fixed seeds of the random simulation and of the liveness study, and the model check within small bounds.
 
-use quorate_protocol::CollisionPolicy;
 use quorate_simulator::model::{Bounds, check_model};
 use quorate_simulator::study::{Case, Measurement, Traffic};
 use quorate_simulator::{Hedging, run_seed};
@@ -19,8 +18,8 @@ fn seed_replays_exactly() {
     assert!(hashes.windows(2).all(|pair| pair[0] != pair[1]));
 }
 
-fn measure_case(policy: CollisionPolicy, traffic: Traffic, fault_count: usize) -> Measurement {
-    let case = Case { topology_name: "global", policy, hedging: Hedging::All, traffic, fault_count };
+fn measure_case(traffic: Traffic, fault_count: usize) -> Measurement {
+    let case = Case { topology_name: "global", hedging: Hedging::All, traffic, fault_count };
     let measurements = (0..20).into_par_iter().map(|seed| case.measure_seed(seed));
     let measurement = measurements.reduce(Measurement::default, Measurement::merge);
     assert_eq!(measurement.violations, []);
@@ -29,23 +28,20 @@ fn measure_case(policy: CollisionPolicy, traffic: Traffic, fault_count: usize) -
 
 #[test]
 fn one_fault_causes_no_miss_among_redundant_bots() {
-    for policy in [CollisionPolicy::Adaptive, CollisionPolicy::PreferredPair] {
-        assert_eq!(measure_case(policy, Traffic::Redundant, 1).get_miss_count(), 0, "policy={policy:?}");
-    }
-    assert!(measure_case(CollisionPolicy::SuspectedOnly, Traffic::Redundant, 1).get_miss_count() > 0);
+    assert_eq!(measure_case(Traffic::Redundant, 1).get_miss_count(), 0);
 }
 
 #[test]
 fn two_faults_cause_no_uncontested_miss() {
-    assert_eq!(measure_case(CollisionPolicy::Adaptive, Traffic::Uncontested, 2).get_miss_count(), 0);
+    assert_eq!(measure_case(Traffic::Uncontested, 2).get_miss_count(), 0);
 }
 
 #[test]
 fn healthy_cluster_is_near_the_floor_with_about_one_copy() {
     for topology_name in ["global", "atlantic", "global-single-ledger"] {
-        let (policy, hedging) = (CollisionPolicy::Adaptive, Hedging::All);
+        let hedging = Hedging::All;
         let measurement =
-            Case { topology_name, policy, hedging, traffic: Traffic::Uncontested, fault_count: 0 }.measure_seed(0);
+            Case { topology_name, hedging, traffic: Traffic::Uncontested, fault_count: 0 }.measure_seed(0);
         assert!(measurement.excess_latencies_us.iter().all(|&excess_us| excess_us < 4_000), "topology={topology_name}");
         assert!(measurement.copy_count * 100 < measurement.intent_count * 120, "topology={topology_name}");
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{CatchUpReply, CatchUpRequest, ExecutorIndex};
+use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CopyCounts {
@@ -23,7 +23,7 @@ impl<D: Driver> Node<D> {
         request: CatchUpRequest,
         stream: io::Result<impl CatchUpStream>,
     ) -> io::Result<(CatchUpReply, CopyCounts)> {
-        let result = async { self.import_state(stream?, request).await }.await;
+        let result = async { self.import_state(peer, stream?, request).await }.await;
         let reply = result.as_ref().ok().map(|(reply, _)| Box::new(*reply));
         self.driver.send_to_control(&mut vec![ControlInput::CatchUpResult(peer, reply)]);
         result
@@ -31,11 +31,15 @@ impl<D: Driver> Node<D> {
 
     async fn import_state(
         &self,
+        peer: ExecutorIndex,
         mut stream: impl CatchUpStream,
         request: CatchUpRequest,
     ) -> io::Result<(CatchUpReply, CopyCounts)> {
         let mut counts = CopyCounts::default();
-        stream.send_frame(CatchUpFrame::Request(request)).await?;
+        stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
+        if request.scope != CatchUpScope::Recovery {
+            return self.copy_refusals(peer, stream).await;
+        }
         loop {
             let frame = stream.receive_frame().await?;
             let is_import_allowed = self.is_import_allowed.read().await;
@@ -51,9 +55,9 @@ impl<D: Driver> Node<D> {
                 }
                 CatchUpFrame::Reply(reply) => {
                     self.driver.sync_store().await;
-                    return Ok((reply, counts));
+                    return Ok((*reply, counts));
                 }
-                CatchUpFrame::Request(_) => return Err(io::Error::other("unexpected request frame")),
+                _ => return Err(io::Error::other("unexpected frame in a recovery")),
             }
         }
     }
@@ -62,6 +66,7 @@ impl<D: Driver> Node<D> {
     pub async fn activate(&self) {
         *self.is_import_allowed.write().await = false;
         self.driver.sync_store().await;
+        self.note_refusal();
         self.ask_shards(ShardInput::Activate).await;
         self.is_ready.store(true, Ordering::Release);
     }

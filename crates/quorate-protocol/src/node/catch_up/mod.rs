@@ -1,6 +1,7 @@
 //! The copy of a peer's outcomes and unfinished intents during recovery.
 
 mod client;
+mod refusals;
 mod server;
 
 use std::io;

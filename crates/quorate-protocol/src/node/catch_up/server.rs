@@ -3,9 +3,9 @@
 use std::io;
 
 use super::CatchUpStream;
-use crate::ExecutorIndex;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
+use crate::{CatchUpScope, ExecutorIndex};
 
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened.
@@ -13,9 +13,17 @@ impl<D: Driver> Node<D> {
         let CatchUpFrame::Request(request) = stream.receive_frame().await? else {
             return Err(io::Error::other("expected a request frame"));
         };
+        let scope = request.scope;
         let create_error = || io::Error::other("this executor's disk is no source");
-        let first_sequence = self.ask_control(|reply| ControlInput::AcceptCatchUp(Box::new(request), reply)).await;
+        let first_sequence = self.ask_control(|reply| ControlInput::AcceptCatchUp(request, reply)).await;
         let first_sequence = first_sequence.ok_or_else(create_error)?;
+        if let CatchUpScope::Refusals { retention_floor } = scope {
+            let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
+            let reply = reply.ok_or_else(create_error)?;
+            let end_sequence = reply.refusal_positions[self.cluster.get_own_index()].outcome_count;
+            self.serve_refusals(stream, first_sequence, end_sequence, retention_floor).await?;
+            return stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await;
+        }
         self.driver.sync_log().await;
         // The bulk goes first, so that the state below is recent when the stream ends.
         let next_sequence = self.send_outcomes(stream, first_sequence).await?;
@@ -27,7 +35,7 @@ impl<D: Driver> Node<D> {
         for intents in unfinished.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
-        stream.send_frame(CatchUpFrame::Reply(reply)).await
+        stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await
     }
 
     /// Sends the outcomes from `sequence` to the store's present end, and returns the sequence number that follows them.

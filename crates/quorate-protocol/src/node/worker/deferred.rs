@@ -21,11 +21,14 @@ impl<W> DeferredInputs<W> {
         match input {
             ShardInput::ClientRequest { request, .. }
             | ShardInput::Message { message: Message::Request { request, .. }, .. } => request.deadline_ms < time_ms,
-            ShardInput::Message { message: Message::Record { deadline_ms, .. }, .. } => *deadline_ms < time_ms,
+            ShardInput::Message { message: Message::Record { terms, .. } | Message::Close { terms, .. }, .. } => {
+                terms.deadline_ms < time_ms
+            }
             ShardInput::Message { message: Message::Outcome { outcome, is_ingress, .. }, .. } => {
                 *is_ingress || outcome.get_signature().is_none()
             }
-            ShardInput::ClientQuery { .. } | ShardInput::Message { message: Message::Query { .. }, .. } => true,
+            ShardInput::Message { message: Message::Query { needs_records, .. }, .. } => !needs_records,
+            ShardInput::ClientQuery { .. } => true,
             _ => false,
         }
     }

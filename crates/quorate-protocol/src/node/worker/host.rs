@@ -56,6 +56,9 @@ impl<D: Driver> Host for BufferedHost<D> {
     fn append_log(&mut self, record: LogRecord) -> LogSequence {
         if let LogRecord::Outcome(outcome) = &record {
             self.node.driver.insert_outcome(outcome);
+            if outcome.get_signature().is_none() {
+                self.node.note_refusal();
+            }
         }
         self.log_batch.push(record);
         self.log_sequence
@@ -74,7 +77,7 @@ impl<D: Driver> Host for BufferedHost<D> {
     }
 
     fn report_event(&mut self, key: IntentKey, event: Event) {
-        if matches!(event, Event::SplitVote | Event::UnknownLanding { .. } | Event::Contradiction) {
+        if matches!(event, Event::UnknownLanding { .. } | Event::Contradiction) {
             self.outgoing.push(ControlInput::Event(key, event));
         }
         self.events.push((key, event));

@@ -16,8 +16,6 @@ use super::{ControlInput, Driver, Node, Reply, ShardInput, Ticket};
 use crate::wire::Message;
 use crate::{Event, LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot, TokenId};
 
-/// The most builds in one pass. A vote that completes a certificate waits for at most this many.
-const BUILD_BATCH_COUNT: usize = 4;
 /// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
 const DEFERRED_BATCH_COUNT: usize = 32;
 const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
@@ -93,7 +91,7 @@ impl<D: Driver> ShardWorker<D> {
         self.shard.advance();
         // Requests and certified bytes go out before the builds, which are slow.
         self.flush_effects();
-        if (0..BUILD_BATCH_COUNT).take_while(|_| self.shard.build_next()).count() > 0 {
+        if self.shard.build_next() {
             self.update_time();
             self.shard.advance();
             self.flush_effects();
@@ -143,7 +141,10 @@ impl<D: Driver> ShardWorker<D> {
             ShardInput::ClientRequest { request, waiter, timeout_us } => {
                 self.shard.handle_client_request(request, waiter, timeout_us);
             }
-            ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us } => {
+            ShardInput::ClientQuery { key, bound_slot, settles: true, waiter, timeout_us } => {
+                self.shard.handle_client_settle(key, bound_slot, waiter, timeout_us);
+            }
+            ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us, .. } => {
                 self.shard.handle_client_query(key, bound_slot, waiter, timeout_us);
             }
             ShardInput::Message { message: Message::Request { .. }, .. } if self.is_full() => {}

@@ -2,127 +2,164 @@
 
 use super::{Intent, Stage};
 use crate::shard::context::Context;
-use crate::shard::{Host, OutcomeSource};
+use crate::shard::retry_budget::Urgency;
+use crate::shard::timer::Timer;
+use crate::shard::voting::Voting;
+use crate::shard::{Delivery, Host, OutcomeSource};
 use crate::wire::Message;
-use crate::{Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason};
+use crate::{
+    Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, RefusalReason, Verdict, is_answer_durable,
+    is_intent_unknown, judge_missing_outcome,
+};
 
-/// How long beyond the longest round trip a finished intent absorbs late messages.
-const LINGER_MARGIN_US: u64 = 100_000;
+/// The result of an unfinished intent's steps.
+struct Progress {
+    /// An answer that needs no stored outcome.
+    answer: Option<Answer>,
+    /// Whether the intent must stay in memory even without a waiting client.
+    is_retained: bool,
+}
 
 impl<W> Intent<W> {
-    /// Returns whether every version of a slot-bound id has expired in the blocks followed.
-    fn has_bound_slot_expired<H: Host>(&self, context: &Context<H>) -> bool {
-        let lifetime_slots = context.shared.cluster.settings.lifetime_slots;
-        self.bound_slot.is_some_and(|slot| slot.saturating_add(lifetime_slots) <= context.shared.followed_slot)
-    }
-
-    fn await_block<H: Host>(&mut self, context: &mut Context<H>) {
-        if !std::mem::replace(&mut self.awaits_block, true) {
-            context.shared.block_waiters.push(context.key);
+    /// Takes every step that is possible now. Returns false if the intent must leave memory.
+    pub fn take_steps<H: Host<Waiter = W>>(&mut self, context: &mut Context<H>) -> bool {
+        let mut progress = Progress { answer: None, is_retained: true };
+        if context.shared.is_active && self.is_unfinished() {
+            progress = self.advance_voting(context).unwrap_or(progress);
         }
+        if let Stage::Finished(finished) = &self.stage {
+            progress.is_retained = !context.await_linger() || !finished.is_synced(context);
+            progress.answer = self.advance_finished(context);
+        }
+        self.answer_clients(context, progress.answer);
+        let is_retained = progress.is_retained || !self.clients.is_empty();
+        if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
+            voting.release(context);
+        }
+        is_retained
     }
 
-    /// Takes every step that is possible now. Returns false if the intent can leave memory.
-    pub fn advance<H: Host<Waiter = W>>(&mut self, context: &mut Context<H>) -> bool {
-        self.finish_if_learned(context);
-        let answer = if context.shared.is_active { self.advance_voting(context) } else { None };
-        let answer = answer.or_else(|| self.advance_finished(context));
-        self.answer_clients(context, answer);
-        !self.clients.is_empty()
-            || match &self.stage {
-                Stage::Voting(voting) => voting.is_loading() || voting.deadline_ms.is_some(),
-                Stage::Finished(finished) => {
-                    let linger_us = context.shared.cluster.max_round_trip_us + LINGER_MARGIN_US;
-                    !finished.is_synced(context) || !context.poll_timer(finished.finished_us + linger_us)
-                }
-            }
-    }
-
-    /// Returns an answer that needs no outcome, if there is one.
-    fn advance_voting<H: Host>(&mut self, context: &mut Context<H>) -> Option<Answer> {
-        let (has_bound_slot_expired, has_clients) = (self.has_bound_slot_expired(context), !self.clients.is_empty());
+    /// Returns `None` if the intent has finished.
+    fn advance_voting<H: Host>(&mut self, context: &mut Context<H>) -> Option<Progress> {
+        let (kind, is_known, has_clients) =
+            (context.header.kind, context.header.deadline_ms.is_some(), !self.clients.is_empty());
         let Stage::Voting(voting) = &mut self.stage else { return None };
-        if voting.is_loading() {
+        if let Some(outcome) = voting.match_messages(context) {
+            self.learn_outcome(context, outcome, OutcomeSource::Peer);
             return None;
         }
+        let judge = |voting: &Voting, context: &Context<H>| {
+            judge_missing_outcome(kind, voting.get_tally(), &context.shared.cluster.quorums, &context.shared.coverage)
+        };
+        if judge(voting, context) == Verdict::OutsideRetention {
+            return Some(Progress { answer: Some(Answer::OutsideRetention), is_retained: false });
+        }
         voting.release_synced_record(context);
-        let has_proof = voting.tally.has_refusal_proof(&context.shared.cluster.quorums, context.shared.followed_slot);
-        if has_proof || has_bound_slot_expired {
-            let request = voting.candidates.first();
-            let reason = if has_proof { voting.choose_refusal_reason() } else { RefusalReason::Expired };
-            let outcome = Outcome {
-                key: context.key,
-                status: OutcomeStatus::Refused { reason },
-                pinned_slot: self.bound_slot.or(request.map(|candidate| candidate.request.pinned_slot)),
-                action_hash: None,
-                voters: ExecutorSet::EMPTY,
-                is_slot_bound: self.bound_slot.is_some(),
-                details: Default::default(),
-            };
+        let verdict = judge(voting, context);
+        if verdict != Verdict::Undecided && kind != IntentKind::DryRun {
+            let reason = voting.choose_refusal_reason();
+            let is_explained = verdict == Verdict::Refused || reason != RefusalReason::QuorumTimeout;
+            let outcome = create_refusal(context, voting, if is_explained { reason } else { RefusalReason::Expired });
+            if !is_known {
+                // A read derives its answer from the blocks each time, and stores nothing.
+                return Some(Progress {
+                    answer: Some(Answer::Final { outcome, is_conflict: false }),
+                    is_retained: false,
+                });
+            }
             self.learn_outcome(context, outcome, OutcomeSource::RefusalProof);
             return None;
         }
-        voting.advance(context);
-        let is_known = voting.deadline_ms.is_some();
-        let (askers, record_askers) = (std::mem::take(&mut self.askers), std::mem::take(&mut self.record_askers));
-        let receivers = if is_known { record_askers } else { askers };
-        if !receivers.is_empty() {
-            voting.send_state(context, receivers);
+        if let Some(slot) = context.shared.coverage.find_expiry_slot(kind) {
+            context.await_block(slot);
         }
-        if has_clients && !std::mem::replace(&mut self.is_announced, true) {
-            context.broadcast_message(voting.create_query(context, !is_known, true));
+        if !is_known {
+            return Some(self.advance_unknown(context));
         }
-        voting.query_missing_input(context);
-        voting.retry_exchange(context, has_clients);
-        let answer = match voting.find_certified_candidate() {
-            Some((candidate, certificate)) if candidate.request.flags.is_dry_run => {
-                Some(Answer::DryRunCertified { pinned_slot: candidate.request.pinned_slot, voters: certificate.voters })
-            }
-            _ => (!is_known && self.unaware.len() + 1 >= context.shared.cluster.get_quorum_size())
-                .then_some(Answer::Unknown),
-        };
-        if self.bound_slot.is_some() || !voting.tally.get_closed().is_empty() {
-            self.await_block(context);
+        let is_retained = voting.take_steps(context, has_clients);
+        self.querying_peers = ExecutorSet::EMPTY;
+        if !self.record_querying_peers.is_empty() {
+            voting.send_state(context, std::mem::take(&mut self.record_querying_peers));
         }
-        answer
+        if kind == IntentKind::DryRun {
+            // A dry run never lands, so its refusal needs neither a proof nor a disk.
+            let is_over = verdict == Verdict::Refused || !context.is_open();
+            let create_answer = || Answer::Final {
+                outcome: create_refusal(context, voting, voting.choose_refusal_reason()),
+                is_conflict: false,
+            };
+            return Some(Progress {
+                answer: voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)),
+                is_retained,
+            });
+        }
+        // After the deadline the settlement asks the peers.
+        if has_clients && context.is_open() && !std::mem::replace(&mut self.is_announced, true) {
+            context.broadcast_message(voting.create_query(context, false));
+        }
+        Some(Progress { answer: None, is_retained })
     }
 
-    /// Returns the final answer once a quorum has synced the outcome.
+    /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
+    fn advance_unknown<H: Host>(&mut self, context: &mut Context<H>) -> Progress {
+        let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
+        self.record_querying_peers = ExecutorSet::EMPTY;
+        for peer in std::mem::take(&mut self.querying_peers).iter() {
+            let message = Message::NoRecord { key: context.header.key, query_id: voting.get_query_id(peer) };
+            context.send_message(ExecutorSet::from_index(peer), message);
+        }
+        if !self.clients.is_empty() {
+            let receivers = context.get_reachable_peers() - self.peers_without_record;
+            let is_retry_due = context.await_retry() && context.try_take_tokens(receivers.len(), Urgency::Low);
+            if !std::mem::replace(&mut self.is_announced, true) {
+                context.broadcast_message(voting.create_query(context, true));
+            } else if is_retry_due {
+                context.send_message(receivers, voting.create_query(context, true));
+            }
+        }
+        let is_unknown =
+            is_intent_unknown(context.header.kind, self.peers_without_record, &context.shared.cluster.quorums);
+        Progress { answer: is_unknown.then_some(Answer::Unknown), is_retained: false }
+    }
+
+    /// Returns the final answer once it is durable.
     fn advance_finished<H: Host>(&mut self, context: &mut Context<H>) -> Option<Answer> {
-        let has_bound_slot_expired = self.has_bound_slot_expired(context);
-        let Stage::Finished(finished) = &mut self.stage else { return None };
+        let Stage::Finished(finished) = &self.stage else { return None };
         if !finished.is_synced(context) {
             return None;
         }
-        let askers = std::mem::take(&mut self.askers);
-        if !askers.is_empty() {
-            context.send_message(askers, finished.to_message(context, false));
+        let querying_peers = std::mem::take(&mut self.querying_peers);
+        if !querying_peers.is_empty() {
+            context.send_message(querying_peers, finished.to_message(context, false));
         }
-        let ingresses = std::mem::take(&mut self.ingresses) - askers;
-        context.send_message(ingresses, Message::OutcomeAcknowledgement { head: context.key.into() });
+        // An acknowledgement shares its packet with the votes.
+        let acknowledgement = Message::OutcomeAcknowledgement { head: context.header.key.into() };
+        context.send_with_delivery(
+            std::mem::take(&mut self.ingress_peers) - querying_peers,
+            acknowledgement,
+            Delivery::LIVE,
+        );
         if self.clients.is_empty() {
             return None;
         }
-        let (cluster, answer) =
-            (&context.shared.cluster, Answer::Final { outcome: finished.outcome, is_conflict: false });
-        let is_durable = self.acknowledged.len() + 1 >= cluster.get_quorum_size() || has_bound_slot_expired;
+        let (shared, kind) = (&context.shared, context.header.kind);
+        let is_durable = is_answer_durable(kind, self.synced_peers, &shared.cluster.quorums, &shared.coverage);
         // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
         let awaits_action = finished.outcome.get_signature().is_some()
             && finished.outcome.action_hash.is_none()
-            && !(cluster.peers - context.shared.view.inactive - self.acknowledged).is_empty();
-        if is_durable && !awaits_action {
-            return Some(answer);
+            && !(shared.cluster.peers - shared.view.inactive - self.synced_peers).is_empty();
+        let is_overdue = (!is_durable || awaits_action) && context.await_retry();
+        if is_durable && (!awaits_action || is_overdue) {
+            context.header.restart_backoff();
+            return Some(Answer::Final { outcome: finished.outcome, is_conflict: false });
         }
-        let is_reply_overdue = finished.retry.poll(context, |context| context.compute_reply_timeout_us());
-        if is_durable && is_reply_overdue {
-            return Some(answer);
+        let receivers = context.get_reachable_peers() - self.synced_peers;
+        let is_first = !receivers.is_empty() && !std::mem::replace(&mut self.is_announced, true);
+        if is_first || is_overdue && context.try_take_tokens(receivers.len(), Urgency::Low) {
+            context.send_message(receivers, finished.to_message(context, true));
         }
-        let is_retry_due = is_reply_overdue && context.shared.outcome_retries.try_spend(context.now_us);
-        if !std::mem::replace(&mut self.is_announced, true) || is_retry_due {
-            context.send_message(context.shared.cluster.peers - self.acknowledged, finished.to_message(context, true));
-        }
-        if self.bound_slot.is_some() {
-            self.await_block(context);
+        if let Some(slot) = context.shared.coverage.find_expiry_slot(kind) {
+            context.await_block(slot);
         }
         None
     }
@@ -137,7 +174,7 @@ impl<W> Intent<W> {
                     Answer::Final { outcome, is_conflict }
                 }
                 Some(answer) => answer,
-                None if context.poll_timer(client.expiry_us) => Answer::Pending(self.get_pending_reason(context)),
+                None if client.expiry_us <= context.now_us => Answer::Pending(self.get_pending_reason(context)),
                 None => {
                     index += 1;
                     continue;
@@ -145,16 +182,37 @@ impl<W> Intent<W> {
             };
             context.host.answer_client(self.clients.swap_remove(index).waiter, answer);
         }
+        let expiry_us = self.clients.iter().map(|client| client.expiry_us).min();
+        context.header.timers.set(Timer::ClientWait, expiry_us.unwrap_or(u64::MAX));
     }
 
     fn get_pending_reason<H: Host>(&self, context: &Context<H>) -> PendingReason {
         let cluster = &context.shared.cluster;
-        match &self.stage {
-            _ if cluster.find_quorum_delay_us(context.shared.view.inactive).is_none() => PendingReason::NoQuorum,
-            Stage::Voting(voting) if voting.tally.get_closed().len() >= cluster.get_quorum_size() => {
-                PendingReason::AwaitingExpiry
-            }
-            _ => PendingReason::InProgress,
+        let awaits_expiry = |voting: &Voting| {
+            voting.get_tally().get_closed().len() >= cluster.get_quorum_size()
+                || !context.is_open()
+                    && (voting.get_certificate().is_some() || context.header.kind.get_bound_slot().is_some())
+        };
+        if cluster.find_quorum_delay_us(context.shared.view.inactive).is_none() {
+            PendingReason::NoQuorum
+        } else if self.get_voting().is_some_and(awaits_expiry) {
+            PendingReason::AwaitingExpiry
+        } else {
+            PendingReason::InProgress
         }
+    }
+}
+
+fn create_refusal<H: Host>(context: &Context<H>, voting: &Voting, reason: RefusalReason) -> Outcome {
+    let bound_slot = context.header.kind.get_bound_slot();
+    let first_pin = voting.get_candidates().as_slice().first().map(|candidate| candidate.request.pinned_slot);
+    Outcome {
+        key: context.header.key,
+        status: OutcomeStatus::Refused { reason },
+        pinned_slot: bound_slot.or(first_pin),
+        action_hash: None,
+        voters: ExecutorSet::EMPTY,
+        is_slot_bound: bound_slot.is_some(),
+        details: Default::default(),
     }
 }

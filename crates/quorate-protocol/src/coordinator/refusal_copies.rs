@@ -1,0 +1,55 @@
+//! Keeps the refusals in an active executor's store complete.
+//!
+//! The blocks show every landing, but a refusal leaves no trace on the ledger, and its announcement can be lost. Each
+//! executor therefore compares the refusals in its peers' stores with its own, whenever a peer has stored new ones.
+
+use super::{CatchUpReply, CatchUpRequest, CatchUpScope, Coordinator, Effect, Progress, StorePosition};
+use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+
+/// One peer's store is compared at most this often.
+const COMPARISON_INTERVAL_US: u64 = 500_000;
+
+pub(super) struct RefusalCopies {
+    /// This executor has every refusal before these positions.
+    positions: [StorePosition; MAX_EXECUTOR_COUNT],
+    next_times_us: [u64; MAX_EXECUTOR_COUNT],
+    fetching: ExecutorSet,
+}
+
+impl RefusalCopies {
+    pub fn new(progress: &Progress) -> Self {
+        Self { positions: progress.copy_positions, next_times_us: Default::default(), fetching: ExecutorSet::EMPTY }
+    }
+
+    pub fn covers_position(&self, peer: ExecutorIndex, position: &StorePosition) -> bool {
+        self.positions[peer] >= *position
+    }
+
+    pub fn handle_result(&mut self, peer: ExecutorIndex, reply: Option<&CatchUpReply>) {
+        self.fetching.remove(peer);
+        for (own, &copied) in self.positions.iter_mut().zip(reply.iter().flat_map(|reply| &reply.refusal_positions)) {
+            *own = copied.max(*own);
+        }
+    }
+}
+
+impl Coordinator {
+    /// Passes over the part of each peer's store that has no refusal, and starts a comparison of any other part.
+    pub(super) fn copy_refusals(&mut self, now_us: u64) {
+        let copies = &mut self.refusal_copies;
+        for peer in (self.cluster.peers - self.view.inactive - copies.fetching).iter() {
+            let (heartbeat, position) = (&self.peers[peer].heartbeat, copies.positions[peer]);
+            let incarnation = self.progress.incarnations.0[peer];
+            let end = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
+            if position >= (StorePosition { outcome_count: heartbeat.refusal_end, ..end }) {
+                copies.positions[peer] = position.max(end);
+            } else if position < end && now_us >= copies.next_times_us[peer] && self.local.is_activated {
+                copies.next_times_us[peer] = now_us + COMPARISON_INTERVAL_US;
+                copies.fetching.insert(peer);
+                let scope = CatchUpScope::Refusals { retention_floor: self.progress.retention_floor };
+                let request = CatchUpRequest { incarnations: self.progress.incarnations, position, scope };
+                self.effects.push_back(Effect::FetchState { peer, request });
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Every timeout of an intent, and the wheel that wakes the intents of a shard.
+
+use super::table::IntentIndex;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Timer {
+    /// The intent's deadline, after which nothing is built, voted or sent.
+    Deadline,
+    /// A quorum has failed in a round, and the next one starts.
+    NextRound,
+    /// A vote of the preferred set is overdue.
+    PreferredVote,
+    /// An executor that waits for the whole preferred set reads the failure detector again.
+    Suspicion,
+    /// A request that a peer's message refers to is overdue.
+    MissingInput,
+    /// The peers' votes, closes or acknowledgements are overdue.
+    Retry,
+    /// This executor's next copy to the ledger is due.
+    Send,
+    /// A vote on which another submitter's copy depends is overdue, and the send is planned again.
+    SendReview,
+    /// The first waiting client gets `pending`.
+    ClientWait,
+    /// No further message is expected, and the intent leaves memory.
+    Linger,
+}
+
+const TIMER_COUNT: usize = Timer::Linger as usize + 1;
+const STOPPED: u64 = u64::MAX;
+
+/// The due time of each timer of one intent. A timer stays expired until it is set or stopped.
+pub(super) struct Timers([u64; TIMER_COUNT]);
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self([STOPPED; TIMER_COUNT])
+    }
+}
+
+impl Timers {
+    pub fn set(&mut self, timer: Timer, due_us: u64) {
+        self.0[timer as usize] = due_us;
+    }
+
+    pub fn stop(&mut self, timer: Timer) {
+        self.set(timer, STOPPED);
+    }
+
+    pub fn is_stopped(&self, timer: Timer) -> bool {
+        self.0[timer as usize] == STOPPED
+    }
+
+    pub fn has_expired(&self, timer: Timer, now_us: u64) -> bool {
+        self.0[timer as usize] <= now_us
+    }
+
+    /// Returns the earliest due time after `now_us`.
+    pub fn find_next_time_us(&self, now_us: u64) -> Option<u64> {
+        let next_us = self.0.iter().map(|&due_us| if due_us > now_us { due_us } else { STOPPED }).min();
+        next_us.filter(|&due_us| due_us != STOPPED)
+    }
+}
+
+const BUCKET_COUNT: u64 = 1024;
+const BUCKET_US: u64 = 1000;
+
+/// The number of a bucket since the start of the monotonic clock.
+type Tick = u64;
+
+/// One wake-up time per intent, in buckets of one millisecond.
+pub(super) struct TimerWheel {
+    buckets: Vec<Vec<IntentIndex>>,
+    /// The tick of each intent's valid entry. It is apart from the intents, so a replaced entry costs no cache miss.
+    ticks: Vec<Option<Tick>>,
+    /// The first tick that has not expired.
+    next_tick: Tick,
+    entry_count: usize,
+}
+
+impl TimerWheel {
+    pub fn new() -> Self {
+        Self { buckets: vec![Vec::new(); BUCKET_COUNT as usize], ticks: Vec::new(), next_tick: 0, entry_count: 0 }
+    }
+
+    /// Replaces the wake-up time of `index`. A time beyond the wheel's span gets the last tick.
+    pub fn schedule_intent(&mut self, index: IntentIndex, time_us: Option<u64>) {
+        let to_tick =
+            |time_us: u64| time_us.div_ceil(BUCKET_US).clamp(self.next_tick, self.next_tick + BUCKET_COUNT - 1);
+        let tick = time_us.map(to_tick);
+        self.ticks.resize(self.ticks.len().max(index.to_usize() + 1), None);
+        if std::mem::replace(&mut self.ticks[index.to_usize()], tick) != tick
+            && let Some(tick) = tick
+        {
+            self.buckets[(tick % BUCKET_COUNT) as usize].push(index);
+            self.entry_count += 1;
+        }
+    }
+
+    pub fn find_next_time_us(&self) -> Option<u64> {
+        let mut ticks = (self.next_tick..).take(if self.entry_count == 0 { 0 } else { BUCKET_COUNT as usize });
+        ticks.find(|tick| !self.buckets[(tick % BUCKET_COUNT) as usize].is_empty()).map(|tick| tick * BUCKET_US)
+    }
+
+    /// Removes the entries that are due at `now_us` and passes them to `on_expiry`.
+    pub fn expire_entries(&mut self, now_us: u64, mut on_expiry: impl FnMut(IntentIndex)) {
+        let end_tick = now_us / BUCKET_US + 1;
+        while self.entry_count > 0 && self.next_tick < end_tick {
+            let bucket = &mut self.buckets[(self.next_tick % BUCKET_COUNT) as usize];
+            self.entry_count -= bucket.len();
+            for index in bucket.drain(..) {
+                if self.ticks[index.to_usize()].take_if(|tick| *tick == self.next_tick).is_some() {
+                    on_expiry(index);
+                }
+            }
+            self.next_tick += 1;
+        }
+        self.next_tick = self.next_tick.max(end_tick);
+    }
+}

@@ -1,0 +1,246 @@
+//! The requests for one intent, this executor's builds of them, and their place in the build queue.
+
+use smallvec::SmallVec;
+
+use crate::shard::build_queue::BuildRole;
+use crate::shard::context::Context;
+use crate::shard::ledger_link::FIRST_MARGIN_US;
+use crate::shard::{Event, Host};
+use crate::wire::{RequestTag, VoteCheck};
+use crate::{
+    ActionHash, BuildError, BuiltTransaction, Execution, ExecutorIndex, ExecutorSet, Outcome, OutcomeDetails,
+    OutcomeStatus, RefusalReason, Request, RequestHash, Signature, Slot, Tally, TokenId, Version,
+};
+
+/// Past this many requests for one intent, only those with a vote are kept.
+const MAX_CANDIDATE_COUNT: usize = 4;
+/// A build with a distant deadline is due after this long, because its pin would become stale.
+const MAX_BUILD_SLACK_US: u64 = 500_000;
+/// The time beyond the longest crossing by which a backup build is due later than a needed one.
+const BACKUP_MARGIN_US: u64 = 20_000;
+
+enum Build {
+    Missing,
+    AwaitingSlot,
+    Built(BuiltTransaction, VoteCheck),
+    Refused(RefusalReason),
+}
+
+pub struct Candidate {
+    pub request: Request,
+    pub request_hash: RequestHash,
+    pub action_hash: ActionHash,
+    /// The executor from which the request came: this one, if a client sent it.
+    pub sender: ExecutorIndex,
+    /// False while only this executor knows the request.
+    pub is_shared: bool,
+    build: Build,
+    /// Whether an attempt to build the request is outstanding.
+    needs_build: bool,
+}
+
+impl Candidate {
+    pub fn new(request: Request, sender: ExecutorIndex) -> Self {
+        let (request_hash, action_hash) = request.compute_hashes();
+        Self { request, request_hash, action_hash, sender, is_shared: true, build: Build::Missing, needs_build: true }
+    }
+
+    pub fn get_transaction(&self) -> Option<&BuiltTransaction> {
+        match &self.build {
+            Build::Built(transaction, _) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub fn get_version(&self) -> Option<Version> {
+        self.get_transaction().map(|transaction| Version::from_build(self.request_hash, transaction))
+    }
+
+    pub fn is_awaiting_slot(&self) -> bool {
+        matches!(self.build, Build::AwaitingSlot)
+    }
+
+    /// Returns the outcome of this request's landing with `signature`, which need not be this executor's.
+    pub fn to_outcome(&self, signature: Signature, slot: Slot, voters: ExecutorSet) -> Outcome {
+        let built = self.get_transaction().filter(|built| built.signature == signature);
+        let execution = Execution { fee_lamports: built.map(|built| built.fee_lamports), ..Execution::default() };
+        let fee_payer = built.map(|built| built.fee_payer);
+        Outcome {
+            key: self.request.key,
+            status: OutcomeStatus::Submitted { signature, slot },
+            pinned_slot: Some(self.request.pinned_slot),
+            action_hash: Some(self.action_hash),
+            voters,
+            is_slot_bound: self.request.flags.is_slot_bound,
+            details: OutcomeDetails { token: self.request.token, fee_payer, execution, ..OutcomeDetails::default() },
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Candidates {
+    list: SmallVec<[Candidate; 1]>,
+    /// The API token of the first request that has one.
+    token: Option<TokenId>,
+    /// The role in which the intent is in the build queue.
+    queued_role: Option<BuildRole>,
+}
+
+impl Candidates {
+    pub fn as_slice(&self) -> &[Candidate] {
+        &self.list
+    }
+
+    pub fn get_token(&self) -> Option<TokenId> {
+        self.token
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.list.len() > 1
+    }
+
+    pub fn find_by_hash(&self, request_hash: RequestHash) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| candidate.request_hash == request_hash)
+    }
+
+    pub fn find_by_tag(&self, tag: RequestTag) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| RequestTag::from(candidate.request_hash) == tag)
+    }
+
+    pub fn find_by_check(&self, check: VoteCheck) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| matches!(candidate.build, Build::Built(_, own) if own == check))
+    }
+
+    /// Returns the request that this executor has built to the bytes of `version`.
+    pub fn find_by_version(&self, version: &Version) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| candidate.get_version().is_some_and(|own| own.has_same_bytes(version)))
+    }
+
+    /// Returns whether some request has not been tried yet.
+    pub fn has_missing_build(&self) -> bool {
+        self.list.iter().any(|candidate| matches!(candidate.build, Build::Missing))
+    }
+
+    /// Returns whether every request is built or can never be.
+    pub fn are_resolved(&self) -> bool {
+        self.list.iter().all(|candidate| matches!(candidate.build, Build::Built(..) | Build::Refused(_)))
+    }
+
+    /// Returns the reason for the first request if there is one, and none can be built.
+    pub fn find_refusal(&self) -> Option<RefusalReason> {
+        let Build::Refused(reason) = self.list.first()?.build else { return None };
+        self.list.iter().all(|candidate| matches!(candidate.build, Build::Refused(_))).then_some(reason)
+    }
+
+    /// Returns the stored candidate if its request is new.
+    pub fn add_candidate<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidate: Candidate,
+        tally: &Tally,
+    ) -> Option<&Candidate> {
+        let (request_hash, request) = (candidate.request_hash, &candidate.request);
+        if let (None, Some(token)) = (self.token, request.token) {
+            self.token = Some(token);
+            context.shared.unfinished.assign_intent(token);
+        }
+        let has_vote = || tally.get_versions().iter().any(|version| version.request_hash == request_hash);
+        if self.find_by_hash(request_hash).is_some() || self.list.len() >= MAX_CANDIDATE_COUNT && !has_vote() {
+            return None;
+        }
+        context.report_event(Event::RequestReceived {
+            sender: candidate.sender as u8,
+            request_hash,
+            pinned_slot: request.pinned_slot,
+            deadline_ms: request.deadline_ms,
+        });
+        self.list.push(candidate);
+        self.list.last()
+    }
+
+    /// Marks the request as known to the peers, and returns it if it was not.
+    pub fn share_request(&mut self, request_hash: RequestHash) -> Option<Request> {
+        let candidate = self.list.iter_mut().find(|candidate| candidate.request_hash == request_hash)?;
+        (!std::mem::replace(&mut candidate.is_shared, true)).then(|| candidate.request.clone())
+    }
+
+    /// Returns the last time at which a build can lead to a landing. With `has_votes` a certificate can form here, so
+    /// this executor's vote need not travel.
+    fn compute_last_build_us<H: Host>(&self, context: &Context<H>, has_votes: bool) -> u64 {
+        let cluster = &context.shared.cluster;
+        let vote_delay_us = match &self.list[..] {
+            [candidate] if !has_votes => cluster.get_remaining_delay_us(candidate.sender),
+            _ => 0,
+        };
+        context.get_deadline_us().saturating_sub(vote_delay_us + cluster.min_ledger_delay_us + FIRST_MARGIN_US)
+    }
+
+    /// Returns whether this executor is in the nearest healthy quorum of the ingress, or may have to break a tie.
+    fn choose_build_role<H: Host>(&self, context: &Context<H>) -> BuildRole {
+        let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+        let [Candidate { sender: ingress, .. }] = self.list[..] else { return BuildRole::Needed };
+        let unavailable = if view.suspected.len() < cluster.get_quorum_size() { view.suspected } else { view.inactive };
+        let get_order = |index| (cluster.get_delay_us(ingress, index), context.header.get_tie_order(index));
+        let own_order = get_order(cluster.get_own_index());
+        let nearer = (cluster.peers - unavailable).filter(|peer| get_order(peer) < own_order);
+        if nearer.len() < cluster.get_quorum_size() { BuildRole::Needed } else { BuildRole::Backup }
+    }
+
+    /// Puts the intent in the build queue if a request waits for a build that can still be useful.
+    pub fn queue_builds<H: Host>(&mut self, context: &mut Context<H>, has_votes: bool) {
+        if self.queued_role == Some(BuildRole::Needed) || !self.list.iter().any(|candidate| candidate.needs_build) {
+            return;
+        }
+        let role = self.choose_build_role(context);
+        if Some(role) <= self.queued_role || context.now_us > self.compute_last_build_us(context, has_votes) {
+            return;
+        }
+        self.queued_role = Some(role);
+        let mut due_us = self.compute_last_build_us(context, false).min(context.now_us + MAX_BUILD_SLACK_US);
+        if role == BuildRole::Backup {
+            due_us += context.shared.cluster.max_round_trip_us / 2 + BACKUP_MARGIN_US;
+        }
+        context.shared.build_queue.push(context.index, role, context.now_us, due_us);
+    }
+
+    /// Takes the intent out of the build queue. Returns the indexes of the requests to build now: none if it is too
+    /// late, and only the one with `certified_hash` if there is a certificate.
+    pub fn take_builds<H: Host>(
+        &mut self,
+        context: &Context<H>,
+        has_votes: bool,
+        certified_hash: Option<RequestHash>,
+    ) -> impl Iterator<Item = usize> + use<'_, H> {
+        let is_useful =
+            self.queued_role.take().is_some() && context.now_us <= self.compute_last_build_us(context, has_votes);
+        self.list.iter_mut().enumerate().filter(move |_| is_useful).filter_map(move |(index, candidate)| {
+            let is_relevant = certified_hash.is_none_or(|request_hash| request_hash == candidate.request_hash);
+            (std::mem::take(&mut candidate.needs_build) && is_relevant).then_some(index)
+        })
+    }
+
+    pub fn store_build<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        index: usize,
+        result: Result<BuiltTransaction, BuildError>,
+    ) {
+        let candidate = &mut self.list[index];
+        candidate.build = match result {
+            Ok(built) => {
+                let check = VoteCheck::new(&Version::from_build(candidate.request_hash, &built));
+                Build::Built(built, check)
+            }
+            Err(BuildError::Refused(reason)) => Build::Refused(reason),
+            Err(BuildError::SlotUnavailable) => {
+                context.shared.slot_waiters.push(context.index);
+                Build::AwaitingSlot
+            }
+        };
+    }
+
+    /// Makes the requests that waited for their pinned slot due for another attempt.
+    pub fn handle_new_slot(&mut self) {
+        self.list.iter_mut().for_each(|candidate| candidate.needs_build |= candidate.is_awaiting_slot());
+    }
+}

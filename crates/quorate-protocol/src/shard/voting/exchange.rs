@@ -1,0 +1,267 @@
+//! How the requests and ballots of an open intent reach the peers, also when messages are lost.
+//!
+//! Each ballot is sent once, in compact form. Everything beyond that takes tokens from the shard's retry budget.
+
+use super::candidates::Candidates;
+use super::records::Records;
+use crate::shard::Host;
+use crate::shard::compact::{CompactContent, CompactMessage, CompactMessages};
+use crate::shard::context::Context;
+use crate::shard::retry_budget::Urgency;
+use crate::shard::timer::Timer;
+use crate::wire::{LandingReport, Message, VoteCheck};
+use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome, Record, Request, Vote};
+
+#[derive(Default)]
+pub struct Exchange {
+    /// The compact messages that match no version known here.
+    unmatched: CompactMessages,
+    /// The peers that were asked about a message that this executor could not use.
+    queried: ExecutorSet,
+    /// The id of each executor's newest query. A denial counts only for the query that it names, because the intent
+    /// may have finished since an earlier one.
+    query_ids: [u32; MAX_EXECUTOR_COUNT],
+}
+
+impl Exchange {
+    pub fn new(unmatched: CompactMessages) -> Self {
+        Self { unmatched, ..Self::default() }
+    }
+
+    pub fn get_query_id(&self, executor: ExecutorIndex) -> u32 {
+        self.query_ids[executor]
+    }
+
+    pub fn set_query_id(&mut self, executor: ExecutorIndex, query_id: u32) {
+        self.query_ids[executor] = query_id;
+    }
+
+    pub fn get_unmatched_senders(&self) -> ExecutorSet {
+        self.unmatched.iter().map(|message| message.sender).collect()
+    }
+
+    pub fn add_message(&mut self, message: CompactMessage) {
+        if !self.unmatched.iter().any(|known| (known.sender, known.content) == (message.sender, message.content)) {
+            self.unmatched.push(message);
+        }
+    }
+
+    pub fn discard_senders(&mut self, senders: ExecutorSet) {
+        self.unmatched.retain(|message| !senders.contains(message.sender));
+    }
+
+    /// Returns a peer's report that a known request has landed, in bytes that this executor does not have.
+    pub fn find_landing_report(&self, candidates: &Candidates) -> Option<LandingReport> {
+        self.unmatched.iter().find_map(|message| match message.content {
+            CompactContent::Outcome(report) => candidates.find_by_tag(report.request_tag).map(|_| report),
+            CompactContent::Vote { .. } => None,
+        })
+    }
+
+    /// Counts the compact votes that match a known version. Returns the outcome if a report matches a build.
+    pub fn match_messages<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        records: &mut Records,
+    ) -> Option<Outcome> {
+        let mut outcome = None;
+        // A vote can wait for its sender's earlier one, which may be later in the list.
+        self.unmatched.sort_by_key(|message| match message.content {
+            CompactContent::Vote { round, .. } => round,
+            CompactContent::Outcome(_) => u8::MAX,
+        });
+        self.unmatched.retain(|&mut CompactMessage { sender, check, content, received_us }| {
+            let candidate = candidates.find_by_check(check);
+            match content {
+                CompactContent::Vote { round, excluded } => {
+                    let find_tallied = || {
+                        records
+                            .get_tally()
+                            .get_versions()
+                            .iter()
+                            .copied()
+                            .find(|version| VoteCheck::new(version) == check)
+                    };
+                    if let Some(version) = candidate.and_then(|candidate| candidate.get_version()).or_else(find_tallied)
+                    {
+                        records.count_ballot(
+                            context,
+                            sender,
+                            round.into(),
+                            Some(Vote { version, excluded }),
+                            received_us,
+                        );
+                    }
+                    records.get_tally().get_round_count(sender) <= round.into()
+                }
+                CompactContent::Outcome(LandingReport { slot_offset, voters, .. }) => {
+                    let Some((candidate, built)) =
+                        candidate.and_then(|candidate| Some((candidate, candidate.get_transaction()?)))
+                    else {
+                        return true;
+                    };
+                    let slot = candidate.request.pinned_slot + u64::from(slot_offset);
+                    outcome = Some(candidate.to_outcome(built.signature, slot, voters));
+                    false
+                }
+            }
+        });
+        outcome
+    }
+
+    /// Asks each peer once about its messages that this executor cannot use: it lacks the request or an earlier ballot,
+    /// or has built other bytes. The peer gets this executor's record in return, so that both can name a mismatch.
+    pub fn query_missing_input<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        records: &Records,
+        has_clients: bool,
+    ) {
+        context.header.timers.stop(Timer::MissingInput);
+        let tally = records.get_tally();
+        let is_unknown = |request_hash| candidates.find_by_hash(request_hash).is_none();
+        let lacks_request = tally.get_versions().iter().any(|version| is_unknown(version.request_hash));
+        if self.unmatched.is_empty() && !lacks_request {
+            return;
+        }
+        let has_build = candidates.are_resolved()
+            && candidates.as_slice().iter().any(|candidate| candidate.get_transaction().is_some());
+        let unusable = self.unmatched.iter().filter(|message| match message.content {
+            CompactContent::Vote { .. } => candidates.are_resolved(),
+            // Without a waiting client, the block completes the report of a known request at no cost.
+            CompactContent::Outcome(report) => {
+                has_clients || has_build || candidates.find_by_tag(report.request_tag).is_none()
+            }
+        });
+        let voters = if lacks_request && context.is_open() { tally.get_authors() } else { ExecutorSet::EMPTY };
+        let voters = voters.filter(|voter| records.iter_votes(voter).any(|vote| is_unknown(vote.version.request_hash)));
+        let waits = (unusable.map(|message| (message.sender, message.received_us)))
+            .chain(voters.iter().map(|voter| (voter, records.get_arrival_us(voter))))
+            .filter(|wait| !self.queried.contains(wait.0))
+            .map(|(peer, since_us)| (peer, since_us + context.shared.get_request_grace_us()));
+        let overdue: ExecutorSet = waits.clone().filter(|wait| wait.1 <= context.now_us).map(|wait| wait.0).collect();
+        if let Some(due_us) = waits.map(|wait| wait.1).filter(|&due_us| due_us > context.now_us).min() {
+            context.header.timers.set(Timer::MissingInput, due_us);
+        }
+        if overdue.is_empty() {
+            return;
+        }
+        self.queried |= overdue;
+        let may_differ = has_build && !candidates.is_contested() && !lacks_request;
+        if may_differ {
+            context.note_mismatch(overdue);
+        }
+        if context.try_take_tokens(overdue.len() * (1 + usize::from(may_differ)), Urgency::Low) {
+            let own = ExecutorSet::from_index(context.shared.cluster.get_own_index());
+            records.send_records(context, if may_differ { overdue } else { ExecutorSet::EMPTY }, own);
+            context.send_message(overdue, self.create_query(context, true, has_clients));
+        }
+    }
+
+    /// Repeats the exchange with the reachable peers whose ballot in the newest round is overdue.
+    pub fn retry_round<H: Host>(
+        &self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        records: &Records,
+        has_clients: bool,
+    ) {
+        // Peers are not asked for what this executor has yet to do itself.
+        if !context.await_retry() || !records.has_own_record() {
+            return;
+        }
+        let tally = records.get_tally();
+        let round_count = tally.get_max_round_count().max(1);
+        let receivers = (context.get_reachable_peers() - tally.get_closed())
+            .filter(|peer| tally.get_round_count(peer) < round_count);
+        if context.try_take_tokens(2 * receivers.len(), Urgency::High) {
+            send_state(context, receivers, candidates, records);
+            context.send_message(receivers, self.create_query(context, true, has_clients));
+        }
+    }
+
+    pub fn create_query<H: Host>(&self, context: &Context<H>, needs_records: bool, is_ingress: bool) -> Message {
+        let query_id = self.query_ids[context.shared.cluster.get_own_index()];
+        Message::Query { key: context.header.key, needs_records, is_ingress, query_id }
+    }
+}
+
+/// Sends the newest ballot of `record`, which had `previous_round_count` ballots when it was last sent.
+pub fn broadcast_ballot<H: Host>(
+    context: &mut Context<H>,
+    records: &Records,
+    record: &Record,
+    previous_round_count: usize,
+) {
+    let (peers, own_index) = (context.shared.cluster.peers, context.shared.cluster.get_own_index());
+    if record.ballots.len() > 1 {
+        // Each receiver checks viability itself, and may lack the ballots of an executor that is faulty.
+        let tally = records.get_tally();
+        let absent = peers.filter(|peer| tally.get_round_count(peer) < record.ballots.len());
+        for receiver in absent.iter() {
+            let unheard = context.shared.view.suspected_at[receiver]
+                | context.shared.view.suspected
+                | context.get_divergent_peers();
+            records.send_records(context, ExecutorSet::from_index(receiver), peers & unheard);
+        }
+    }
+    match record.ballots[previous_round_count..] {
+        [Some(Vote { version, excluded })] => context.broadcast_message(Message::CompactVote {
+            prefix: context.header.key.to_prefix(),
+            check: VoteCheck::new(&version),
+            round: previous_round_count as u8,
+            excluded,
+        }),
+        _ => records.send_records(context, peers, ExecutorSet::from_index(own_index)),
+    }
+}
+
+/// Sends the shared requests and all records, or after the deadline this executor's record alone.
+pub fn send_state<H: Host>(
+    context: &mut Context<H>,
+    receivers: ExecutorSet,
+    candidates: &Candidates,
+    records: &Records,
+) {
+    if !context.is_open() {
+        return records.send_records(
+            context,
+            receivers,
+            ExecutorSet::from_index(context.shared.cluster.get_own_index()),
+        );
+    }
+    for candidate in candidates.as_slice().iter().filter(|candidate| candidate.is_shared) {
+        let has_request = |peer| {
+            peer == candidate.sender
+                || records.iter_votes(peer).any(|vote| vote.version.request_hash == candidate.request_hash)
+        };
+        let message = Message::Request { request: candidate.request.clone(), is_ingress: false };
+        context.send_message(receivers - receivers.filter(has_request), message);
+    }
+    records.send_records(context, receivers, records.get_tally().get_authors());
+}
+
+/// Forwards `request` to the peers whose link from its `ingress` is cut or slow, if this executor is the best relay.
+pub fn relay_request<H: Host>(context: &mut Context<H>, ingress: ExecutorIndex, request: &Request) {
+    let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+    let own_index = cluster.get_own_index();
+    let suspects = |observer, peer| {
+        if observer == own_index { view.suspected } else { view.suspected_at[observer] }.contains(peer)
+    };
+    let active = cluster.members - view.inactive - ExecutorSet::from_index(ingress);
+    let receivers = (active & cluster.peers).filter(|receiver| {
+        let relays = active.iter().filter(|&relay| !suspects(relay, ingress) && !suspects(receiver, relay));
+        let get_order = |&relay: &ExecutorIndex| {
+            (
+                cluster.get_delay_us(ingress, relay) + cluster.get_delay_us(relay, receiver),
+                context.header.get_tie_order(relay),
+            )
+        };
+        suspects(receiver, ingress) && relays.min_by_key(get_order) == Some(own_index)
+    });
+    if !receivers.is_empty() && context.is_open() {
+        context.send_message(receivers, Message::Request { request: request.clone(), is_ingress: false });
+    }
+}

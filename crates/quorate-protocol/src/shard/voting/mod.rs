@@ -1,0 +1,390 @@
+//! An intent without an outcome. [`Voting`] passes its input to the parts below, and orders their steps.
+
+mod candidates;
+mod exchange;
+mod policy;
+mod records;
+mod settlement;
+mod submission;
+
+pub(super) use self::candidates::Candidate;
+use self::candidates::Candidates;
+use self::exchange::Exchange;
+use self::policy::Policy;
+use self::records::Records;
+use self::settlement::Settlement;
+use self::submission::Submission;
+use super::compact::{CompactMessage, CompactMessages};
+use super::context::{Context, Header};
+use super::retry_budget::Urgency;
+use super::timer::Timer;
+use super::{Event, Host, UnfinishedIntent};
+use crate::wire::Message;
+use crate::{
+    Answer, BuildError, BuiltTransaction, Certificate, Close, ExecutorIndex, ExecutorSet, IntentKind, Outcome,
+    OutcomeStatus, Record, RefusalReason, Request, Slot, Tally,
+};
+
+#[derive(Default)]
+pub(super) struct Voting {
+    candidates: Candidates,
+    records: Records,
+    exchange: Exchange,
+    policy: Policy,
+    /// Set once there is a certificate.
+    submission: Option<Submission>,
+    settlement: Settlement,
+    /// Whether a client has given the intent to this executor, which then owes it an outcome.
+    is_ingress: bool,
+    /// The reason for a close if the intent was never open here.
+    arrival_reason: Option<RefusalReason>,
+}
+
+impl Voting {
+    pub fn new(early_messages: CompactMessages) -> Self {
+        Self { exchange: Exchange::new(early_messages), ..Self::default() }
+    }
+
+    pub fn get_candidates(&self) -> &Candidates {
+        &self.candidates
+    }
+
+    pub fn get_records(&self) -> &Records {
+        &self.records
+    }
+
+    pub fn get_tally(&self) -> &Tally {
+        self.records.get_tally()
+    }
+
+    pub fn get_certificate(&self) -> Option<&Certificate> {
+        self.submission.as_ref().map(Submission::get_certificate)
+    }
+
+    /// Returns whether the peers wait for this executor to announce a refusal.
+    pub fn is_initiator(&self) -> bool {
+        self.settlement.has_asked_peers()
+    }
+
+    /// A request for a known intent joins it: it is sent to the peers only if this executor comes to vote for it.
+    /// Returns whether it was sent now.
+    pub fn handle_client_request<H: Host>(&mut self, context: &mut Context<H>, mut candidate: Candidate) -> bool {
+        self.is_ingress = true;
+        if context.now_us >= context.to_monotonic_us(candidate.request.deadline_ms) {
+            if context.header.deadline_ms.is_some() {
+                return false;
+            }
+            self.arrival_reason = Some(RefusalReason::WindowPassed);
+        }
+        context.header.learn_deadline(candidate.request.deadline_ms);
+        candidate.is_shared = context.is_open() && !self.records.has_own_record() && self.submission.is_none();
+        let added = self.candidates.add_candidate(context, candidate, self.records.get_tally());
+        let Some(candidate) = added.filter(|candidate| candidate.is_shared) else { return false };
+        context.broadcast_message(Message::Request { request: candidate.request.clone(), is_ingress: true });
+        true
+    }
+
+    /// Gives an unknown intent a deadline in the past, so that it is closed without a request.
+    pub fn handle_client_settle(&mut self, header: &mut Header) {
+        self.is_ingress = true;
+        if header.deadline_ms.is_none() {
+            header.learn_deadline(0);
+            self.arrival_reason = Some(RefusalReason::NotStarted);
+        }
+    }
+
+    pub fn handle_peer_request<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        sender: ExecutorIndex,
+        request: Request,
+        is_ingress: bool,
+    ) {
+        context.header.learn_deadline(request.deadline_ms);
+        let added = self.candidates.add_candidate(context, Candidate::new(request, sender), self.records.get_tally());
+        if let Some(candidate) = added.filter(|_| is_ingress) {
+            exchange::relay_request(context, sender, &candidate.request);
+        }
+    }
+
+    pub fn handle_record<H: Host>(&mut self, context: &mut Context<H>, author: ExecutorIndex, record: &Record) {
+        self.records.count_record(context, author, record);
+    }
+
+    pub fn handle_close<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        author: ExecutorIndex,
+        round_count: usize,
+        close: Close,
+        needs_reply: bool,
+    ) {
+        self.records.count_close(context, author, round_count, close);
+        if needs_reply {
+            self.settlement.add_initiator(author);
+        }
+    }
+
+    pub fn handle_compact_message(&mut self, message: CompactMessage) {
+        self.exchange.add_message(message);
+    }
+
+    pub fn get_query_id(&self, executor: ExecutorIndex) -> u32 {
+        self.exchange.get_query_id(executor)
+    }
+
+    pub fn set_query_id(&mut self, executor: ExecutorIndex, query_id: u32) {
+        self.exchange.set_query_id(executor, query_id);
+    }
+
+    /// Returns the outcome that the ledger's receipt for this executor's copy proves.
+    pub fn handle_receipt<H: Host>(&self, context: &mut Context<H>, slot: Slot) -> Option<Outcome> {
+        let certificate =
+            self.submission.as_ref().filter(|submission| submission.handle_receipt(context))?.get_certificate();
+        let candidate = self.candidates.find_by_version(&certificate.version)?;
+        Some(candidate.to_outcome(candidate.get_transaction()?.signature, slot, certificate.voters))
+    }
+
+    pub fn handle_new_slot(&mut self) {
+        self.candidates.handle_new_slot();
+    }
+
+    pub fn grant_settlement_turn(&mut self) {
+        self.settlement.grant_turn();
+    }
+
+    /// Forgets everything that the superseded incarnations of `executors` said.
+    pub fn discard_executors(&mut self, executors: ExecutorSet) {
+        self.records.discard_authors(executors);
+        self.exchange.discard_senders(executors);
+    }
+
+    pub fn restore<H: Host>(&mut self, context: &mut Context<H>, unfinished: &UnfinishedIntent) {
+        context.header.learn_deadline(unfinished.terms.deadline_ms);
+        self.records.write_recovery_close(context, unfinished);
+    }
+
+    pub fn renew_log_record<H: Host>(&mut self, context: &mut Context<H>) {
+        self.records.renew_log_record(context);
+    }
+
+    /// Takes the intent out of the shard's counts, before it finishes or leaves memory.
+    pub fn release<H: Host>(&mut self, context: &mut Context<H>) {
+        self.records.leave_log_epoch(context);
+        context.shared.unfinished.remove_intent(self.candidates.get_token());
+    }
+
+    /// Returns whether a peer's vote is here, readable or not.
+    fn has_votes(&self) -> bool {
+        !(self.get_tally().get_authors() | self.exchange.get_unmatched_senders()).is_empty()
+    }
+
+    /// Takes the intent out of the build queue, and returns the indexes of at most `limit` requests to build now.
+    pub fn take_builds<H: Host>(
+        &mut self,
+        context: &Context<H>,
+        limit: usize,
+    ) -> impl Iterator<Item = usize> + use<'_, H> {
+        let has_landed = self.exchange.find_landing_report(&self.candidates).is_some();
+        let certified_hash = self.get_certificate().map(|certificate| certificate.version.request_hash);
+        self.candidates.take_builds(context, self.has_votes(), certified_hash).take(if has_landed { 0 } else { limit })
+    }
+
+    pub fn store_build<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        index: usize,
+        result: Result<BuiltTransaction, BuildError>,
+    ) {
+        self.candidates.store_build(context, index, result);
+    }
+
+    /// Reads the compact messages that have become readable. Returns the outcome if one of them gives it.
+    pub fn match_messages<H: Host>(&mut self, context: &mut Context<H>) -> Option<Outcome> {
+        self.exchange.match_messages(context, &self.candidates, &mut self.records)
+    }
+
+    /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone.
+    pub fn complete_outcome(&self, outcome: &mut Outcome) {
+        outcome.details.token = outcome.details.token.or_else(|| self.candidates.get_token());
+        let OutcomeStatus::Submitted { signature, slot } = outcome.status else { return };
+        let report = self.exchange.find_landing_report(&self.candidates);
+        let has_signature =
+            |candidate: &&Candidate| candidate.get_transaction().is_some_and(|built| built.signature == signature);
+        let built = self.candidates.as_slice().iter().find(has_signature);
+        let Some(landed) = built.or_else(|| self.candidates.find_by_tag(report?.request_tag)) else { return };
+        let known_voters =
+            self.get_certificate().map(|certificate| certificate.voters).or(report.map(|report| report.voters));
+        let voters = known_voters.filter(|_| outcome.voters.is_empty()).unwrap_or(outcome.voters);
+        // The ledger's fee takes precedence over the computed one.
+        let mut details = outcome.details;
+        *outcome = landed.to_outcome(signature, slot, voters);
+        details.token = outcome.details.token.or(details.token);
+        details.merge(&outcome.details);
+        outcome.details = details;
+    }
+
+    /// Counts and sends this executor's record once it is synced. A close after the deadline goes only to initiators.
+    pub fn release_synced_record<H: Host>(&mut self, context: &mut Context<H>) {
+        let Some((record, previous_round_count)) = self.records.take_synced_record(context) else { return };
+        if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers, false) {
+            exchange::broadcast_ballot(context, &self.records, &record, previous_round_count);
+        }
+    }
+
+    /// Takes every step that the records allow. Returns false if this executor has no part left in the intent.
+    pub fn take_steps<H: Host>(&mut self, context: &mut Context<H>, has_clients: bool) -> bool {
+        if self.submission.is_none()
+            && let Some(certificate) = self.get_tally().find_certificate(&context.shared.cluster.quorums)
+        {
+            context.report_event(Event::Certified { round: certificate.round as u8, voters: certificate.voters });
+            self.submission = Some(Submission::new(certificate));
+            context.header.restart_backoff();
+        }
+        self.exchange.query_missing_input(context, &self.candidates, &self.records, has_clients);
+        let has_landed = self.exchange.find_landing_report(&self.candidates).is_some();
+        let is_expired = context.await_time(Timer::Deadline, context.get_deadline_us());
+        if !is_expired && !has_landed {
+            self.vote_and_submit(context, has_clients);
+        }
+        if context.header.kind == IntentKind::DryRun {
+            let awaits_slot = self.candidates.as_slice().iter().any(Candidate::is_awaiting_slot);
+            return !context.await_linger() || awaits_slot && !is_expired;
+        }
+        if has_clients && (has_landed || is_expired && self.submission.is_some()) {
+            self.query_outcome(context);
+        }
+        let own_index = context.shared.cluster.get_own_index();
+        if !self.settlement.answer_initiators(context, &self.records) && is_expired && self.records.can_write(own_index)
+        {
+            self.records.write_close(context, self.choose_close_reason());
+        }
+        self.await_close_expiries(context);
+        !is_expired || self.settle(context, has_clients, has_landed)
+    }
+
+    fn vote_and_submit<H: Host>(&mut self, context: &mut Context<H>, has_clients: bool) {
+        let has_votes = self.has_votes();
+        self.candidates.queue_builds(context, has_votes);
+        if let Some(submission) = &mut self.submission {
+            let certified = self.candidates.find_by_version(&submission.get_certificate().version);
+            if let Some(candidate) = certified.filter(|_| context.header.kind != IntentKind::DryRun) {
+                submission.send_due_copy(context, candidate, &self.records, self.exchange.get_unmatched_senders());
+            }
+            return;
+        }
+        self.exchange.retry_round(context, &self.candidates, &self.records, has_clients);
+        if !self.records.can_write(context.shared.cluster.get_own_index()) {
+            return;
+        }
+        if let Some(reason) = self.candidates.find_refusal() {
+            self.records.write_close(context, reason);
+        } else if let Some((round, ballot)) = self.policy.choose_ballot(context, &self.candidates, &self.records) {
+            if let Some(request) = ballot.and_then(|vote| self.candidates.share_request(vote.version.request_hash)) {
+                context.broadcast_message(Message::Request { request, is_ingress: true });
+            }
+            self.records.write_ballot(context, round, ballot);
+        }
+    }
+
+    /// Asks the peers for an outcome that they may have, so that a client does not depend on this executor's blocks.
+    fn query_outcome<H: Host>(&self, context: &mut Context<H>) {
+        if self.is_initiator() || context.shared.ledger_link.delay.lacks_receipts || !context.await_retry() {
+            return;
+        }
+        let receivers = context.get_reachable_peers();
+        if context.try_take_tokens(receivers.len(), Urgency::Low) {
+            context.send_message(receivers, self.exchange.create_query(context, false, true));
+        }
+    }
+
+    /// Has the intent advanced at the next block that can complete the proof of a refusal.
+    fn await_close_expiries<H: Host>(&self, context: &mut Context<H>) {
+        let tally = self.get_tally();
+        if tally.get_closed().len() >= context.shared.cluster.get_quorum_size() {
+            for close in tally.get_closed().iter().filter_map(|author| tally.get_close(author)) {
+                context.await_block(close.max_expiry_slot);
+            }
+        }
+    }
+
+    /// Settles an expired intent once that falls to this executor. Returns false if it never will.
+    fn settle<H: Host>(&mut self, context: &mut Context<H>, has_clients: bool, has_landed: bool) -> bool {
+        let is_due = if (self.is_ingress || has_clients) && !has_landed {
+            // Certified bytes can land until they expire, so no earlier close could prove a refusal.
+            self.get_certificate().is_none_or(|certificate| context.await_block(certificate.version.expiry_slot))
+        } else {
+            let (lifetime_slots, own_index) =
+                (context.shared.coverage.lifetime_slots, context.shared.cluster.get_own_index());
+            let pins = self.candidates.as_slice().iter().map(|candidate| candidate.request.pinned_slot);
+            let find_expiry_slot = || {
+                pins.map(|slot| slot + lifetime_slots)
+                    .chain(self.records.find_max_expiry_slot(own_index))
+                    .max()
+                    .unwrap_or(0)
+            };
+            let is_due = self.settlement.await_takeover(context, find_expiry_slot);
+            if is_due && !self.records.has_own_record() && !has_clients {
+                return false;
+            }
+            is_due
+        };
+        if is_due {
+            let reason = self.choose_close_reason();
+            self.settlement.collect_closes(context, &mut self.records, reason);
+        }
+        true
+    }
+
+    /// Answers the peers that have asked for the intent's requests and records.
+    pub fn send_state<H: Host>(&self, context: &mut Context<H>, receivers: ExecutorSet) {
+        exchange::send_state(context, receivers, &self.candidates, &self.records);
+    }
+
+    pub fn create_query<H: Host>(&self, context: &Context<H>, needs_records: bool) -> Message {
+        self.exchange.create_query(context, needs_records, true)
+    }
+
+    fn choose_close_reason(&self) -> RefusalReason {
+        let tally = self.get_tally();
+        if self.submission.is_some() {
+            RefusalReason::LedgerTimeout
+        } else if let Some(reason) = self.candidates.find_refusal().or(self.arrival_reason) {
+            reason
+        } else if let Some(candidate) = self.candidates.as_slice().first() {
+            if candidate.is_awaiting_slot() { RefusalReason::PinUnavailable } else { RefusalReason::QuorumTimeout }
+        } else {
+            let close = tally.get_closed().iter().find_map(|author| tally.get_close(author));
+            close.map_or(RefusalReason::QuorumTimeout, |close| close.reason)
+        }
+    }
+
+    /// Names the cause of a refusal.
+    pub fn choose_refusal_reason(&self) -> RefusalReason {
+        let tally = self.get_tally();
+        let versions = tally.get_versions();
+        let reasons = tally.get_closed().iter().filter_map(|author| Some(tally.get_close(author)?.reason));
+        if self.submission.is_some() {
+            RefusalReason::LedgerTimeout
+        } else if versions.iter().any(|left| versions.iter().any(|right| left.find_mismatch(right).is_some())) {
+            RefusalReason::DigestMismatch
+        } else if self.records.is_split() {
+            RefusalReason::Collision
+        } else {
+            // A timeout is also what an executor gives that knows no better cause, so it wins only alone.
+            let specific = reasons.filter(|&reason| reason != RefusalReason::QuorumTimeout);
+            let count_closes = |reason: &RefusalReason| specific.clone().filter(|other| other == reason).count();
+            specific
+                .clone()
+                .max_by_key(|reason| (count_closes(reason), *reason))
+                .unwrap_or_else(|| self.choose_close_reason())
+        }
+    }
+
+    /// Returns the answer to a dry run that has a certificate.
+    pub fn find_dry_run_answer(&self) -> Option<Answer> {
+        let certificate = self.get_certificate()?;
+        let pinned_slot = self.candidates.find_by_hash(certificate.version.request_hash)?.request.pinned_slot;
+        Some(Answer::DryRunCertified { pinned_slot, voters: certificate.voters })
+    }
+}

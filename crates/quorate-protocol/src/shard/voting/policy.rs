@@ -1,0 +1,169 @@
+//! The collision policy: when to vote, for which request, and whom to exclude. Nothing here affects safety.
+//!
+//! Two requests can split a round two against two, and a fifth executor that is silent keeps both viable. Exclusions
+//! break that tie in advance. A first vote excludes the suspected peers, except the request's own ingress. If nobody is
+//! suspected, it leaves out the executor that the first certificate needs least, the most remote one. In a later round
+//! of a contested intent, every certificate contains the preferred set.
+
+use std::cmp::Reverse;
+
+use super::candidates::{Candidate, Candidates};
+use super::records::Records;
+use crate::shard::Host;
+use crate::shard::context::Context;
+use crate::shard::timer::Timer;
+use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
+
+/// How often an executor that waits for the preferred set reads the failure detector.
+const SUSPICION_POLL_US: u64 = 5_000;
+
+#[derive(Default)]
+pub struct Policy {
+    /// The round to which the running timers belong.
+    timed_round: usize,
+}
+
+impl Policy {
+    /// Returns this executor's next round and its ballot, where `None` is a skip; or nothing while it should wait.
+    pub fn choose_ballot<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        records: &Records,
+    ) -> Option<(usize, Option<Vote>)> {
+        if candidates.as_slice().is_empty() || candidates.has_missing_build() {
+            return None;
+        }
+        let tally = records.get_tally();
+        let round = self.choose_round(context, tally)?;
+        let cluster = &context.shared.cluster;
+        let viability = tally.compute_earlier_viability(&cluster.quorums, cluster.get_own_index(), round);
+        let built = candidates.as_slice().iter().filter_map(|candidate| Some((candidate, candidate.get_version()?)));
+        let chosen = built.filter(|(_, version)| viability.permits(version)).min_by_key(|(candidate, version)| {
+            (Reverse(tally.find_voters(round, version).len()), candidate.request.pinned_slot, version.request_hash)
+        });
+        let Some((candidate, version)) = chosen else {
+            // A skip tells the others at once that a lagging executor will not break their tie.
+            let is_permitted = |candidate: &Candidate| match viability {
+                Viability::None => true,
+                Viability::One(viable) => viable.request_hash == candidate.request_hash,
+                Viability::Many => false,
+            };
+            let lacks_slot =
+                candidates.as_slice().iter().any(|candidate| candidate.is_awaiting_slot() && is_permitted(candidate));
+            return (lacks_slot && candidates.is_contested()).then_some((round, None));
+        };
+        let mismatched = records.find_mismatched_voters(candidates);
+        let excluded = match round {
+            0 => choose_first_exclusions(context, candidate.sender, mismatched),
+            _ if candidates.is_contested() => choose_contested_exclusions(context, tally, round, &version, mismatched)?,
+            _ => context.shared.view.suspected | mismatched,
+        };
+        // Excluding a quorum would leave no certificate at all.
+        let cluster = &context.shared.cluster;
+        let excluded = Some(excluded & cluster.peers).filter(|set| {
+            set.len() < cluster.get_quorum_size() || round > 0 && *set == get_preferred_exclusions(cluster)
+        });
+        Some((round, Some(Vote { version, excluded: excluded.unwrap_or_default() })))
+    }
+
+    /// Joins the newest round that a peer has entered, or starts the next once a quorum has failed in the last.
+    fn choose_round<H: Host>(&mut self, context: &mut Context<H>, tally: &Tally) -> Option<usize> {
+        let cluster = &context.shared.cluster;
+        let known_round_count = tally.get_max_round_count();
+        let round = tally.get_round_count(cluster.get_own_index()).max(known_round_count.saturating_sub(1));
+        if std::mem::replace(&mut self.timed_round, round) != round {
+            [Timer::NextRound, Timer::PreferredVote].into_iter().for_each(|timer| context.header.timers.stop(timer));
+        }
+        if round == 0 || round < known_round_count {
+            return Some(round);
+        }
+        let entered = tally.get_authors().filter(|author| tally.get_round_count(author) >= round);
+        if round >= MAX_ROUND_COUNT || (entered | tally.get_closed()).len() < cluster.get_quorum_size() {
+            return None;
+        }
+        // The timeout is for the votes of unsuspected peers, and only if those can complete a certificate.
+        let awaited = cluster.members - context.shared.view.suspected;
+        let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
+            == Viability::None
+            && awaited.len() >= cluster.get_quorum_size();
+        let timeout_us = cluster.settings.vote_timeout_us;
+        (is_decided || context.await_timeout(Timer::NextRound, timeout_us)).then_some(round)
+    }
+}
+
+/// Returns the executors that a vote in round 0 excludes.
+fn choose_first_exclusions<H: Host>(
+    context: &Context<H>,
+    ingress: ExecutorIndex,
+    mismatched: ExecutorSet,
+) -> ExecutorSet {
+    let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+    let spare = cluster.get_spare_executors(ingress);
+    // A certificate without a divergent executor may need the spare one.
+    if (view.suspected | mismatched | (context.get_divergent_peers() - spare)).is_empty() {
+        return spare;
+    }
+    // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.
+    (view.suspected - ExecutorSet::from_index(ingress)) | mismatched
+}
+
+/// Returns the same for a later round of a contested intent.
+fn choose_contested_exclusions<H: Host>(
+    context: &mut Context<H>,
+    tally: &Tally,
+    round: usize,
+    version: &Version,
+    mismatched: ExecutorSet,
+) -> Option<ExecutorSet> {
+    let mut suspected = context.shared.view.suspected | mismatched;
+    if !context.shared.cluster.preferred_set.contains(context.shared.cluster.get_own_index()) {
+        suspected |= await_preferred_set(context, tally, round, version, suspected, true)?;
+    }
+    let cluster = &context.shared.cluster;
+    Some(if (suspected & cluster.peers).is_empty() { get_preferred_exclusions(cluster) } else { suspected })
+}
+
+/// Returns the members of the preferred set that are overdue, have skipped, or are excluded by another member's vote;
+/// or nothing while `is_waiting` and their votes are expected.
+fn await_preferred_set<H: Host>(
+    context: &mut Context<H>,
+    tally: &Tally,
+    round: usize,
+    version: &Version,
+    suspected: ExecutorSet,
+    is_waiting: bool,
+) -> Option<ExecutorSet> {
+    let preferred = context.shared.cluster.preferred_set;
+    let agreeing = tally.find_voters(round, version) & preferred;
+    let votes = agreeing.iter().filter_map(|member| tally.get_vote(member, round));
+    let excluded = votes.fold(ExecutorSet::EMPTY, |excluded, vote| excluded | vote.excluded) & preferred;
+    if !is_waiting {
+        return Some(excluded);
+    }
+    let decided = preferred.filter(|member| tally.get_round_count(member) > round) | preferred & tally.get_closed();
+    let expected = preferred - suspected - excluded;
+    let missing = expected - decided;
+    if round > 0 && !missing.is_empty() && missing == expected {
+        context.await_time(Timer::Suspicion, context.now_us + SUSPICION_POLL_US);
+        return None;
+    }
+    let skipped = decided.filter(|member| tally.get_vote(member, round).is_none());
+    let timeout_us = context.shared.cluster.settings.vote_timeout_us;
+    (missing.is_empty() || context.await_timeout(Timer::PreferredVote, timeout_us))
+        .then_some(excluded | missing | skipped)
+}
+
+/// Returns the exclusions under which every certificate contains the preferred set.
+fn get_preferred_exclusions(cluster: &Cluster) -> ExecutorSet {
+    let own_index = cluster.get_own_index();
+    if cluster.preferred_set.contains(own_index) {
+        ExecutorSet::EMPTY
+    } else if cluster.preferred_set.len() == cluster.get_quorum_size() {
+        cluster.peers
+    } else if own_index == cluster.remote_index {
+        ExecutorSet::EMPTY
+    } else {
+        cluster.peers - cluster.preferred_set
+    }
+}

@@ -1,0 +1,199 @@
+//! The records about one intent: the peers' as they arrive, and this executor's on its way through the log.
+
+use super::candidates::Candidates;
+use crate::shard::context::Context;
+use crate::shard::{Event, Host, LogSequence, UnfinishedIntent};
+use crate::wire::{LogRecord, Message};
+use crate::{
+    Close, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Record, RefusalReason, Slot, Tally, UnsyncedRecord, Version,
+    Vote,
+};
+
+#[derive(Default)]
+pub struct Records {
+    tally: Tally,
+    /// When each executor's newest ballot arrived.
+    arrival_times_us: [u64; MAX_EXECUTOR_COUNT],
+    unsynced: UnsyncedRecord,
+    /// The log epoch of this executor's newest record.
+    log_epoch: Option<u64>,
+}
+
+impl Records {
+    pub fn get_tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    pub fn get_arrival_us(&self, author: ExecutorIndex) -> u64 {
+        self.arrival_times_us[author]
+    }
+
+    pub fn has_own_record(&self) -> bool {
+        self.log_epoch.is_some()
+    }
+
+    /// Returns whether this executor has not closed, and no record of its own awaits the sync.
+    pub fn can_write(&self, own_index: ExecutorIndex) -> bool {
+        self.unsynced.get_record().is_none() && !self.tally.get_closed().contains(own_index)
+    }
+
+    /// Returns whether the votes name different requests.
+    pub fn is_split(&self) -> bool {
+        self.tally.get_versions().windows(2).any(|pair| pair[0].request_hash != pair[1].request_hash)
+    }
+
+    pub fn iter_votes(&self, voter: ExecutorIndex) -> impl Iterator<Item = Vote> {
+        (0..self.tally.get_round_count(voter)).filter_map(move |round| self.tally.get_vote(voter, round))
+    }
+
+    /// Returns the executors that voted other bytes for a request that this executor has built.
+    pub fn find_mismatched_voters(&self, candidates: &Candidates) -> ExecutorSet {
+        let is_mismatch = |version: &Version| {
+            let own = candidates.find_by_hash(version.request_hash).and_then(|candidate| candidate.get_transaction());
+            own.is_some_and(|own| own.digest != version.digest)
+        };
+        if !self.tally.get_versions().iter().any(is_mismatch) {
+            return ExecutorSet::EMPTY;
+        }
+        self.tally.get_authors().filter(|voter| self.iter_votes(voter).any(|vote| is_mismatch(&vote.version)))
+    }
+
+    /// Counts the synced record of `author`.
+    pub fn count_record<H: Host>(&mut self, context: &mut Context<H>, author: ExecutorIndex, record: &Record) {
+        for (round, &ballot) in record.ballots.iter().enumerate() {
+            self.count_ballot(context, author, round, ballot, context.now_us);
+        }
+        if let Some(close) = record.close {
+            self.count_close(context, author, record.ballots.len(), close);
+        }
+    }
+
+    /// Counts a synced ballot of `author`, if it is the next.
+    pub fn count_ballot<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        author: ExecutorIndex,
+        round: usize,
+        ballot: Option<Vote>,
+        arrival_us: u64,
+    ) {
+        let was_split = self.is_split();
+        if !self.tally.merge_ballot(author, round, ballot) {
+            return;
+        }
+        self.arrival_times_us[author] = arrival_us;
+        let (executor, round) = (author as u8, round as u8);
+        context.report_event(ballot.map_or(Event::SkipCounted { executor, round }, |vote| Event::VoteCounted {
+            voter: executor,
+            round,
+            excluded: vote.excluded,
+            request_hash: vote.version.request_hash,
+            digest: vote.version.digest,
+        }));
+        if !was_split && self.is_split() {
+            context.report_event(Event::SplitVote);
+        }
+    }
+
+    pub fn count_close<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        author: ExecutorIndex,
+        round_count: usize,
+        close: Close,
+    ) {
+        let was_closed = self.tally.get_closed().contains(author);
+        if self.tally.merge_close(author, round_count, close) && !was_closed {
+            context.report_event(Event::CloseCounted { executor: author as u8, reason: close.reason });
+        }
+    }
+
+    pub fn discard_authors(&mut self, authors: ExecutorSet) {
+        authors.iter().for_each(|author| self.tally.discard_record(author));
+    }
+
+    /// Returns this executor's newest record, synced or not.
+    fn get_own_record(&self, own_index: ExecutorIndex) -> Record {
+        self.unsynced.get_record().cloned().unwrap_or_else(|| self.tally.get_record(own_index))
+    }
+
+    fn append_record<H: Host>(&mut self, context: &mut Context<H>, record: Record) -> LogSequence {
+        self.leave_log_epoch(context);
+        self.log_epoch = Some(context.shared.log_epoch);
+        context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
+        context.append_log(LogRecord::Intent { terms: context.header.get_terms(), record })
+    }
+
+    pub fn leave_log_epoch<H: Host>(&mut self, context: &mut Context<H>) {
+        if let Some(epoch) = self.log_epoch.take() {
+            context.shared.epoch_intent_counts[epoch as usize % 2] -= 1;
+        }
+    }
+
+    /// Appends this executor's record again if it is from an earlier epoch.
+    pub fn renew_log_record<H: Host>(&mut self, context: &mut Context<H>) {
+        if self.log_epoch.is_some_and(|epoch| epoch < context.shared.log_epoch) {
+            self.append_record(context, self.get_own_record(context.shared.cluster.get_own_index()));
+        }
+    }
+
+    fn write_record<H: Host>(&mut self, context: &mut Context<H>, record: Record) {
+        self.unsynced = UnsyncedRecord::new(self.append_record(context, record.clone()), record);
+    }
+
+    /// # Panics
+    /// If the rules do not permit `ballot`.
+    pub fn write_ballot<H: Host>(&mut self, context: &mut Context<H>, round: usize, ballot: Option<Vote>) {
+        let cluster = &context.shared.cluster;
+        let record = self.tally.add_own_ballot(&cluster.quorums, cluster.get_own_index(), round, ballot);
+        self.write_record(context, record.expect("the policy chooses among the permitted versions"));
+    }
+
+    pub fn write_close<H: Host>(&mut self, context: &mut Context<H>, reason: RefusalReason) {
+        self.write_record(context, self.tally.get_record(context.shared.cluster.get_own_index()).with_close(reason));
+    }
+
+    /// Closes the intent during recovery, with every earlier vote of this executor unknown.
+    pub fn write_recovery_close<H: Host>(&mut self, context: &mut Context<H>, unfinished: &UnfinishedIntent) {
+        let own_index = context.shared.cluster.get_own_index();
+        if !self.has_own_record() || unfinished.max_expiry_slot > self.get_own_record(own_index).get_max_expiry_slot() {
+            self.tally.discard_record(own_index);
+            self.write_record(context, Record::from_recovery(unfinished.max_expiry_slot));
+        }
+    }
+
+    /// Counts this executor's record once it is synced. Returns it, and the number of rounds entered before it.
+    pub fn take_synced_record<H: Host>(&mut self, context: &mut Context<H>) -> Option<(Record, usize)> {
+        let record = self.unsynced.take_synced_record(context.shared.synced_sequence)?;
+        let own_index = context.shared.cluster.get_own_index();
+        let previous_round_count = self.tally.get_round_count(own_index);
+        self.count_record(context, own_index, &record);
+        Some((record, previous_round_count))
+    }
+
+    /// Returns the latest expiry in the records, if any executor has one.
+    pub fn find_max_expiry_slot(&self, own_index: ExecutorIndex) -> Option<Slot> {
+        let synced = self.tally.get_authors().iter().map(|author| self.tally.get_record(author));
+        let own = self.has_own_record().then(|| self.get_own_record(own_index));
+        synced.chain(own).map(|record| record.get_max_expiry_slot()).max()
+    }
+
+    /// Sends the records of `authors` in full.
+    pub fn send_records<H: Host>(&self, context: &mut Context<H>, receivers: ExecutorSet, authors: ExecutorSet) {
+        for index in (authors & self.tally.get_authors()).iter() {
+            let is_own = index == context.shared.cluster.get_own_index();
+            let author = (!is_own).then(|| (index, context.shared.incarnations.0[index]));
+            let (terms, record) = (context.header.get_terms(), Box::new(self.tally.get_record(index)));
+            context.send_message(receivers - ExecutorSet::from_index(index), Message::Record { terms, author, record });
+        }
+    }
+
+    /// Sends this executor's close, if that is synced. Returns whether it is.
+    pub fn send_close<H: Host>(&self, context: &mut Context<H>, receivers: ExecutorSet, needs_reply: bool) -> bool {
+        let own_index = context.shared.cluster.get_own_index();
+        let Some(close) = self.tally.get_close(own_index) else { return false };
+        let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);
+        context.send_message(receivers, Message::Close { terms, round_count, close, needs_reply });
+        true
+    }
+}

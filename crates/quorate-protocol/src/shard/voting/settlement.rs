@@ -1,0 +1,103 @@
+//! How an intent that has passed its deadline gets its outcome, for less than a landing costs.
+//!
+//! Most executors do nothing at the deadline, because a block or a peer will tell them the outcome. One of them, the
+//! initiator, closes the intent, asks the others for their closes, and announces the refusal that those prove. That is
+//! the ingress or, some slots after the bytes have expired, any executor with a record. Initiators take turns from the
+//! shard's settlement queue, which yields to the builds.
+
+use super::records::Records;
+use crate::shard::Host;
+use crate::shard::context::Context;
+use crate::shard::retry_budget::Urgency;
+use crate::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
+
+/// The slots after the expiry that the ingress has for its settlement, before the next executor starts one.
+const TAKEOVER_SLOTS: Slot = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Step {
+    #[default]
+    Passive,
+    Queued,
+    /// The intent has had its turn, and asks the peers once its close is synced.
+    Closing,
+    AwaitingCloses,
+}
+
+#[derive(Default)]
+pub struct Settlement {
+    step: Step,
+    /// The followed slot at which this executor stops waiting for others.
+    takeover_slot: Option<Slot>,
+    /// The peers that wait for this executor's close.
+    initiators: ExecutorSet,
+    /// The peers that were asked for theirs. Asking one again takes a token.
+    asked: ExecutorSet,
+}
+
+impl Settlement {
+    /// Returns whether some peer relies on this executor to announce a refusal.
+    pub fn has_asked_peers(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
+    pub fn add_initiator(&mut self, peer: ExecutorIndex) {
+        self.initiators.insert(peer);
+    }
+
+    pub fn grant_turn(&mut self) {
+        if self.step == Step::Queued {
+            self.step = Step::Closing;
+        }
+    }
+
+    /// Returns whether the others have had their time to settle an intent whose bytes expire in `expiry_slot`.
+    pub fn await_takeover<H: Host>(&mut self, context: &mut Context<H>, expiry_slot: impl FnOnce() -> Slot) -> bool {
+        let slot = *self.takeover_slot.get_or_insert_with(|| {
+            let cluster = &context.shared.cluster;
+            let own_order = context.header.get_tie_order(cluster.get_own_index());
+            let earlier = cluster.peers.filter(|peer| context.header.get_tie_order(peer) < own_order);
+            expiry_slot().max(context.shared.coverage.followed_slot) + TAKEOVER_SLOTS + earlier.len() as Slot
+        });
+        context.await_block(slot)
+    }
+
+    /// Sends this executor's close to the peers that have asked for it. Returns false if there is none yet.
+    pub fn answer_initiators<H: Host>(&mut self, context: &mut Context<H>, records: &Records) -> bool {
+        let is_answered = self.initiators.is_empty() || records.send_close(context, self.initiators, false);
+        if is_answered {
+            self.initiators = ExecutorSet::EMPTY;
+        }
+        is_answered
+    }
+
+    /// Takes the initiator's next step. `reason` is for this executor's own close.
+    pub fn collect_closes<H: Host>(&mut self, context: &mut Context<H>, records: &mut Records, reason: RefusalReason) {
+        let closed = records.get_tally().get_closed();
+        let receivers = context.get_reachable_peers() - closed;
+        match self.step {
+            Step::Queued => {}
+            // The proof needs only blocks from here on, and the peers wait for its announcement.
+            _ if closed.len() >= context.shared.cluster.get_quorum_size() => {}
+            Step::AwaitingCloses if !context.await_retry() || receivers.is_empty() => {}
+            Step::Passive | Step::AwaitingCloses => {
+                self.step = Step::Queued;
+                context.shared.settlement_queue.push_back(context.index);
+            }
+            Step::Closing if records.can_write(context.shared.cluster.get_own_index()) => {
+                records.write_close(context, reason)
+            }
+            Step::Closing if closed.contains(context.shared.cluster.get_own_index()) => {
+                let repeated = receivers & self.asked;
+                let may_repeat = context.try_take_tokens(repeated.len(), Urgency::Low);
+                records.send_close(context, if may_repeat { receivers } else { receivers - repeated }, true);
+                if self.asked.is_empty() && !receivers.is_empty() {
+                    context.header.restart_backoff();
+                }
+                (self.step, self.asked) = (Step::AwaitingCloses, self.asked | receivers);
+                context.await_retry();
+            }
+            Step::Closing => {}
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The right answer, and the right stored outcomes, in cases that once had wrong ones.
+
+use quorate_protocol::{Answer, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
+
+use crate::fixture::*;
+
+const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
+
+fn start_world_with_retention() -> World {
+    start_world(Settings { retention_slots: Some(10), ..create_settings() })
+}
+
+fn count_stored_outcomes(world: &World) -> [usize; 5] {
+    ALL.map(|index| world.list_outcomes(index).len())
+}
+
+fn to_refusal(reason: RefusalReason) -> OutcomeStatus {
+    OutcomeStatus::Refused { reason }
+}
+
+#[test]
+fn executor_that_returns_after_the_retention_refuses_no_landed_id() {
+    for kind in [FaultKind::Kill, PARTITION] {
+        let mut world = start_world_with_retention();
+        let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, region_index: B, ..create_trigger(B) });
+        drop_messages(&mut world, &[C, D, E], &[A]);
+        assert!(world.wait_until(SECOND, |world| find_voters(world).contains(A)));
+        world.apply_fault(kind.with_targets([A]));
+        world.apply_fault(FaultKind::LedgerPartition.with_targets([A]));
+        assert!(await_outcome(&mut world, call).get_signature().is_some());
+        world.run_for(8 * SECOND);
+        assert_eq!(count_stored_outcomes(&world), [0; 5], "kind={kind:?}");
+        finish_run(&mut world);
+        let read = world.fire_trigger(&Trigger { is_query: true, ..create_trigger(C) });
+        finish_run(&mut world);
+        assert_eq!(world.get_result(read), Some(Answer::OutsideRetention), "kind={kind:?}");
+    }
+}
+
+#[test]
+fn retention_drops_a_slot_bound_landing_that_is_known_from_a_block() {
+    let mut world = start_world_with_retention();
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    world.apply_fault(FaultKind::DivergentBuild.with_targets([E]));
+    let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, ..create_trigger(A) });
+    await_outcome(&mut world, call);
+    world.run_for(SECOND);
+    assert_eq!(count_stored_outcomes(&world), [1; 5]);
+    world.run_for(7 * SECOND);
+    assert_eq!(count_stored_outcomes(&world), [0; 5]);
+}
+
+#[test]
+fn slot_bound_id_that_a_minority_refused_is_never_unknown() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(PARTITION.with_targets([A]));
+    world.apply_fault(FaultKind::BlockLag { delay_us: 2 * SECOND }.with_targets([B, C, D, E]));
+    // A's client is in the only region that A still reaches.
+    let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_none());
+    let read = world.fire_trigger(&Trigger { is_query: true, region_index: B, ..create_trigger(B) });
+    assert_eq!(await_outcome(&mut world, read).status, to_refusal(RefusalReason::Expired));
+    assert!(matches!(get_intent(&world).calls[1].answers[0].answer, Answer::Pending(_)));
+    finish_run(&mut world);
+}
+
+#[test]
+fn refusal_reaches_an_executor_that_was_cut_off_although_every_holder_restarted() {
+    let mut world = start_world(create_settings());
+    let partition = world.apply_fault(PARTITION.with_targets([E]));
+    let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
+    assert_eq!(await_outcome(&mut world, call).status, to_refusal(RefusalReason::PositionHealthy));
+    for index in [A, B, C, D] {
+        restart_executor(&mut world, index, FaultKind::Kill);
+        await_activation(&mut world, index);
+    }
+    assert_eq!(count_stored_outcomes(&world), [1, 1, 1, 1, 0]);
+    world.undo_fault(partition);
+    world.run_for(2 * SECOND);
+    assert_eq!(count_stored_outcomes(&world), [1; 5]);
+}
+
+#[test]
+fn reads_and_dry_runs_store_nothing() {
+    let mut world = start_world(create_settings());
+    let read = world.fire_trigger(&Trigger { flags: SLOT_BOUND, is_query: true, ..create_trigger(A) });
+    let dry_run = Trigger { flags: RequestFlags { is_slot_bound: false, is_dry_run: true }, ..create_trigger(A) };
+    let certified = world.fire_trigger(&Trigger { intent_number: 1, ..dry_run });
+    let refused = world.fire_trigger(&Trigger { intent_number: 2, action: ActionKind::HealthyLiquidation, ..dry_run });
+    assert_eq!(await_outcome(&mut world, refused).status, to_refusal(RefusalReason::PositionHealthy));
+    restart_executor(&mut world, B, FaultKind::Kill);
+    assert_eq!(await_outcome(&mut world, read).status, to_refusal(RefusalReason::Expired));
+    assert!(matches!(world.get_result(certified), Some(Answer::DryRunCertified { .. })));
+    finish_run(&mut world);
+    assert_eq!(count_stored_outcomes(&world), [0; 5]);
+}
+
+#[test]
+fn settled_id_never_starts_and_a_started_id_is_not_cut_short() {
+    let mut world = start_world(create_settings());
+    let settle = world.fire_trigger(&Trigger { settles: true, ..create_trigger(A) });
+    assert_eq!(await_outcome(&mut world, settle).status, to_refusal(RefusalReason::NotStarted));
+    world.apply_fault(FaultKind::Wipe.with_targets([A]));
+    let late = world.fire_trigger(&create_trigger(E));
+    assert_eq!(await_outcome(&mut world, late).status, to_refusal(RefusalReason::NotStarted));
+    finish_run(&mut world);
+    assert_eq!(count_landings(&world), 0);
+
+    world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(A) });
+    world.run_for(MS);
+    let settle = world.fire_trigger(&Trigger { intent_number: 1, settles: true, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, settle).get_signature().is_some());
+    finish_run(&mut world);
+}
