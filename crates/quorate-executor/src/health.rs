@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
-use quorate_protocol::{Condition, HealthInput, HealthMonitor, IntentCounts, Judgement, RefusalReason};
+use quorate_protocol::{Condition, HealthInput, HealthMonitor, IntentCounts, Judgement, RefusalReason, Slot};
 
 use crate::driver::{ProcessDriver, ProcessNode};
 
@@ -40,7 +40,7 @@ impl HealthPublisher {
         C: PeerChannel<quorate_gateway::Waiter>,
     {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
-        let input = self.collect_input();
+        let input = self.collect_input(control.get_followed_slot());
         let judgement = control.update_health(now_us, &mut self.monitor, &input);
         *self.published.lock() = judgement;
         if judgement != self.logged && now_us >= self.next_log_us {
@@ -49,7 +49,7 @@ impl HealthPublisher {
         }
     }
 
-    fn collect_input(&self) -> HealthInput {
+    fn collect_input(&self, followed_slot: Slot) -> HealthInput {
         let driver = self.node.get_driver();
         let (report, counters) = (driver.ledger.get_report(), driver.sum_counters());
         let default_fee_payer =
@@ -65,6 +65,7 @@ impl HealthPublisher {
             ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),
             ledger_slot: driver.ledger.get_ledger_slot(),
             feed_slot: driver.ledger.get_feed_slot(),
+            followed_slot,
             backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,
             configuration_hash: driver.configuration.get_status().summary.hash,
             counts: IntentCounts {

@@ -61,6 +61,7 @@ define_conditions! {
     ConfigurationDiffers, None, "configuration_differs", "Its limits, keys or strategies differ from the majority's.";
     Divergent, NoVote, "divergent", "It built other bytes than its peers in the last 15 s.";
     NotLanding, None, "not_landing", "The last transactions that it sent expired without landing.";
+    BlocksBehind, None, "blocks_behind", "Final blocks are over 150 slots behind, so answers stay pending.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";
     Alarm, None, "alarm", "A fee payer's transaction landed that no quorum produced.";
 }

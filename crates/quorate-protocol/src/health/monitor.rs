@@ -9,6 +9,8 @@ use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT
 pub const MAX_FEED_LAG_SLOTS: Slot = MAX_PIN_AGE_SLOTS - 1;
 /// Three absent Solana leaders in a row are silent for 12 slots.
 const MAX_SILENT_SLOT_COUNT: u64 = 16;
+/// Solana's finality trails its newest block by 32 to 41 slots.
+const MAX_BLOCK_LAG_SLOTS: Slot = 150;
 /// The default window. A vote with this much excess delay is of no use.
 const MAX_EXCESS_DELAY_US: u64 = 300_000;
 /// A sender allows for one and a half times the excess delay of its ledger link, and an intent needs time to be certified.
@@ -56,6 +58,8 @@ pub struct HealthInput {
     pub ledger_slot: Slot,
     /// The newest slot on the state feed.
     pub feed_slot: Slot,
+    /// The newest final block that has been scanned.
+    pub followed_slot: Slot,
     pub backlog_us: u64,
     pub configuration_hash: [u8; 4],
     pub counts: IntentCounts,
@@ -125,6 +129,8 @@ impl HealthMonitor {
         conditions.insert_if(input.backlog_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
         let is_not_landing = self.check_landings(now_us, conditions, &previous.counts);
         conditions.insert_if(is_not_landing, Condition::NotLanding);
+        let is_behind = input.is_ready && input.ledger_slot > input.followed_slot + MAX_BLOCK_LAG_SLOTS;
+        conditions.insert_if(is_behind, Condition::BlocksBehind);
         conditions.insert_if(input.has_alarm, Condition::Alarm);
 
         let get_mismatch_count = |counts: &IntentCounts, index: ExecutorIndex| {

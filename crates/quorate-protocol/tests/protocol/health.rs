@@ -97,7 +97,7 @@ struct Observer {
 
 impl Observer {
     fn new() -> Self {
-        Self { monitor: HealthMonitor::new(SLOT_US), now_us: 100 * SLOT_US, counts: IntentCounts::default() }
+        Self { monitor: HealthMonitor::new(SLOT_US), now_us: 1_000 * SLOT_US, counts: IntentCounts::default() }
     }
 
     /// Observes for `duration_ms` with `change` applied to the input, and returns the last conditions.
@@ -110,6 +110,7 @@ impl Observer {
                 ledger_round_trip_us: Some(2_000),
                 ledger_slot: self.now_us / SLOT_US,
                 feed_slot: self.now_us / SLOT_US,
+                followed_slot: self.now_us / SLOT_US,
                 counts: self.counts,
                 ..HealthInput::default()
             };
@@ -123,7 +124,7 @@ impl Observer {
 #[test]
 fn ledger_conditions_ignore_short_interruptions_and_end_with_their_cause() {
     type Change = fn(&mut HealthInput);
-    let cases: [(u64, Change, &[Condition]); 10] = [
+    let cases: [(u64, Change, &[Condition]); 12] = [
         (300, |input| input.ledger_round_trip_us = None, &[]),
         (500, |input| input.ledger_round_trip_us = None, &[LedgerUnreachable]),
         (300, |input| input.ledger_round_trip_us = Some(200_000), &[]),
@@ -132,6 +133,8 @@ fn ledger_conditions_ignore_short_interruptions_and_end_with_their_cause() {
         (20, |input| input.feed_slot -= 2, &[]),
         (20, |input| input.feed_slot -= 3, &[Slow]),
         (20, |input| input.feed_slot -= 5, &[StaleFeed]),
+        (20, |input| input.followed_slot -= 41, &[]),
+        (20, |input| input.followed_slot -= 151, &[BlocksBehind]),
         // Three absent leaders of a real ledger.
         (4_800, |input| (input.feed_slot, input.ledger_slot) = (1, 1), &[]),
         (7_000, |input| (input.feed_slot, input.ledger_slot) = (1, 1), &[LedgerStalled]),
