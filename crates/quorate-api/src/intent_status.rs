@@ -137,7 +137,9 @@ impl IntentStatus {
 
 /// Returns the signature in base58, the form that the ledger's JSON-RPC takes.
 pub fn format_signature(signature: &Signature) -> String {
-    bs58::encode(signature.0).into_string()
+    let mut text = [0; five8::BASE58_ENCODED_64_MAX_LEN];
+    let length = five8::encode_64(&signature.0, &mut text);
+    str::from_utf8(&text[..usize::from(length)]).expect("base58 is ASCII").to_owned()
 }
 
 /// Returns the names of `executors`. `executor_names` is in the order of the cluster's configuration.

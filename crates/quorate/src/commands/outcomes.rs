@@ -94,10 +94,14 @@ fn read_ids(path: &Path) -> anyhow::Result<Vec<String>> {
     Ok(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned).collect())
 }
 
-/// An executor that was cut off knows landings from blocks alone, which name no token. Fills those in from `peers`, and
-/// removes each peer that fails.
+fn is_incomplete(outcome: &StoredOutcome) -> bool {
+    let lacks_fee = outcome.signature.is_some() && outcome.fee_lamports.is_none();
+    outcome.time_ms.is_some() && (outcome.token.is_none() || lacks_fee)
+}
+
+/// An executor that did not get a request lacks its token, and one that did not build it may lack its fee. Fills those in
+/// from `peers`, and removes each peer that fails.
 async fn complete_outcomes(outcomes: &mut [StoredOutcome], peers: &mut Vec<ExecutorClient>) {
-    let is_incomplete = |outcome: &StoredOutcome| outcome.time_ms.is_some() && outcome.token.is_none();
     for peer in peers.clone() {
         let mut incomplete: HashMap<_, _> = outcomes
             .iter_mut()
@@ -111,7 +115,7 @@ async fn complete_outcomes(outcomes: &mut [StoredOutcome], peers: &mut Vec<Execu
             peers.retain(|other| other.get_name() != peer.get_name());
             continue;
         };
-        for complete in found.into_iter().filter(|outcome| outcome.token.is_some()) {
+        for complete in found.into_iter().filter(|outcome| outcome.token.is_some() && !is_incomplete(outcome)) {
             if let Some(outcome) = incomplete.remove(&complete.intent_key) {
                 *outcome = StoredOutcome { time_ms: outcome.time_ms, intent_id: outcome.intent_id.take(), ..complete };
             }
