@@ -1,5 +1,6 @@
 //! The tasks that connect the router to sockets and to the clock.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -12,7 +13,8 @@ use parking_lot::Mutex;
 use quorate_api::proto::CallBatch;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::Slot;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{oneshot, watch};
+use tokio::time::Sleep;
 
 use crate::executor_client::{ExecutorClient, GrpcClient, ReconnectBackoff};
 use crate::options::ClientOptions;
@@ -20,6 +22,8 @@ use crate::results::{ClientError, FinalAnswer, Observer};
 use crate::router::{Event, Router, RouterSettings};
 
 pub(crate) type Completion = oneshot::Sender<Result<FinalAnswer, ClientError>>;
+
+const MAX_SLEEP_US: u64 = 3_600_000_000;
 
 #[derive(Default)]
 struct Sender {
@@ -43,7 +47,8 @@ impl Drop for StreamGuard<'_> {
 
 struct State {
     router: Router<Completion>,
-    /// When the timer task wakes up. The router's timeout may have moved to a later time.
+    /// Whoever changes the router's timeout resets it, so the timer task runs only when a call is really overdue.
+    timer: Pin<Box<Sleep>>,
     timer_at_us: u64,
 }
 
@@ -52,7 +57,6 @@ pub(crate) struct Driver {
     /// The origin of the router's clock.
     started_at: Instant,
     senders: Vec<Sender>,
-    timer_changed: Notify,
     /// A copy of the router's, for reading without its lock.
     pin_slot: AtomicU64,
     pub observer: Option<Arc<dyn Observer>>,
@@ -70,10 +74,13 @@ impl Driver {
             seed: rand::random(),
         };
         Self {
-            state: Mutex::new(State { router: Router::new(&settings), timer_at_us: u64::MAX }),
+            state: Mutex::new(State {
+                router: Router::new(&settings),
+                timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+                timer_at_us: 0,
+            }),
             started_at: Instant::now(),
             senders: options.endpoints.iter().map(|_| Sender::default()).collect(),
-            timer_changed: Notify::new(),
             pin_slot: AtomicU64::new(0),
             observer: options.observer.clone(),
             connections_changed: watch::Sender::new(()),
@@ -98,17 +105,17 @@ impl Driver {
     /// Runs `operation` under the router's lock, and applies its effects outside the lock.
     pub fn update_router<T>(&self, operation: impl FnOnce(&mut Router<Completion>, u64) -> T) -> T {
         let mut guard = self.state.lock();
-        let State { router, timer_at_us } = &mut *guard;
-        let result = operation(router, self.get_time_us());
+        let State { router, timer, timer_at_us } = &mut *guard;
+        let now_us = self.get_time_us();
+        let result = operation(router, now_us);
         self.pin_slot.store(router.get_pin_slot(), Relaxed);
         let (endpoints, events) = (router.take_endpoints_with_output(), std::mem::take(&mut router.events));
-        let earlier_time_us = router.poll_timeout().filter(|time_us| time_us < timer_at_us);
-        *timer_at_us = earlier_time_us.unwrap_or(*timer_at_us);
+        let timeout_us = router.poll_timeout().unwrap_or(u64::MAX).min(now_us + MAX_SLEEP_US);
+        if std::mem::replace(timer_at_us, timeout_us) != timeout_us || timer.is_elapsed() {
+            timer.as_mut().reset((self.started_at + Duration::from_micros(timeout_us)).into());
+        }
         drop(guard);
         endpoints.iter().for_each(|index| self.senders[index].waker.wake());
-        if earlier_time_us.is_some() {
-            self.timer_changed.notify_one();
-        }
         events.into_iter().for_each(|event| self.deliver_event(event));
         result
     }
@@ -136,20 +143,10 @@ impl Driver {
     /// The timer serves hedges, resends and pings. No first copy waits for it.
     pub async fn run_timer(self: Arc<Self>) {
         loop {
-            let timer_at_us = {
-                let mut state = self.state.lock();
-                state.timer_at_us = state.router.poll_timeout().unwrap_or(u64::MAX);
-                state.timer_at_us
-            };
-            let Some(due_at) = self.started_at.checked_add(Duration::from_micros(timer_at_us)) else {
-                self.timer_changed.notified().await;
-                continue;
-            };
-            if tokio::time::timeout_at(due_at.into(), self.timer_changed.notified()).await.is_err() {
-                // After a stall of this thread, acknowledgements wait in the sockets. They are read first.
-                tokio::task::yield_now().await;
-                self.update_router(Router::handle_timer);
-            }
+            std::future::poll_fn(|context| self.state.lock().timer.as_mut().poll(context)).await;
+            // After a stall of this thread, acknowledgements wait in the sockets. They are read first.
+            tokio::task::yield_now().await;
+            self.update_router(Router::handle_timer);
         }
     }
 
@@ -184,7 +181,7 @@ impl Driver {
         self.connections_changed.send_replace(());
         loop {
             let batch = replies.message().await?.ok_or_else(report_end)?;
-            let has_state = batch.state.is_some();
+            let has_state = batch.state.is_some() && self.connections_changed.receiver_count() > 0;
             self.update_router(|router, now_us| router.handle_replies(index, batch, now_us));
             if has_state {
                 self.connections_changed.send_replace(());

@@ -15,7 +15,7 @@ const MAX_BACKLOG_INTERVAL_US: u64 = 100_000;
 /// How far a late timer may catch up.
 const MAX_BACKLOG_BURST_US: u64 = 20_000;
 
-/// A token bucket for hedges and retries. A copy that brings the answer is refunded, so only useless copies drain it.
+/// A token bucket for hedges and retries. A copy that lands the intent is refunded, so only useless copies drain it.
 #[derive(Default)]
 pub(super) struct RetryBudget {
     /// In units of one call.

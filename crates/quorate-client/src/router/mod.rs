@@ -193,7 +193,7 @@ impl<C> Router<C> {
         self.endpoints_with_output.insert(index);
         self.record_cluster_time(index, first_batch.time_ms, opened_at_us, now_us);
         self.update_pin(now_us);
-        self.review_calls(|call| call.is_live, now_us);
+        self.review_stranded_calls(now_us);
     }
 
     /// Reports that a stream has ended or did not open.

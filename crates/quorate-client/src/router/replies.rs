@@ -38,7 +38,7 @@ impl<C> Router<C> {
             self.update_pin(now_us);
         }
         if self.get_health(index, now_us) != previous_health {
-            self.review_calls(|call| call.is_live, now_us);
+            self.review_stranded_calls(now_us);
         }
     }
 
@@ -113,17 +113,11 @@ impl<C> Router<C> {
         self.live_count -= usize::from(std::mem::take(&mut call.is_live));
     }
 
-    /// Credits the copy at `index` with the call's first result. An executor that took the intent earlier and has not
-    /// answered is slower than it reports, unless the result came so fast that the intent was already under way.
+    /// Credits the copy at `index` with the landing, unless its result came so fast that the intent was already under
+    /// way. An executor that took the intent earlier and has not answered is then slower than it reports.
     fn record_progress(&mut self, tag: u64, index: usize, is_submitted: bool, now_us: u64) {
         let call = &self.calls[&tag];
-        if call.provisional.is_some() {
-            return;
-        }
-        if call.charged.contains(index) {
-            self.budget.refund_copy();
-        }
-        if !is_submitted || !call.acknowledged.contains(index) {
+        if call.provisional.is_some() || !is_submitted || !call.acknowledged.contains(index) {
             return;
         }
         let link = self.links[index].as_mut().expect("handle_replies has checked the link");
@@ -132,7 +126,13 @@ impl<C> Router<C> {
         if !call.charged.contains(index) {
             link.record_answer_time(answer_time_us);
         }
-        for slow_index in (call.waiting & call.acknowledged).iter().filter(|_| !was_under_way) {
+        if was_under_way {
+            return;
+        }
+        if call.charged.contains(index) {
+            self.budget.refund_copy();
+        }
+        for slow_index in (call.waiting & call.acknowledged).iter() {
             let head_start_us = call.sent_at_us[index].saturating_sub(call.sent_at_us[slow_index]);
             let slow_link = self.links[slow_index].as_mut().expect("only connected endpoints hold copies");
             slow_link.penalty.record_delay(head_start_us, now_us);

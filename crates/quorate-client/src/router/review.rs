@@ -51,6 +51,12 @@ impl<C> Router<C> {
         }
     }
 
+    /// Reviews the live calls that have no copy at a healthy executor.
+    pub(super) fn review_stranded_calls(&mut self, now_us: u64) {
+        let healthy = self.list_endpoints().filter(|index| self.get_health(index, now_us) == Some(Health::Healthy));
+        self.review_calls(|call| call.is_live && (call.waiting & healthy).is_empty(), now_us);
+    }
+
     /// The newest calls have the most of their window left, so they get the budget first.
     pub(super) fn review_calls(&mut self, is_affected: impl Fn(&OpenCall<C>) -> bool, now_us: u64) {
         let mut tags: Vec<_> = self.calls.iter().filter(|(_, call)| is_affected(call)).map(|(tag, _)| *tag).collect();

@@ -12,7 +12,7 @@ const MAX_BACKLOG_INTERVAL_MS = 100;
 /** How far a late timer may catch up. */
 const MAX_BACKLOG_BURST_MS = 20;
 
-/** A token bucket for hedges and retries. A copy that brings the answer is refunded, so only useless copies drain it. */
+/** A token bucket for hedges and retries. A copy that lands the intent is refunded, so only useless copies drain it. */
 export class RetryBudget {
   /** In units of one call. */
   #usedTokenCount = 0;

@@ -76,7 +76,7 @@ export class Router {
     this.scheduler.onOutput(index);
     this.#recordClusterTime(link, firstBatch, openedAt, now);
     this.table.updatePin(now);
-    this.scheduler.reviewCalls((call) => call.isLive, now);
+    this.scheduler.reviewStrandedCalls(now);
   }
 
   /** Reports that a stream has ended or did not open. */
@@ -120,7 +120,7 @@ export class Router {
       if (call && copy) this.#handleReply(call, copy, link, reply, now);
     }
     if (batch.state) this.table.updatePin(now);
-    if (link.getHealth(now) !== previousHealth) this.scheduler.reviewCalls((call) => call.isLive, now);
+    if (link.getHealth(now) !== previousHealth) this.scheduler.reviewStrandedCalls(now);
   }
 
   /** An executor without a quorum has only its own clock. */
@@ -161,20 +161,20 @@ export class Router {
   }
 
   /**
-   * Credits `copy` with the call's first result. An executor that took the intent earlier and has not answered is slower
-   * than it reports, unless the result came so fast that the intent was already under way.
+   * Credits `copy` with the landing, unless its result came so fast that the intent was already under way. An executor
+   * that took the intent earlier and has not answered is then slower than it reports.
    */
   #recordProgress(call: Call, copy: Copy, link: Link, isSubmitted: boolean, now: number): void {
     const { sentAt, isCharged, isAcknowledged } = copy;
-    if (call.provisional) return;
-    if (isCharged) this.scheduler.budget.refundCopy();
-    if (!isSubmitted || !isAcknowledged) return;
+    if (call.provisional || !isSubmitted || !isAcknowledged) return;
     const wasUnderWay = now - sentAt < (link.getAnswerTimeMs() * 3) / 4;
-    for (const slowCopy of call.waiting) {
-      if (wasUnderWay || !slowCopy.isAcknowledged) continue;
-      this.table.findLink(slowCopy.index)!.penalty.recordDelay(sentAt - slowCopy.sentAt, now);
-    }
     if (!isCharged) link.recordAnswerTime(now - sentAt);
+    if (wasUnderWay) return;
+    if (isCharged) this.scheduler.budget.refundCopy();
+    for (const slowCopy of call.waiting) {
+      if (slowCopy.isAcknowledged)
+        this.table.findLink(slowCopy.index)!.penalty.recordDelay(sentAt - slowCopy.sentAt, now);
+    }
   }
 
   #handleError(call: Call, copy: Copy, link: Link, error: RejectedError, now: number): void {

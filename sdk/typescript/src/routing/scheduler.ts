@@ -143,6 +143,11 @@ export class Scheduler {
     this.#scheduleReview(call, Math.min(getLastChanceTime(call, expectedAt, scoreMs), overdueAt));
   }
 
+  /** Reviews the live calls that have no copy at a healthy executor. */
+  reviewStrandedCalls(now: number): void {
+    this.reviewCalls((call) => call.isLive && this.#isStranded(call, now), now);
+  }
+
   /** The newest calls have the most of their window left, so they get the budget first. */
   reviewCalls(isAffected: (call: Call) => boolean, now: number): void {
     for (const call of [...this.calls.values()].filter(isAffected).reverse()) this.reviewCall(call, now);
@@ -165,7 +170,7 @@ export class Scheduler {
     const { expectedAt, overdueAt } = getResponseTimes(call, copy, link, now);
     if (now >= overdueAt) link.recordOverdueAcknowledgement(copy.sentAt);
     const alternatives = this.table.listAlternatives(call.tried);
-    const hasFailed = call.waiting.every(({ index }) => this.table.findLink(index)!.getHealth(now) !== Health.Healthy);
+    const hasFailed = this.#isStranded(call, now);
     if (!call.isLive) {
       if (hasFailed && alternatives.length > 0) this.#holdCall(call);
       return this.#scheduleReview(call, now + REVIEW_INTERVAL_MS);
@@ -199,6 +204,10 @@ export class Scheduler {
     this.statistics.resendCount += Number(call.tried !== 0 || call.backoffCount > 0);
     this.queueCopy(call, link, isCharged, now);
     return true;
+  }
+
+  #isStranded(call: Call, now: number): boolean {
+    return call.waiting.every(({ index }) => this.table.findLink(index)!.getHealth(now) !== Health.Healthy);
   }
 
   /** A live call waits for a change of an executor's health, and any other in the backlog. */

@@ -17,7 +17,7 @@ MAX_BACKLOG_BURST_MS = 20
 
 
 class RetryBudget:
-    """A token bucket for hedges and retries. A copy that brings the answer is refunded."""
+    """A token bucket for hedges and retries. A copy that lands the intent is refunded."""
 
     def __init__(self) -> None:
         # In units of one call.

@@ -64,7 +64,7 @@ class Router:
         self.scheduler.on_output(index)
         self._record_cluster_time(link, first_batch, opened_at, now)
         self.table.update_pin(now)
-        self.scheduler.review_calls(lambda call: call.is_live, now)
+        self.scheduler.review_stranded_calls(now)
 
     def handle_disconnected(self, index: int, error: RejectedError, now: float) -> None:
         """Reports that a stream has ended or did not open."""
@@ -106,7 +106,7 @@ class Router:
         if has_state:
             self.table.update_pin(now)
         if link.get_health(now) != previous_health:
-            self.scheduler.review_calls(lambda call: call.is_live, now)
+            self.scheduler.review_stranded_calls(now)
 
     def _record_cluster_time(self, link: Link, batch: ReplyBatch, sent_at: float, now: float) -> None:
         """An executor without a quorum has only its own clock."""
@@ -151,22 +151,20 @@ class Router:
                 call.on_provisional(provisional)
 
     def _record_progress(self, call: Call, link: Link, sent_at: float, is_submitted: bool, now: float) -> None:
-        """Credits the copy at `link` with the call's first result.
+        """Credits the copy at `link` with the landing, unless its result came so fast that the intent was under way.
 
-        An executor that took the intent earlier and has not answered is slower than it reports, unless the result came
-        so fast that the intent was already under way.
+        An executor that took the intent earlier and has not answered is then slower than it reports.
         """
-        if call.provisional is not None:
+        if call.provisional is not None or not is_submitted or not call.acknowledged >> link.index & 1:
             return
-        if call.charged >> link.index & 1:
-            self.scheduler.budget.refund_copy()
-        if not is_submitted or not call.acknowledged >> link.index & 1:
-            return
-        if call.waiting and now - sent_at >= link.get_answer_time_ms() * 3 / 4:
+        is_charged = call.charged >> link.index & 1
+        if (is_charged or call.waiting) and now - sent_at >= link.get_answer_time_ms() * 3 / 4:
+            if is_charged:
+                self.scheduler.budget.refund_copy()
             for index, slow_sent_at in call.waiting.items():
                 if call.acknowledged >> index & 1:
                     self.table.links[index].penalty.record_delay(sent_at - slow_sent_at, now)
-        if not call.charged >> link.index & 1:
+        if not is_charged:
             link.record_answer_time(now - sent_at)
 
     def _handle_error(self, call: Call, link: Link, error: RejectedError, now: float) -> None:

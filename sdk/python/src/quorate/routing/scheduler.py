@@ -154,6 +154,11 @@ class Scheduler:
         else:
             self._schedule_review(call, now + REVIEW_INTERVAL_MS)
 
+    def review_stranded_calls(self, now: float) -> None:
+        """Reviews the live calls that have no copy at a healthy executor."""
+        healthy = {index for index, link in self.table.links.items() if link.get_health(now) == Health.HEALTHY}
+        self.review_calls(lambda call: call.is_live and healthy.isdisjoint(call.waiting), now)
+
     def review_calls(self, is_affected: Callable[[Call], bool], now: float) -> None:
         """The newest calls have the most of their window left, so they get the budget first."""
         for call in list(filter(is_affected, reversed(self.calls.values()))):
