@@ -71,3 +71,18 @@ Only a log position seen from the executor itself counted as proof of an old dis
 An incarnation is synced before it is announced, so a known incarnation above the disk's last start is proof too. Such a
 disk now needs the normal rule. The change only makes recovery stricter, and the model check does not cover it. The limit
 remains if the peer has not heard of the other process.
+
+## A real chain
+
+Every fifth seed numbers blocks by height, with gaps of up to four intervals, abandoned blocks whose transactions land
+later or never, queues at the leaders, delayed finality, failures and no receipts. The chain has a generator of its own,
+so the other seeds' choices are unchanged. `TrueAnswers` now also compares the execution result, and rejects an answer
+before finality. The first 8,000 seeds, 1,600 of them on a chain, found no fault in the core.
+
+To the core an abandoned block is only a lost or late copy, because the connection passes on final blocks alone, and the
+simulator does not run the Solana connection. The mutation "outcome from a block that is not final" is therefore a
+setting of the simulated connection. It shows that the checkers notice such a connection, not that ours is right; the
+tests against a validator cover that.
+
+The first release passed seeds 0 to 1,019,999 at commit `912abce`: 23 million intents in 73 simulated days. Its large
+model bounds had 198,528 to 22,973,116 states, and each of its five mutations showed within 2,000 seeds.

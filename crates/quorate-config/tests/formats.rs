@@ -9,7 +9,8 @@ const CLIENT: &str = include_str!("golden/client.toml");
 const TOKENS: &str = include_str!("golden/tokens.toml");
 const CLUSTER: &str = include_str!("../../../deploy/cluster.toml");
 const TOPOLOGY: &str = include_str!("../../../topologies/global.toml");
-const REFERENCE: &str = include_str!("../../../docs/configuration.md");
+const REFERENCE: &str =
+    concat!(include_str!("../../../docs/configuration.md"), include_str!("../../../docs/transactions.md"));
 
 /// Test 1 of RFC 8032, section 7.1.
 const ED25519_VECTOR: &str = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60\

@@ -27,7 +27,7 @@ pub enum Guarantee {
     /// A sender has heard from a quorum since the trigger.
     SilentMinority,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
-    GaplessFollower,
+    GaplessScan,
     /// No executor raises an alarm without cause.
     NoFalseAlarm,
     /// Once the faults end, every executor recovers, every call is answered and a new intent lands.
@@ -57,7 +57,7 @@ const CHECKERS: [(Guarantee, Checker); 9] = [
     (Guarantee::DurableAnswers, check_durable_answers),
     (Guarantee::NoSpuriousOutcome, check_spurious_outcome),
     (Guarantee::SilentMinority, check_silent_minority),
-    (Guarantee::GaplessFollower, check_follower_gaps),
+    (Guarantee::GaplessScan, check_scan_gaps),
     (Guarantee::NoFalseAlarm, check_alarms),
 ];
 
@@ -73,7 +73,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
 
 /// Returns whether a rollback beyond the fault model may have erased a refusal of `intent`.
 fn may_lose_refusal(history: &History, intent: &IntentHistory) -> bool {
-    intent.calls.first().is_some_and(|call| history.blind_recovery_us >= Some(call.started_us))
+    intent.calls.first().is_some_and(|call| history.unsafe_recovery_us >= Some(call.started_us))
 }
 
 fn check_at_most_once(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
@@ -102,7 +102,7 @@ fn check_quorum_match(history: &History, _: IntentKey, intent: &IntentHistory) -
         if voter_count < history.quorum_size {
             return Err(format!("synced voter_count={voter_count} for {send:?}"));
         }
-        let is_outvoted = send.transaction.is_price_wrong && history.misinformed.len() < history.quorum_size;
+        let is_outvoted = send.transaction.is_price_wrong && history.corrupt_feed_executors.len() < history.quorum_size;
         if is_outvoted || send.transaction.build_defect != 0 {
             return Err(format!("a minority's wrong bytes were sent: {send:?}"));
         }
@@ -139,7 +139,9 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
             (OutcomeStatus::Submitted { signature, slot }, Some(landing)) => {
                 let is_other_action = landing.transaction.action_number != call.request.body[1];
                 (signature, slot) == (landing.transaction.to_signature(), landing.slot)
-                    && landing.arrived_us <= given.time_us
+                    && history.ledger.get_finality_us(landing) <= given.time_us
+                    && (outcome.details.execution.error, outcome.details.execution.solana_slot)
+                        == (landing.execution.error, landing.execution.solana_slot)
                     && outcome.pinned_slot.is_none_or(|slot| slot == landing.transaction.pinned_slot)
                     && (is_other_action || !is_conflict)
             }
@@ -192,8 +194,8 @@ fn check_silent_minority(history: &History, _: IntentKey, intent: &IntentHistory
     Ok(())
 }
 
-fn check_follower_gaps(history: &History, key: IntentKey, _: &IntentHistory) -> Result<(), String> {
-    let gap = history.follower_gaps.iter().find(|gap| gap.1 == key);
+fn check_scan_gaps(history: &History, key: IntentKey, _: &IntentHistory) -> Result<(), String> {
+    let gap = history.scan_gaps.iter().find(|gap| gap.1 == key);
     gap.map_or(Ok(()), |(executor, _)| Err(format!("executor={executor} recovered without the landing")))
 }
 

@@ -15,7 +15,7 @@ use crate::client::{CallId, ClientEvent};
 use crate::executor::{Input, ReceivedDatagram};
 use crate::fault::Conditions;
 use crate::history::{ContactTimes, GivenAnswer, History, Send};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Reception};
 use crate::transaction::Transaction;
 use crate::{SECOND, Settings};
 
@@ -92,7 +92,7 @@ pub(crate) struct Environment {
 impl Environment {
     pub fn new(settings: Settings) -> Self {
         let indexes = 0..settings.topology.get_executor_count();
-        let ledger = Ledger::new(settings.slot_us, settings.lifetime_slots);
+        let ledger = Ledger::new(&settings);
         Self {
             clusters: indexes.map(|index| Arc::new(settings.create_cluster(index))).collect(),
             now_us: 0,
@@ -240,9 +240,13 @@ impl Environment {
             return;
         }
         self.ledger_idle_ns = self.ledger_idle_ns.max(self.now_us * 1000) + self.settings.costs.submission_ns;
-        let slot = self.history.ledger.receive_transaction(self.now_us, transaction);
-        self.print_trace("ledger", format_args!("{transaction:?} from {executor}: slot={slot:?}"));
-        if let Some(slot) = slot
+        let reception = self.history.ledger.receive_transaction(self.now_us, transaction);
+        self.print_trace("ledger", format_args!("{transaction:?} from {executor}: {reception:?}"));
+        if let Reception::Deferred(delay_us) = reception {
+            self.schedule_event(delay_us, Event::Submission(process, transaction));
+        }
+        if let Reception::Landed(slot) = reception
+            && self.history.ledger.has_receipts()
             && !conditions.is_ledger_cut
             && !self.draw_chance(conditions.receipt_loss_fraction)
         {

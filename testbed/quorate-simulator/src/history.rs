@@ -88,12 +88,12 @@ pub struct History {
     /// The sum of the corrections by which each executor's clocks were slewed.
     pub slewed_us: [u64; MAX_EXECUTOR_COUNT],
     /// The executors that ever had a wrong price.
-    pub misinformed: ExecutorSet,
+    pub corrupt_feed_executors: ExecutorSet,
     /// The last time at which a rolled-back disk recovered without enough intact peers to hold every refusal. The
     /// fault model does not cover the refusals of earlier intents.
-    pub blind_recovery_us: Option<u64>,
+    pub unsafe_recovery_us: Option<u64>,
     /// Each executor that became active without the outcome of a landing that it claimed to have followed.
-    pub follower_gaps: Vec<(ExecutorIndex, IntentKey)>,
+    pub scan_gaps: Vec<(ExecutorIndex, IntentKey)>,
     /// The size of the datagrams between executors of different regions, with their IP and UDP headers.
     pub inter_region_bytes: u64,
     /// A hash of every step so far.
@@ -108,9 +108,9 @@ impl History {
             ledger,
             skewed: ExecutorSet::EMPTY,
             slewed_us: Default::default(),
-            misinformed: ExecutorSet::EMPTY,
-            blind_recovery_us: None,
-            follower_gaps: Vec::new(),
+            corrupt_feed_executors: ExecutorSet::EMPTY,
+            unsafe_recovery_us: None,
+            scan_gaps: Vec::new(),
             inter_region_bytes: 0,
             trace_hash: 0,
         }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use quorate_config::Topology;
 use quorate_protocol::{Cluster, ExecutorIndex};
 
-use crate::{Costs, Hedging, MS, SECOND};
+use crate::{ChainSettings, Costs, Hedging, MS, SECOND};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -14,6 +14,8 @@ pub struct Settings {
     pub topology: Topology,
     pub slot_us: u64,
     pub lifetime_slots: u64,
+    /// `None` is the simulated ledger: regular blocks that are final at once, and receipts.
+    pub chain: Option<ChainSettings>,
     /// How long the stores keep outcomes of slot-bound ids. `None` is forever.
     pub retention_slots: Option<u64>,
     /// Whether an executor rejects a ledger other than its own, as the product does.
@@ -45,6 +47,7 @@ impl Settings {
             topology,
             slot_us: 400 * MS,
             lifetime_slots: 8,
+            chain: None,
             retention_slots: None,
             checks_ledger_identity: true,
             hedging: Hedging::default(),

@@ -178,7 +178,7 @@ impl World {
             let sources = process.get_recovery_sources();
             let quorum_size = self.environment.history.quorum_size;
             if sources.active.len() < quorum_size && (sources.all - self.damaged).len() < quorum_size {
-                self.environment.history.blind_recovery_us = Some(self.environment.now_us);
+                self.environment.history.unsafe_recovery_us = Some(self.environment.now_us);
             }
             self.damaged.remove(machine);
         }

@@ -97,7 +97,7 @@ impl Process {
     }
 
     /// Records the retained landings through the followed slot that the store lacks.
-    pub(super) fn record_follower_gaps(&self, environment: &mut Environment) {
+    pub(super) fn record_scan_gaps(&self, environment: &mut Environment) {
         let (history, store) = (&mut environment.history, &self.node.get_driver().get_machine().disk.store);
         let floor = self.get_coordinator().get_progress().retention_floor;
         let is_retained = |transaction: &Transaction| {
@@ -106,8 +106,6 @@ impl Process {
         let followed_slot = self.workers.iter().map(|worker| worker.get_followed_slot()).min().unwrap_or(0);
         let followed = history.ledger.landings.iter().filter(|landing| landing.slot <= followed_slot);
         let keys = followed.map(|landing| landing.transaction).filter(is_retained).map(|transaction| transaction.key);
-        history
-            .follower_gaps
-            .extend(keys.filter(|&key| store.find_outcome(key).is_none()).map(|key| (self.index, key)));
+        history.scan_gaps.extend(keys.filter(|&key| store.find_outcome(key).is_none()).map(|key| (self.index, key)));
     }
 }

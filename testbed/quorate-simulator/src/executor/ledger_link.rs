@@ -67,7 +67,8 @@ impl LedgerLink {
         let slot = environment.history.ledger.get_newest_slot(environment.now_us);
         let delay_us = extra_delay_us + environment.get_ledger_delay_us(self.index) + conditions.feed_lag_us;
         self.schedule_input(environment, delay_us, LedgerInput::SlotState(slot));
-        self.schedule_input(environment, delay_us + conditions.block_lag_us, LedgerInput::Blocks(slot));
+        let scanned_slot = environment.history.ledger.get_scanned_slot(slot);
+        self.schedule_input(environment, delay_us + conditions.block_lag_us, LedgerInput::Blocks(scanned_slot));
     }
 
     pub fn subscribe_blocks(&mut self, environment: &mut Environment, followed_slot: Slot, sender: BlockSender) {
@@ -80,10 +81,11 @@ impl LedgerLink {
 
     /// Returns whether the state of a new slot has become available.
     pub fn handle_input(&mut self, environment: &mut Environment, machine: &mut Machine, input: LedgerInput) -> bool {
+        machine.ledger_delay.lacks_receipts = !environment.history.ledger.has_receipts();
         match input {
             LedgerInput::SlotState(slot) if machine.build_inputs.newest_slot < Some(slot) => {
                 if machine.conditions.has_corrupt_input {
-                    environment.history.misinformed.insert(self.index);
+                    environment.history.corrupt_feed_executors.insert(self.index);
                     machine.build_inputs.corrupt_slots.push(slot);
                 }
                 (machine.build_inputs.newest_slot, machine.slot_arrived_us) = (Some(slot), machine.now_us);

@@ -245,7 +245,7 @@ impl Process {
         let was_active = self.is_active();
         self.run_threads(environment);
         if !was_active && self.is_active() {
-            self.record_follower_gaps(environment);
+            self.record_scan_gaps(environment);
         }
     }
 

@@ -10,7 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Scenario, Step};
-use crate::{ActionKind, Fault, FaultKind, MS, Pin, RollbackScope, SECOND, Settings, Trigger, create_topology};
+use crate::{
+    ActionKind, ChainSettings, Fault, FaultKind, MS, Pin, RollbackScope, SECOND, Settings, Trigger, create_topology,
+};
 
 const LAYOUTS: [&[usize]; 12] = [
     &[1, 1, 1],
@@ -26,6 +28,8 @@ const LAYOUTS: [&[usize]; 12] = [
     &[3, 3, 1],
     &[2, 2, 2, 1],
 ];
+/// Every seed that is a multiple of this number runs on a chain.
+const CHAIN_SEED_PERIOD: u64 = 5;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 31;
 /// The fault kinds with a number below this one restart their targets.
@@ -94,7 +98,21 @@ fn draw_settings(seed: u64, random: &mut ChaCha8Rng) -> Settings {
     settings.retention_slots = random.random_bool(0.3).then(|| settings.lifetime_slots + random.random_range(1..=6));
     settings.preemption_fraction = choose(random, &[0.0, 0.1, 0.5]);
     settings.measures_ledger_delay = random.random_bool(0.2);
+    if seed.is_multiple_of(CHAIN_SEED_PERIOD) {
+        (settings.chain, settings.measures_ledger_delay) = (Some(draw_chain_settings(random)), false);
+    }
     settings
+}
+
+fn draw_chain_settings(random: &mut ChaCha8Rng) -> ChainSettings {
+    ChainSettings {
+        skip_fraction: choose(random, &[0.0, 0.15, 0.4]),
+        fork_fraction: choose(random, &[0.3, 1.0]),
+        finality_block_count: choose(random, &[0, 1, 3, 10, 32]),
+        queued_fraction: choose(random, &[0.0, 0.2, 0.7]),
+        failure_fraction: 0.3,
+        awaits_finality: true,
+    }
 }
 
 impl Generator {

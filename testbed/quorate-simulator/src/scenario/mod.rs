@@ -100,11 +100,16 @@ impl Scenario {
                 world.fire_trigger(&Trigger { is_query: index % 2 == 0, executors, is_abandoned: false, ..trigger });
             }
         }
+        world.environment.history.ledger.is_unreliable = false;
         // Every feed must be current, and slots that arrived with a wrong price too old to be pinned.
         let max_round_trip_us = self.settings.create_cluster(0).max_round_trip_us;
-        world.run_for(
-            max_round_trip_us + 20 * MS + slot_us * if world.get_history().misinformed.is_empty() { 1 } else { 4 },
-        );
+        let get_newest_slot = |world: &World| world.get_history().ledger.get_newest_slot(world.get_time_us());
+        let last_slot =
+            get_newest_slot(world) + if world.get_history().corrupt_feed_executors.is_empty() { 1 } else { 4 };
+        while get_newest_slot(world) < last_slot {
+            world.run_for(slot_us);
+        }
+        world.run_for(max_round_trip_us + 20 * MS);
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
@@ -112,7 +117,7 @@ impl Scenario {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));
         }
         if world.get_history().slewed_us.iter().any(|&slewed_us| slewed_us > 0) {
-            // The longest slew takes 720 ms, and its last heartbeats one crossing more.
+            // The longest slew takes 720 ms, and its last heartbeats a one-way delay more.
             world.run_for(SECOND);
         }
         let lag_us = world.find_max_clock_lag_us();
@@ -133,8 +138,7 @@ impl Scenario {
 impl World {
     /// Runs until every executor is ready, every call is answered, and every intent has an outcome.
     pub fn await_quiescence(&mut self) -> Result<(), String> {
-        let settings = self.get_settings();
-        let end_us = self.get_time_us() + 15 * SECOND + 3 * (settings.lifetime_slots + 4) * settings.slot_us;
+        let end_us = self.get_time_us() + 15 * SECOND + 3 * self.get_history().ledger.get_max_settlement_us();
         let is_quiescent =
             |world: &Self| world.get_open_call_count() == 0 && world.is_ready() && world.get_unfinished_count() == 0;
         while !self.wait_until(SECOND, is_quiescent) {

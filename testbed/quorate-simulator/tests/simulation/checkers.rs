@@ -64,8 +64,14 @@ fn send_by_a_minority_is_reported() {
 }
 
 #[test]
-fn follower_gap_and_alarm_are_reported() {
-    assert_eq!(check_falsified(|history| history.follower_gaps.push((A, get_key()))), [Guarantee::GaplessFollower]);
+fn scan_gap_and_alarm_are_reported() {
+    assert_eq!(check_falsified(|history| history.scan_gaps.push((A, get_key()))), [Guarantee::GaplessScan]);
     let guarantees = check_falsified_intent(|intent| intent.reports.push((A, Event::Contradiction)));
     assert_eq!(guarantees, [Guarantee::NoFalseAlarm]);
+}
+
+#[test]
+fn stored_outcome_of_an_intent_that_was_only_read_is_reported() {
+    let guarantees = check_falsified_intent(|intent| intent.calls.retain(|call| call.is_query));
+    assert!(guarantees.contains(&Guarantee::NoSpuriousOutcome), "guarantees={guarantees:?}");
 }

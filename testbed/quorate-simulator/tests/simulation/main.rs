@@ -1,6 +1,7 @@
 //! Scripted and seeded runs of the simulation. Executors are named A to E, and versions x and y.
 
 mod answers;
+mod chain;
 mod checkers;
 mod fixture;
 mod lost_skip;

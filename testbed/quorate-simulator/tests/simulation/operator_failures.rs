@@ -188,5 +188,5 @@ fn lasting_wrong_price_in_one_region_costs_no_second_round() {
     }
     let intent = get_intent(&world);
     let latency_us = intent.sends[0].time_us - intent.calls[0].started_us;
-    assert!(latency_us < 135 * MS, "latency_us={latency_us}, expected one crossing of 115 ms");
+    assert!(latency_us < 135 * MS, "latency_us={latency_us}, expected a one-way delay of 115 ms");
 }

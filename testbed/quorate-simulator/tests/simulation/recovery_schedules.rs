@@ -77,7 +77,7 @@ fn clone_and_original_never_both_complete_a_certificate() {
 }
 
 #[test]
-fn undetected_rollback_with_lagging_followers_lands_once() {
+fn undetected_rollback_with_lagging_scanners_lands_once() {
     let mut world = start_world(create_settings());
     let first_partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
     world.apply_fault(FaultKind::BlockLag { delay_us: 60 * SECOND }.with_targets([D, E]));

@@ -16,7 +16,7 @@ fn followed_slot_does_not_depend_on_an_unsynced_import() {
         world.run_for(SECOND);
         assert_eq!(get_intent(&world).outcome_holders, to_set(&[E]));
 
-        // All start cold. A's follower may pass the landing while its import from E awaits the sync, and D's request
+        // All start cold. A's scanner may pass the landing while its import from E awaits the sync, and D's request
         // then makes A append its progress.
         world.undo_all_faults();
         world.apply_fault(FaultKind::BlockLag { delay_us: 60 * SECOND }.with_targets([B, C, D]));
@@ -32,7 +32,7 @@ fn followed_slot_does_not_depend_on_an_unsynced_import() {
         world.apply_fault(FaultKind::Kill.with_targets([D, E]));
         restart_executor(&mut world, A, FaultKind::PowerLoss);
         await_activation(&mut world, A);
-        assert_eq!(world.get_history().follower_gaps, [], "seed={seed}");
+        assert_eq!(world.get_history().scan_gaps, [], "seed={seed}");
         finish_run(&mut world);
     }
 }

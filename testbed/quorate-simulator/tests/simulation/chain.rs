@@ -1,0 +1,82 @@
+//! The guarantees hold on a chain with skipped slots, forks, delayed finality and failures, and its checks can fail.
+
+use quorate_protocol::Answer;
+use quorate_simulator::checkers::{Guarantee, check_history};
+use quorate_simulator::{ChainSettings, MS, RunReport, Scenario, Settings, Trigger};
+
+use crate::fixture::create_settings;
+
+const CHAIN: ChainSettings = ChainSettings {
+    skip_fraction: 0.3,
+    fork_fraction: 0.7,
+    finality_block_count: 10,
+    queued_fraction: 0.5,
+    failure_fraction: 0.3,
+    awaits_finality: true,
+};
+const LIFETIME_SLOTS: u64 = 4;
+
+fn run_chain(chain: ChainSettings) -> RunReport {
+    let settings =
+        Settings { chain: Some(chain), slot_us: 50 * MS, lifetime_slots: LIFETIME_SLOTS, ..create_settings() };
+    let mut scenario = Scenario::new(settings);
+    (0..300).for_each(|number| scenario.add_trigger(number * 17 * MS, Trigger::new(number, 0)));
+    scenario.run()
+}
+
+#[test]
+fn answers_are_true_in_every_case_that_a_chain_produces() {
+    let RunReport { violations, history, .. } = run_chain(CHAIN);
+    assert_eq!(violations, []);
+    let (landings, abandoned) = (&history.ledger.landings, &history.ledger.abandoned);
+    let find_landing = |key| history.iter_landings(key).next();
+    let cases = [
+        ("a failure", landings.iter().any(|landing| landing.execution.error.is_some())),
+        (
+            "the last valid block",
+            landings.iter().any(|landing| landing.slot == landing.transaction.pinned_slot + LIFETIME_SLOTS),
+        ),
+        (
+            "an abandoned execution that never lands",
+            abandoned.iter().any(|lost| find_landing(lost.transaction.key).is_none()),
+        ),
+        (
+            "an abandoned execution that lands with another result",
+            abandoned.iter().any(|lost| {
+                find_landing(lost.transaction.key)
+                    .is_some_and(|landing| landing.execution.error != lost.execution.error)
+            }),
+        ),
+    ];
+    for (description, has_occurred) in cases {
+        assert!(has_occurred, "the run lacks {description}");
+    }
+}
+
+#[test]
+fn outcome_from_a_block_that_is_not_final_is_reported() {
+    let violations = run_chain(ChainSettings { awaits_finality: false, ..CHAIN }).violations;
+    assert!(
+        violations.iter().any(|violation| violation.guarantee == Guarantee::TrueAnswers),
+        "violations={violations:?}"
+    );
+    // Without a finality delay no answer is early, so only those from abandoned blocks are false.
+    let violations = run_chain(ChainSettings { awaits_finality: false, finality_block_count: 0, ..CHAIN }).violations;
+    assert!(
+        violations.iter().any(|violation| violation.guarantee == Guarantee::TrueAnswers),
+        "violations={violations:?}"
+    );
+}
+
+#[test]
+fn failure_that_is_answered_as_a_success_is_reported() {
+    let mut history = run_chain(CHAIN).history;
+    let failed = history.ledger.landings.iter().find(|landing| landing.execution.error.is_some()).unwrap();
+    let calls = &mut history.intents.get_mut(&failed.transaction.key).unwrap().calls;
+    let Answer::Final { outcome, .. } = &mut calls[0].answers.last_mut().unwrap().answer else {
+        panic!("no final answer")
+    };
+    outcome.details.execution.error = None;
+    let guarantees: Vec<_> = check_history(&history).iter().map(|violation| violation.guarantee).collect();
+    assert_eq!(guarantees, [Guarantee::TrueAnswers]);
+}
