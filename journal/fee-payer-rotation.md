@@ -42,3 +42,19 @@ each other. The comparison is removed; commit fdfd5ff has it. Heartbeats carry a
 
 `set-default` and `retire` took the slot on trust. They now ask every executor for it, and check that the previous step is
 in force there. `cargo test -p quorate --test operations fee_payer` rotates under load with no restart and no miss.
+
+## A key that not every executor has
+
+An executor without a key overlooked its landings and could prove a false refusal; the manual only warned of it.
+
+| option | result |
+| --- | --- |
+| Use a key only while every peer has it configured. | Rejected on paper. One executor with a wrong file would stop the whole cluster, which the handshake used to prevent. |
+| Watch every key that a peer reports, with no gate. | Unsafe. A partitioned executor scans the landing's block before it hears of the key. |
+| Both: watch the peers' keys, and use a key only while no peer is known not to watch it. | Chosen. A wrong file costs one voter. |
+
+The reports hold whole addresses, because anybody could grind an address with the same 4-byte id and forge landings.
+They are frames of their own, about 45 bytes twice a second per link, so heartbeats do not grow. What the peers reported is
+part of the durable progress: otherwise three executors that restart with a new key would forget the partitioned one.
+A removed key stays watched until no executor has it and two lifetimes are followed, and no longer, since a key is often
+retired because it leaked.

@@ -6,7 +6,9 @@ use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
-use quorate_protocol::{Condition, HealthInput, HealthMonitor, IntentCounts, Judgement, RefusalReason, Slot};
+use quorate_protocol::{
+    Condition, FeePayerId, HealthInput, HealthMonitor, IntentCounts, Judgement, RefusalReason, Slot,
+};
 
 use crate::driver::{ProcessDriver, ProcessNode};
 
@@ -60,6 +62,11 @@ impl HealthPublisher {
             is_ready: self.node.is_ready(),
             is_stopped: driver.disk.stop.is_applied(),
             has_alarm: driver.alarms.get_count() > 0,
+            is_fee_payer_pending: !self
+                .node
+                .get_fee_payers()
+                .usable
+                .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
             is_fee_payer_unfunded: report.is_unfunded(&default_fee_payer),
             accepts_submissions: report.link.accepts_submissions,
             ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),

@@ -2,11 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
-use quorate_config::ExecutorConfig;
+use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_protocol::node::NodeState;
-use quorate_protocol::{Coordinator, ExecutorIndex, Judgement, Slot};
+use quorate_protocol::{Coordinator, ExecutorIndex, FeePayerId, Judgement, Slot};
 use quorate_transport::PeerLinks;
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
@@ -90,10 +90,16 @@ impl StatusSources<'_> {
 
     fn collect_configuration(&self) -> Configuration {
         let status = self.node.get_driver().configuration.get_status();
+        let (builder, usable) = (self.node.get_driver().builder.load(), &self.node.get_fee_payers().usable);
+        let describe_key = |(address, role): &(PublicKey, String)| {
+            let is_fee_payer = builder.get_fee_payer_addresses().contains(&address.0.into());
+            let is_pending = is_fee_payer && !usable.contains(&FeePayerId::from_address(&address.0));
+            format!("{address} ({role}){}", if is_pending { " pending" } else { "" })
+        };
         Configuration {
             hash: hex::encode(status.summary.hash),
             limits_hash: hex::encode(status.summary.limits_hash),
-            keys: status.summary.keys.iter().map(|(address, role)| format!("{address} ({role})")).collect(),
+            keys: status.summary.keys.iter().map(describe_key).collect(),
             strategies: status.summary.strategies.clone(),
             reload_error: status.reload_error.clone(),
         }

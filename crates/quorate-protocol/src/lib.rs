@@ -29,9 +29,9 @@ pub use health::{
 pub use incarnation::{Incarnation, Incarnations};
 pub use quorate_types::*;
 pub use rules::{
-    Certificate, CertifiedTransaction, Close, IntentKind, MAX_ROUND_COUNT, Quorums, Record, SendWindow, StoreCoverage,
-    Tally, UnsyncedRecord, Verdict, Version, Viability, Vote, is_answer_durable, is_intent_unknown,
-    judge_missing_outcome,
+    Certificate, CertifiedTransaction, Close, FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable,
+    IntentKind, MAX_ROUND_COUNT, Quorums, Record, SendWindow, StoreCoverage, Tally, UnsyncedRecord, Verdict, Version,
+    Viability, Vote, is_answer_durable, is_intent_unknown, judge_missing_outcome,
 };
 pub use shard::{
     BuildResults, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, MAX_BUILD_BATCH_COUNT,

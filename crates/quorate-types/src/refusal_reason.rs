@@ -58,6 +58,7 @@ define_refusal_reasons! {
     PeriodLimitExceeded = 31, "period_limit_exceeded", "The transaction would exceed a cap on the fees or transfers of the current period.";
     SignerNotAllowed = 32, "signer_not_allowed", "The transaction needs a signature of an authority that the limits do not allow.";
     NotStarted = 40, "not_started", "The id was settled before any trigger for it had arrived.";
+    FeePayerPending = 50, "fee_payer_pending", "An executor has not confirmed that it watches the fee payer, because it is unreachable.";
 }
 
 impl RefusalReason {

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Settings;
+use crate::transaction::FEE_PAYER;
 use crate::transaction::Transaction;
 
 /// The block that is open at time zero.
@@ -181,7 +182,7 @@ impl Ledger {
         block.map(|landing| Landing {
             key: landing.transaction.key,
             signature: landing.transaction.to_signature(),
-            fee_payer: FeePayerId::from_address(&[1; 32]),
+            fee_payer: FeePayerId::from_address(&FEE_PAYER),
             execution: landing.execution,
         })
     }

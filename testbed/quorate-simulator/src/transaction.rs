@@ -5,6 +5,8 @@ use quorate_protocol::{
     BuildError, BuiltTransaction, Digest, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request, Signature, Slot,
 };
 
+pub const FEE_PAYER: [u8; 32] = [1; 32];
+
 const ADDRESS_BYTES: usize = 32;
 
 /// A pin that is further behind the newest slot is stale.
@@ -71,7 +73,7 @@ impl BuildInputs {
             digest: transaction.to_digest(),
             expiry_slot: request.pinned_slot + self.lifetime_slots,
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
-            fee_payer: FeePayerId::from_address(&[1; 32]),
+            fee_payer: FeePayerId::from_address(&FEE_PAYER),
             fee_lamports: 5_000,
         })
     }

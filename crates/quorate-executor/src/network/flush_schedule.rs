@@ -48,7 +48,7 @@ impl FlushSchedule {
         for tier in self.0.iter_mut().filter(|tier| !(tier.peers & receivers).is_empty()) {
             let delay_us = match frame {
                 // A heartbeat's wait would count as clock error.
-                Frame::Heartbeat(_) => 0,
+                Frame::Heartbeat(_) | Frame::FeePayers(_) => 0,
                 Frame::Message(Message::CompactVote { .. } | Message::Record { .. }) => tier.vote_delay_us,
                 Frame::Message(Message::Request { .. }) => tier.request_delay_us,
                 Frame::Message(_) => MAX_DELAY_US,

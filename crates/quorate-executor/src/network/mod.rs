@@ -17,6 +17,7 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::ExecutorStatus;
 use quorate_protocol::Judgement;
 use quorate_protocol::node::{Control, ControlInput, NodeState, Replay};
+use quorate_transaction::{Address, TransactionBuilder};
 use quorate_transport::{Packet, PeerLinks, PeerSocket};
 use tokio::sync::watch;
 
@@ -51,6 +52,8 @@ pub struct Network {
     config: Arc<ExecutorConfig>,
     control: Control<ProcessDriver, PacketChannel>,
     monitor: Monitor,
+    /// The builder whose fee payers the control has.
+    announced_builder: Option<Arc<TransactionBuilder>>,
     health: HealthPublisher,
     observers: Observers,
 }
@@ -68,7 +71,7 @@ impl Network {
         let control = Control::new(Arc::clone(&node), channel, replay, rand::random());
         let monitor = Monitor::new(Arc::clone(&node), Arc::clone(&config));
         let health = HealthPublisher::new(Arc::clone(&node), Arc::clone(&config), Arc::clone(&observers.health));
-        Self { node, config, control, monitor, health, observers }
+        Self { node, config, control, monitor, announced_builder: None, health, observers }
     }
 
     pub fn run(mut self, tasks: &Arc<Tasks>, mut poll_policy: PollPolicy) -> anyhow::Result<()> {
@@ -121,7 +124,17 @@ impl Network {
         Duration::from_micros(timeout_us.saturating_sub(get_monotonic_us()))
     }
 
+    fn announce_fee_payers(&mut self) {
+        let builder = self.node.get_driver().builder.load();
+        if self.announced_builder.as_ref().is_none_or(|announced| !Arc::ptr_eq(announced, &builder)) {
+            let addresses: Vec<_> = builder.get_fee_payer_addresses().iter().map(Address::to_bytes).collect();
+            self.control.set_fee_payers(&addresses);
+            self.announced_builder = Some(builder);
+        }
+    }
+
     fn update_observers(&mut self, now_us: u64) {
+        self.announce_fee_payers();
         if self.health.is_due(now_us) || !self.observers.status_requests.is_empty() {
             self.health.update_health(now_us, &mut self.control);
         }

@@ -100,9 +100,11 @@ impl Tasks {
         let driver = self.node.get_driver();
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, |block| {
             let builder = driver.builder.load();
-            let fee_payers = builder.get_fee_payer_addresses();
-            let entries = block.transactions.iter().filter(|entry| fee_payers.contains(&entry.fee_payer));
-            let keyless = entries.clone().filter(|entry| entry.intent_key.is_none());
+            let (own_addresses, watched) = (builder.get_fee_payer_addresses(), &self.node.get_fee_payers().watched);
+            let entries = block.transactions.iter().filter(|entry| watched.contains(entry.fee_payer.as_array()));
+            // The operator may move the funds of a key that is retired, and still watched.
+            let keyless =
+                entries.clone().filter(|entry| entry.intent_key.is_none() && own_addresses.contains(&entry.fee_payer));
             driver.alarms.raise_for_block(block.slot, &keyless.map(|entry| entry.signature).collect::<Vec<_>>());
             driver.alarms.sync()?;
             let landings = entries.filter_map(|entry| {

@@ -4,6 +4,7 @@
 //! [`Coordinator::get_next_timeout_us`], and after each call carries out the effects, in order.
 
 mod clock;
+mod fee_payers;
 mod heartbeat;
 mod progress;
 mod recovery;
@@ -26,7 +27,8 @@ use self::recovery::Recovery;
 use self::refusal_copies::RefusalCopies;
 use self::view::Peer;
 use crate::{
-    Cluster, ExecutorIndex, ExecutorSet, HealthReport, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Slot,
+    Cluster, ExecutorIndex, ExecutorSet, FeePayerLists, FeePayerReport, HealthReport, Incarnation, Incarnations,
+    LogSequence, MAX_EXECUTOR_COUNT, Slot,
 };
 
 const HEARTBEAT_INTERVAL_US: u64 = 10_000;
@@ -41,6 +43,12 @@ pub enum Effect {
     SendHeartbeat {
         peer: ExecutorIndex,
         heartbeat: Heartbeat,
+    },
+    /// Publish these to the block scanner and the shards before any further effect.
+    PublishFeePayers(FeePayerLists),
+    SendFeePayerReport {
+        peers: ExecutorSet,
+        report: FeePayerReport,
     },
     /// Append to the log, then report `sequence` to [`Coordinator::handle_synced`].
     AppendProgress {
@@ -94,6 +102,8 @@ pub struct Coordinator {
     recovery: Recovery,
     local: LocalStatus,
     health: HealthReport,
+    fee_payer_lists: FeePayerLists,
+    next_fee_payer_report_us: u64,
     peers: [Peer; MAX_EXECUTOR_COUNT],
     silent: ExecutorSet,
     view: View,
@@ -122,6 +132,8 @@ impl Coordinator {
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
             local: LocalStatus::default(),
             health: HealthReport::default(),
+            fee_payer_lists: FeePayerLists::default(),
+            next_fee_payer_report_us: 0,
             peers: Default::default(),
             clock_offset_us: None,
             appended_sequence: 0,
@@ -269,6 +281,7 @@ impl Coordinator {
         }
         if now_us >= self.next_heartbeat_us {
             self.next_heartbeat_us = now_us + HEARTBEAT_INTERVAL_US;
+            self.advance_fee_payers(now_us);
             for peer in self.cluster.peers.iter() {
                 self.effects.push_back(Effect::SendHeartbeat { peer, heartbeat: self.create_heartbeat(now_us, peer) });
             }

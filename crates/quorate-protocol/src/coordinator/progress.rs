@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Incarnations, MAX_EXECUTOR_COUNT, Slot};
+use crate::{FeePayerTable, Incarnation, Incarnations, MAX_EXECUTOR_COUNT, Slot};
 
 /// How many of its own starts an executor remembers. A peer that was away for more copies every outcome.
 const MAX_START_COUNT: usize = 32;
@@ -44,6 +44,7 @@ pub struct Progress {
     pub outcome_count: u64,
     /// Outcomes of slot-bound ids below this slot may have been dropped, here or at a peer that was copied.
     pub retention_floor: Slot,
+    pub fee_payers: FeePayerTable,
 }
 
 impl Progress {

@@ -226,7 +226,8 @@ impl Coordinator {
     fn fetch_state(&mut self, now_us: u64, peers: ExecutorSet) {
         for peer in peers.iter() {
             let source = &mut self.recovery.sources[peer];
-            if !source.is_fetching && now_us >= source.retry_us {
+            // The blocks are scanned for the fee payers of every source.
+            if !source.is_fetching && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {
                 source.is_fetching = true;
                 source.newest_slot = self.peers[peer].heartbeat.newest_slot;
                 let position = self.progress.copy_positions[peer];

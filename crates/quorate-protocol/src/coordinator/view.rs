@@ -50,6 +50,8 @@ pub(super) struct Peer {
     /// When `heartbeat` arrived. After a partition, other packets arrive before the first new heartbeat.
     pub heartbeat_us: u64,
     pub clock: PeerClock,
+    /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
+    pub fee_payer_report_us: Option<u64>,
     /// A position in the peer's outcome store that becomes the copy position once the follower passes the slot.
     pub next_copy_position: Option<(StorePosition, Slot)>,
 }

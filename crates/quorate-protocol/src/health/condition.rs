@@ -55,6 +55,7 @@ define_conditions! {
     LedgerSlow, NoSend, "ledger_slow", "The path to the ledger has more than 150 ms of excess delay.";
     StaleFeed, NoVote, "stale_feed", "The state feed is more than 3 slots behind the ledger.";
     LedgerStalled, NoVote, "ledger_stalled", "No new slot has arrived for 16 slot lengths.";
+    FeePayerPending, NoVote, "fee_payer_pending", "A peer has not confirmed the default fee payer.";
     UnfundedFeePayer, NoSend, "unfunded_fee_payer", "The default fee payer cannot pay a fee.";
     ClockUnbounded, NoSend, "clock_unbounded", "No quorum of clocks agrees, so the executor does not send.";
     Overloaded, NoVote, "overloaded", "Its queues, disk or link add more than 300 ms.";

@@ -50,6 +50,7 @@ pub struct HealthInput {
     pub is_stopped: bool,
     pub has_alarm: bool,
     pub is_fee_payer_unfunded: bool,
+    pub is_fee_payer_pending: bool,
     /// The path for submissions works, as far as the ledger connection can tell without a transaction.
     pub accepts_submissions: bool,
     /// `None` while the ledger does not reply.
@@ -124,6 +125,7 @@ impl HealthMonitor {
         let (previous, own_index) = (std::mem::replace(&mut self.input, *input), cluster.get_own_index());
         let mut conditions = self.find_ledger_conditions(now_us, cluster, &previous);
         conditions.insert_if(!input.is_ready, Condition::Recovering);
+        conditions.insert_if(input.is_ready && input.is_fee_payer_pending, Condition::FeePayerPending);
         conditions.insert_if(input.is_stopped, Condition::Stopped);
         conditions.insert_if(input.backlog_us > cluster.settings.suspicion_timeout_us, Condition::Slow);
         conditions.insert_if(input.backlog_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);

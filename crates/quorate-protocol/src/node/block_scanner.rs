@@ -11,7 +11,7 @@ const BLOCK_DELAY_MARGIN_US: u64 = 20_000;
 const LANDING_CHUNK_COUNT: usize = 128;
 
 impl<D: Driver> Node<D> {
-    /// Applies the final block of `slot`, whose transactions of the cluster's fee payers are `landings`. The driver
+    /// Applies the final block of `slot`, whose transactions of the watched fee payers are `landings`. The driver
     /// passes the blocks after [`Task::ScanBlocks`](super::Task::ScanBlocks) in order, and omits none that has a landing.
     pub async fn scan_block(&self, slot: Slot, landings: impl Iterator<Item = Landing>) {
         let delay_us = self.cluster.max_round_trip_us + BLOCK_DELAY_MARGIN_US;

@@ -10,8 +10,8 @@ use super::admission::PeerDelays;
 use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
 use crate::wire::{Frame, LogRecord};
 use crate::{
-    CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, HealthInput, HealthMonitor,
-    Incarnations, Judgement, LocalStatus, LogSequence, MAX_FEED_LAG_SLOTS, Slot,
+    CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, FeePayerAddress, HealthInput,
+    HealthMonitor, Incarnations, Judgement, LocalStatus, LogSequence, MAX_FEED_LAG_SLOTS, Slot,
 };
 
 /// Under load, the coordinator is advanced this often. An idle executor advances it for each heartbeat.
@@ -100,6 +100,12 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
         monitor.update_health(now_us, &self.node.cluster, &mut self.coordinator, input)
     }
 
+    /// Sets the fee payers whose keys the driver has. It calls this at the start and after each change.
+    pub fn set_fee_payers(&mut self, addresses: &[FeePayerAddress]) {
+        self.coordinator.set_fee_payers(addresses);
+        self.apply_effects();
+    }
+
     pub fn poll_task(&mut self) -> Option<Task> {
         self.tasks.pop_front()
     }
@@ -118,6 +124,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
         for frame in frames.filter(|_| is_accepted) {
             match frame {
                 Frame::Heartbeat(heartbeat) => self.coordinator.handle_heartbeat(now_us, sender, &heartbeat),
+                Frame::FeePayers(report) => self.coordinator.handle_fee_payer_report(sender, &report),
                 Frame::Message(message) => {
                     self.shard_batches.push(message.get_prefix(), ShardInput::Message { sender, message });
                 }
@@ -247,6 +254,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                 Effect::SendHeartbeat { peer, heartbeat } => {
                     let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(heartbeat));
                     self.channel.send_frame(self.advanced_us, receivers, &frame, Delivery::HEARTBEAT);
+                }
+                Effect::PublishFeePayers(lists) => self.node.fee_payers.store(Arc::new(lists)),
+                Effect::SendFeePayerReport { peers, report } => {
+                    self.channel.send_frame(self.advanced_us, peers, &Frame::FeePayers(report), Delivery::HEARTBEAT);
                 }
                 Effect::AppendProgress { sequence, progress } => {
                     let ticket = self.node.driver.append_log(&[LogRecord::Progress(progress)]);

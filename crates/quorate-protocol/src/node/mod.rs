@@ -36,7 +36,7 @@ pub use replay::{Replay, replay_log};
 pub use worker::{ShardLoad, ShardWorker};
 
 use self::admission::Admission;
-use crate::{Cluster, UnfinishedIntent, View};
+use crate::{Cluster, FeePayerLists, UnfinishedIntent, View};
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeSettings {
@@ -58,6 +58,7 @@ pub struct Node<D> {
     cluster: Arc<Cluster>,
     settings: NodeSettings,
     view: ArcSwap<View>,
+    fee_payers: ArcSwap<FeePayerLists>,
     shard_loads: Vec<ShardLoad>,
     admission: Admission,
     /// Recovery is complete, and the process is not shutting down.
@@ -81,6 +82,7 @@ impl<D: Driver> Node<D> {
             cluster,
             settings,
             view: ArcSwap::from_pointee(view),
+            fee_payers: ArcSwap::default(),
             shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
             admission: Admission::default(),
             is_ready: AtomicBool::new(false),
@@ -103,6 +105,10 @@ impl<D: Driver> Node<D> {
 
     pub fn get_view(&self) -> View {
         **self.view.load()
+    }
+
+    pub fn get_fee_payers(&self) -> Arc<FeePayerLists> {
+        self.fee_payers.load_full()
     }
 
     /// Returns Unix time on the cluster's clock.

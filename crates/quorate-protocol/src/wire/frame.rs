@@ -1,22 +1,25 @@
-//! The frames that a packet delivers, and their general encoding: a [`Message`], or [`HEARTBEAT_TAG`] and a
-//! [`Heartbeat`].
+//! The frames that a packet delivers, and their general encoding: a [`Message`], or a tag and a
+//! [`Heartbeat`] or a [`FeePayerReport`].
 
 use super::{DecodeError, Message, decode_value, encode_value};
-use crate::Heartbeat;
+use crate::{FeePayerReport, Heartbeat};
 
-/// No variant of [`Message`] has this tag.
+/// No variant of [`Message`] has one of these tags.
 const HEARTBEAT_TAG: u8 = 0x7f;
+const FEE_PAYERS_TAG: u8 = 0x70;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
     Message(Message),
     Heartbeat(Heartbeat),
+    FeePayers(FeePayerReport),
 }
 
 impl Frame {
     pub fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Message(message) => encode_value(message, output),
+            Self::FeePayers(report) => encode_value(&(FEE_PAYERS_TAG, report), output),
             Self::Heartbeat(heartbeat) => encode_value(&(HEARTBEAT_TAG, heartbeat), output),
         }
     }
@@ -27,6 +30,10 @@ pub fn decode_frame(input: &mut &[u8], executor_count: usize) -> Result<Frame, D
     if let [HEARTBEAT_TAG, rest @ ..] = *input {
         *input = rest;
         return decode_value(input).map(Frame::Heartbeat);
+    }
+    if let [FEE_PAYERS_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::FeePayers);
     }
     let message: Message = decode_value(input)?;
     message.validate(executor_count)?;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
-use crate::{IntentKind, Outcome, Progress, Record};
+use crate::{FeePayerTable, IntentKind, Outcome, Progress, Record};
 
 pub const LOG_FORMAT_VERSION: u8 = 2;
 
@@ -32,12 +32,14 @@ impl LogRecord {
         decode_value(&mut input)
     }
 
-    /// In version 1 an intent has no kind.
-    fn decode_version_1(mut input: &[u8]) -> Result<Self, DecodeError> {
+    /// In version 1 an intent has no kind, and the progress ends before its table of fee payers.
+    fn decode_version_1(input: &[u8]) -> Result<Self, DecodeError> {
         if let [0, rest @ ..] = input {
             let (key, deadline_ms, record) = decode_value(&mut &rest[..])?;
             return Ok(Self::Intent { terms: IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms }, record });
         }
-        decode_value(&mut input)
+        let mut bytes = input.to_vec();
+        encode_value(&FeePayerTable::default(), &mut bytes);
+        decode_value(&mut &bytes[..])
     }
 }

@@ -7,8 +7,8 @@ use quorate_protocol::wire::{
 };
 use quorate_protocol::{
     ActionHash, CatchUpReply, CatchUpRequest, CatchUpScope, Execution, ExecutionError, ExecutorSet, FeePayerId,
-    Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition, Outcome, OutcomeDetails, OutcomeStatus,
-    Phase, Progress, Record, RefusalReason, Request, RequestFlags, Signature, StorePosition, TokenId,
+    FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition, Outcome, OutcomeDetails,
+    OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags, Signature, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -93,7 +93,8 @@ pub fn list_frames() -> Vec<Frame> {
         ..Heartbeat::default()
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
-    messages.into_iter().map(Frame::Message).chain([Frame::Heartbeat(heartbeat)]).collect()
+    let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
+    messages.into_iter().map(Frame::Message).chain([Frame::Heartbeat(heartbeat), Frame::FeePayers(report)]).collect()
 }
 
 fn list_log_records() -> [LogRecord; 4] {

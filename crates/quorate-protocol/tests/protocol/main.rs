@@ -1,6 +1,7 @@
 //! Tests of the rules and the codecs. `quorate-simulator` tests the shard and the coordinator.
 
 mod coordinators;
+mod fee_payers;
 mod golden_vectors;
 mod health;
 mod packet;

@@ -1,7 +1,8 @@
 //! The number of replies with which a recovery ends.
 
 use quorate_protocol::{
-    CatchUpReply, Coordinator, Effect, ExecutorIndex, Heartbeat, Incarnations, LocalStatus, LogPosition, Phase,
+    CatchUpReply, Coordinator, Effect, ExecutorIndex, FeePayerReport, Heartbeat, Incarnations, LocalStatus,
+    LogPosition, Phase,
 };
 
 use crate::coordinators::create_coordinator;
@@ -31,6 +32,7 @@ impl Fixture {
                 let mut heartbeat = Heartbeat { phase: peer_phase, ..Heartbeat::default() };
                 heartbeat.clock.sent_us = self.now_us;
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
+                self.coordinator.handle_fee_payer_report(peer, &FeePayerReport::default());
             }
             self.coordinator.advance(self.now_us, &local);
             while let Some(effect) = self.coordinator.poll_effect() {

@@ -102,7 +102,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Operation::SetDefault { address, slot_source, delay_s } => {
             let current_slot = slot_source.find_slot(|statuses| {
-                check_keys(statuses, &format!("the key {address}"), |key| key.starts_with(&format!("{address} ")))?;
+                check_keys(statuses, &format!("the key {address}"), |key| {
+                    key.starts_with(&format!("{address} ")) && !key.ends_with("pending")
+                })?;
                 Ok(statuses.iter().map(|status| status.newest_slot).max().unwrap_or(0))
             })?;
             let delay_slots = (1000 * u64::from(delay_s)).div_ceil(cluster.get_configs()[0].settings.slot_ms);

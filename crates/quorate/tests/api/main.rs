@@ -2,5 +2,6 @@
 
 mod cluster;
 mod commands;
+mod fee_payers;
 mod health;
 mod intents;

@@ -32,6 +32,7 @@ use self::tasks::RecoverySources;
 use crate::environment::{Environment, Event, ProcessId, Waiter, to_executor_index};
 use crate::history::{ContactTimes, EPOCH_US};
 use crate::transaction::BuildInputs;
+use crate::transaction::FEE_PAYER;
 
 /// A process's socket holds this many datagrams.
 const MAX_QUEUED_DATAGRAM_COUNT: usize = 3_000;
@@ -129,13 +130,15 @@ impl Process {
             retention_slots: settings.retention_slots,
         };
         let node = Arc::new(Node::new(driver, cluster, node_settings, &replay.unfinished));
+        let mut control = Control::new(Arc::clone(&node), channel, replay, environment.random.random());
+        control.set_fee_payers(&[FEE_PAYER]);
         let process = Self {
             id,
             has_exited: false,
             clock,
             index,
             workers: (0..settings.shard_count).map(|index| ShardWorker::new(Arc::clone(&node), index)).collect(),
-            control: Control::new(Arc::clone(&node), channel, replay, environment.random.random()),
+            control,
             node,
             task_pool: LocalPool::new(),
             idle_times_us: vec![0; settings.shard_count + 2],

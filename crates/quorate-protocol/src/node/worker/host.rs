@@ -47,8 +47,13 @@ impl<D: Driver> Host for BufferedHost<D> {
         // The builder measures a pin's age against the feed, which may itself be behind the ledger.
         let oldest_slot = self.node.ledger_slot.load(Ordering::Relaxed).saturating_sub(MAX_PIN_AGE_SLOTS);
         let mut results = self.node.driver.build_transactions(requests);
-        for (result, _) in results.iter_mut().zip(requests).filter(|(_, request)| request.pinned_slot < oldest_slot) {
-            *result = Err(BuildError::Refused(RefusalReason::StalePin));
+        let fee_payers = self.node.fee_payers.load();
+        for (result, request) in results.iter_mut().zip(requests) {
+            if request.pinned_slot < oldest_slot {
+                *result = Err(BuildError::Refused(RefusalReason::StalePin));
+            } else if result.as_ref().is_ok_and(|built| !fee_payers.usable.contains(&built.fee_payer)) {
+                *result = Err(BuildError::Refused(RefusalReason::FeePayerPending));
+            }
         }
         results
     }
