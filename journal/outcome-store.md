@@ -110,3 +110,16 @@ The store, with a probe and an insert for 200,000 new keys per second:
 
 False positives of one run of 20 million outcomes, with 8, 4, 2 and 1 of each filter block's words in memory: 0.33%, 4.8%,
 21% and 45%. The rates of several large runs add up.
+
+## Fewer cache misses per probe
+
+`store_load` used to insert a key right after probing it, which hid the insert's cache misses: 0.10 us became 0.35 us once the
+probe ran 200,000 keys ahead, as in an executor. Three alternating runs on a busy machine, means in us:
+
+| Change | Probe | Insert | Verdict |
+| --- | --- | --- | --- |
+| None | 0.35-0.37 | 0.34-0.36 | |
+| A probe skips the indexed tables unless a filter matches | 0.28-0.33 | 0.31-0.38 | kept |
+| That, and an insert loads its buckets before it takes the lock | 0.28-0.32 | 0.33-0.38 | no gain |
+
+The background threads take about 0.9 us per outcome, two thirds of it in the writer, mostly in the kernel.

@@ -42,6 +42,8 @@ struct Arguments {
 }
 
 const BATCH_COUNT: u64 = 1000;
+/// An executor probes a key long before it inserts it, so the insert does not find the probe's lines in the cache.
+const PROBE_LEAD_COUNT: u64 = 200_000;
 
 fn create_outcome(index: u64) -> Outcome {
     let words = [0, 1, 2, 3, 4].map(|seed| xxh3_128_with_seed(&index.to_le_bytes(), seed).to_le_bytes());
@@ -90,11 +92,12 @@ fn insert_outcomes(store: &OutcomeStore, indexes: Range<u64>, rate: u64, progres
                 Duration::from_secs_f64(done_count as f64 / rate as f64).saturating_sub(start.elapsed()),
             );
         }
-        let outcome = create_outcome(index);
+        let outcome = create_outcome(index + PROBE_LEAD_COUNT);
         if probes.measure_call(|| store.probe(outcome.key)) != Probe::Absent {
             uncertain_count += 1;
             ensure!(store.read(outcome.key)?.is_none(), "a new key was found: index={index}");
         }
+        let outcome = create_outcome(index);
         inserts.measure_call(|| store.insert(&outcome))?;
     }
     probes.print_summary("probe of a new key");

@@ -87,10 +87,14 @@ impl Shared {
     pub fn probe(&self, key: IntentKey) -> Probe {
         let hash = compute_key_hash(key);
         let (tables, runs) = (self.tables.load(), self.index.runs.load());
+        // The filters answer for the tables that are indexed, with one cache miss that the probe has anyway.
+        let indexed_count = runs.last().map_or(0, |last| last.run.header.segments.end);
+        let unindexed = &tables[tables.partition_point(|table| table.segment_number < indexed_count)..];
         // All cache misses start before the first branch that depends on one.
-        tables.iter().for_each(|table| table.prefetch_bucket(hash));
+        unindexed.iter().for_each(|table| table.prefetch_bucket(hash));
         let may_be_indexed = index::may_contain(&runs, to_index_hash(hash));
-        match tables.iter().rev().find_map(|table| Some(table.get_outcome(table.find_index(key, hash)?))) {
+        let searched = if may_be_indexed { &tables[..] } else { unindexed };
+        match searched.iter().rev().find_map(|table| Some(table.get_outcome(table.find_index(key, hash)?))) {
             Some(outcome) => Probe::Found(outcome),
             None if may_be_indexed => Probe::NeedsRead,
             None => Probe::Absent,
