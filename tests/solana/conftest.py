@@ -2,12 +2,11 @@
 
 import os
 import shutil
-import socket
 import subprocess
 from collections.abc import Iterator
 
 import pytest
-from solana_helpers import SOL, Cluster, wait_until
+from solana_helpers import SOL, Cluster, check_network_isolation, wait_until
 from solders.keypair import Keypair
 from solders.pubkey import Pubkey
 
@@ -28,8 +27,7 @@ def watched_account() -> Pubkey:
 def cluster(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, watched_account: Pubkey
 ) -> Iterator[Cluster]:
-    interfaces = [name for _, name in socket.if_nameindex() if not name.startswith(("sit", "tunl"))]
-    assert interfaces == ["lo"], f"interfaces={interfaces}; run scripts/test-solana, which leaves only loopback"
+    check_network_isolation()
     directory = tmp_path_factory.mktemp(request.param)
     (directory / "small.toml").write_text(TOPOLOGY)
     data_dir = directory / "cluster"

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import json
 import os
+import socket
 import subprocess
 import time
 import urllib.error
@@ -31,6 +32,11 @@ TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "sta
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def check_network_isolation() -> None:
+    interfaces = [name for _, name in socket.if_nameindex() if not name.startswith(("sit", "tunl"))]
+    assert interfaces == ["lo"], f"interfaces={interfaces}; a validator needs a network namespace with only loopback"
+
+
 def wait_until(description: str, poll: Callable[[], T | None], interval_s: float = 0.05) -> T:
     deadline = time.monotonic() + TIMEOUT_S
     while not (value := poll()):
@@ -50,7 +56,7 @@ def send_request(url: str, body: object = None, token: str = "") -> tuple[int, A
             response = error
         with response:
             content = response.read()
-            return response.status, json.loads(content) if content.startswith(b"{") else content.decode()
+            return response.status, json.loads(content) if content.startswith((b"{", b"[")) else content.decode()
     except OSError:
         return 0, {}
 
@@ -101,7 +107,15 @@ class Node:
         return self.call_method("getTransaction", signature, {"maxSupportedTransactionVersion": 0, **CONFIRMED})
 
     def list_landings(self, intent_id: str) -> list[Json]:
-        return list(self.call_method("getSignaturesForAddress", str(compute_intent_address(intent_id)), CONFIRMED))
+        """A leader that was killed during its slot keeps index entries for a block that it then produces anew without
+        those transactions. An entry therefore counts only if its block has the signature."""
+
+        def is_in_block(entry: Json) -> bool:
+            block = self.call_method("getBlock", entry["slot"], {"transactionDetails": "signatures", **CONFIRMED})
+            return entry["signature"] in block["signatures"]
+
+        entries = self.call_method("getSignaturesForAddress", str(compute_intent_address(intent_id)), CONFIRMED)
+        return list(filter(is_in_block, entries))
 
     def send_bytes(self, text: str) -> str:
         options = {"encoding": "base64", "skipPreflight": True, "maxRetries": 0}

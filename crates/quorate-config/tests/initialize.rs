@@ -8,7 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use common::{CLUSTER_FILE, assert_error, create_cluster};
-use quorate_config::{ClientConfig, ClusterPlan, ExecutorConfig, Scope, initialize_cluster};
+use quorate_config::{
+    ClientConfig, ClusterPlan, ExecutorConfig, LedgerConfig, PublicKey, Scope, SolanaConfig, initialize_cluster,
+};
 use quorate_storage::{DataDirectory, DirectoryState};
 use quorate_transaction::StrategyRegistry;
 
@@ -169,5 +171,48 @@ fn an_invalid_cluster_file_is_named_and_writes_nothing() {
         let plan = ClusterPlan::parse(&CLUSTER_FILE.replace(original, replacement));
         assert_error(plan.and_then(|plan| initialize_cluster(&plan, directory.path())), expected);
         assert!(list_files(directory.path()).is_empty(), "expected={expected}");
+    }
+}
+
+fn create_solana_file() -> String {
+    let table =
+        format!("kind = \"solana\"\nrpc_url = \"http://127.0.0.1:8899\"\ngenesis_hash = \"{}\"", "1".repeat(32));
+    let file = CLUSTER_FILE.replace("submission_address = \"10.0.0.1:8897\"", &table);
+    file.replace("feed_address = \"10.0.0.1:8898\"", "first_block_height = 500")
+}
+
+#[test]
+fn solana_cluster_gets_its_own_defaults_and_a_node_per_machine() {
+    let file = create_solana_file().replace("\"10.3.0.1\"", "\"10.3.0.1\", solana_rpc_url = \"http://10.3.0.9:8899\"");
+    let (cluster, _directory) = create_cluster(&file);
+    let [first, last] = ["us-east-1", "ap-northeast-1"]
+        .map(|name| ExecutorConfig::load(&cluster.layout.get_executor_config_path(name)).unwrap());
+    assert_eq!((first.settings.lifetime_slots, first.settings.max_blockhash_age), (16, 151));
+    let create_table = |url: &str| LedgerConfig::Solana(SolanaConfig::new(url.into(), PublicKey([0; 32]), 500));
+    assert_eq!(
+        [&first.ledger, &last.ledger],
+        [&create_table("http://127.0.0.1:8899"), &create_table("http://10.3.0.9:8899")]
+    );
+    assert_eq!(first.ledger.list_shared_values(), last.ledger.list_shared_values());
+}
+
+#[test]
+fn invalid_solana_table_is_named() {
+    let cases = [
+        (
+            "[ledger]",
+            "[settings]\nmax_blockhash_age = 150\n[ledger]",
+            "max_blockhash_age = 150: expected 151 on Solana",
+        ),
+        ("\"solana\"", "\"solona\"", "kind is \"solona\""),
+        ("first_block_height = 500", "", "missing field `first_block_height`"),
+        ("first_block_height = 500", "first_block_height = 500\nwatched_accounts = [\"x\"]", "watched_accounts"),
+        ("first_block_height = 500", "first_block_height = 500\nsend_to_leaders = false", "send_rpc_urls is empty"),
+        ("http://127", "ws://127", "the scheme of ledger.rpc_url = \"ws\""),
+    ];
+    let directory = tempfile::tempdir().unwrap();
+    for (original, replacement, expected) in cases {
+        let plan = ClusterPlan::parse(&create_solana_file().replace(original, replacement));
+        assert_error(plan.and_then(|plan| initialize_cluster(&plan, directory.path())), expected);
     }
 }

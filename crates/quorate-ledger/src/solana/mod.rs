@@ -61,7 +61,7 @@ pub struct SolanaSettings {
 struct Link {
     tips: TipReceiver,
     status: LinkStatus,
-    /// The processed height in the first healthy poll.
+    /// The processed height in the first successful poll.
     start_height: Option<Slot>,
 }
 

@@ -34,7 +34,7 @@ pub(super) struct Tip {
 #[derive(Clone, Debug)]
 pub(super) enum Poll {
     NotStarted,
-    Healthy(Tip),
+    Available(Tip),
     Unavailable(String),
     Unusable(String),
 }
@@ -47,9 +47,14 @@ impl TipReceiver {
     pub fn start(node: Node) -> Self {
         let (sender, receiver) = watch::channel(Poll::NotStarted);
         tokio::spawn(async move {
+            // A cold start relies on the first height, so that must come from a node that has caught up. Later lag only
+            // delays this executor.
+            let mut needs_health = true;
             loop {
-                sender.send_replace(match tokio::time::timeout(POLL_TIMEOUT, read_tip(&node)).await {
-                    Ok(Ok(tip)) => Poll::Healthy(tip),
+                let result = tokio::time::timeout(POLL_TIMEOUT, read_tip(&node, needs_health)).await;
+                needs_health &= !matches!(result, Ok(Ok(_)));
+                sender.send_replace(match result {
+                    Ok(Ok(tip)) => Poll::Available(tip),
                     Ok(Err(LedgerError::Unusable(cause))) => Poll::Unusable(cause),
                     Ok(Err(error)) => Poll::Unavailable(error.to_string()),
                     Err(_) => Poll::Unavailable(format!("no reply within {POLL_TIMEOUT:?}")),
@@ -66,7 +71,7 @@ impl TipReceiver {
             self.0.changed().await.map_err(|_| create_error("the connection is closed"))?;
             return match &*self.0.borrow_and_update() {
                 Poll::NotStarted => continue,
-                Poll::Healthy(tip) => Ok(*tip),
+                Poll::Available(tip) => Ok(*tip),
                 Poll::Unavailable(cause) => Err(create_error(cause)),
                 Poll::Unusable(cause) => Err(LedgerError::Unusable(cause.clone())),
             };
@@ -85,13 +90,15 @@ impl TipReceiver {
     }
 }
 
-async fn read_tip(node: &Node) -> Result<Tip, LedgerError> {
+async fn read_tip(node: &Node, needs_health: bool) -> Result<Tip, LedgerError> {
     let create_call = |commitment: &str| ("getEpochInfo", json!([{"commitment": commitment}]));
     let calls =
         [("getHealth", json!([])), create_call("processed"), create_call("confirmed"), create_call("finalized")];
     let sent_at = Instant::now();
     let [health, processed, confirmed, finalized] = node.call_batch(calls).await?;
-    health.parse_result::<String>()?;
+    if needs_health {
+        health.parse_result::<String>()?;
+    }
     Ok(Tip {
         processed: processed.parse_result()?,
         confirmed: confirmed.parse_result()?,

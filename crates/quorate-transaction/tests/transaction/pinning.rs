@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use quorate_transaction::builtin::OraclePrice;
 use quorate_transaction::{
     Account, Address, Hash, Limits, RefusalReason, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
-    StrategyRegistry, TransactionBuilder, parse_transaction,
+    StrategyRegistry, TransactionBuilder, WatchedState, parse_transaction,
 };
 use quorate_types::{BuildError, IntentKey, Request, Slot};
 
@@ -147,4 +147,24 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn executor_that_missed_a_block_abstains_only_from_builds_that_read_its_accounts() {
+    let (builder, table) = (create_builder(Limits::default()), Address::new_from_array([77; 32]));
+    let snapshot = create_snapshot(&[(table, create_table_account(&[Address::new_from_array([78; 32])]))]);
+    let addresses: std::sync::Arc<[Address]> = snapshot.accounts.iter().map(|account| account.0).collect();
+    let build_at = |action, solana_slot| {
+        let state =
+            SlotState::from_watched_snapshot(&snapshot, WatchedState { addresses: addresses.clone(), solana_slot });
+        builder.build(&create_request(&action, &Default::default()), &SlotWindow::from_state(state, None))
+    };
+    let create_action = |tables: &[Address]| create_transfers(get_fee_payer_address(0), tables);
+    assert_eq!(build_at(create_action(&[]), None).unwrap(), build_at(create_action(&[]), Some(64)).unwrap());
+    for action in [create_liquidation(), create_action(&[table])] {
+        assert_eq!(build_at(action.clone(), None), Err(BuildError::SlotUnavailable));
+        assert!(build_at(action, Some(64)).is_ok());
+    }
+    // The table was last extended in slot 0.
+    assert_eq!(build_at(create_action(&[table]), Some(63)), Err(BuildError::Refused(RefusalReason::InvalidAccount)));
 }
