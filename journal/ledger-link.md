@@ -63,3 +63,5 @@ comparison.
 
 **Wrong guess:** that a tight loop would hit the plain check's gap often. It had to be widened before the benchmark showed
 a difference, so the plain check fails rarely; the restartable sequence makes the width irrelevant.
+
+The programs `ledger_link` and `paused_sender` are in commit fdfd5ff, under `crates/quorate-ledger-client/examples`.

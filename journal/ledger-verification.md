@@ -55,3 +55,17 @@ decompression and SHA-512, two fifths of a verifier's time, do not use it. It al
 
 A single verifier on the CPU of the disk's interrupts fell behind at 40,000/s, and the backups' copies then collapsed the
 run. Every CPU of the ledger now has a verifier.
+
+## The whole ledger under load
+
+Measured on a 32-core AMD EPYC virtual machine with a virtio disk, while other jobs kept 10 to 20 of its cores and its disk
+busy. Receipt latency follows that load: its p50 was 1.5 ms in the quietest runs and 6 to 9 ms at a load average of 50.
+The runs used verification batches of at most 64 signatures; the limit is now 256.
+The command is `cargo run --release -p quorate-simulated-ledger --example ledger_load --`.
+
+| arguments | result |
+| --- | --- |
+| `--probe-count 5 --duplicate-fraction 0.2 --duration-s 6` (40,000/s) | receipts p50 1.9 ms, p99 13 ms; another log's sync takes 0.04 ms longer at p50 and 0.6 ms at p99 (medians of 5 runs) |
+| `--duration-s 541 --body-limit-bytes 134217728` (40,000/s; load average up to 50) | 21.6 million landings, none lost; 1.4 cores; memory 287 to 329 MB with the load generator, without a trend; receipts p50 3.6 ms, p99 26 ms; from the end of a slot, p50: state update 1.7 ms, block 5.6 ms; restart 0.7 s |
+| `--rate 300000 --core-count 8 --sender-count 10` | all distinct, no datagram lost, 6.7 to 6.8 cores, receipts p50 11 to 46 ms (3 runs) |
+

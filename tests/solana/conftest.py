@@ -33,7 +33,7 @@ def cluster(
     data_dir = directory / "cluster"
     command = [os.environ["QUORATE_BINARY"], "dev", f"--data-dir={data_dir}", f"--topology={directory}/small.toml"]
     command += ["--ledger=solana", f"--validator-binary={os.environ['SOLANA_TEST_VALIDATOR']}"]
-    command += ["--slot-ms=125", "--lifetime-slots=24", f"--watch-account={watched_account}"]
+    command += ["--slot-ms=100", "--lifetime-slots=24", f"--watch-account={watched_account}"]
     command += ["--ledger-argument=--alpenglow"] * (request.param == "alpenglow")
     with subprocess.Popen(command) as process:
         try:

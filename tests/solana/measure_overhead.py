@@ -36,6 +36,8 @@ from solders.hash import Hash
 from solders.keypair import Keypair
 from solders.transaction import Transaction
 
+MAX_PAIRED_RATE_PER_S = 50
+
 # A sender fires `count` transfers, and returns the signature of each that it believes to be on its way or landed.
 Sender = Callable[[int], Awaitable[list[str]]]
 
@@ -92,14 +94,15 @@ def create_quorate_sender(cluster: Cluster, client: Client) -> Sender:
 
 
 async def run_load(name: str, send: Sender, observer: Observer, rate_per_s: int, duration_s: int) -> None:
+    generator = random.Random(rate_per_s * duration_s)
     batch_count, started_at = max(1, rate_per_s // 100), time.monotonic()
 
     async def fire_batch(triggered_at: float) -> list[tuple[float, str]]:
         await asyncio.sleep(triggered_at - time.monotonic())
         return [(triggered_at, signature) for signature in await send(batch_count)]
 
-    # Random times keep the triggers from lining up with the slots.
-    times = [started_at + random.uniform(0, duration_s) for _ in range(rate_per_s * duration_s // batch_count)]
+    # Random times keep the triggers from lining up with the slots. Both senders get the same ones.
+    times = [started_at + generator.uniform(0, duration_s) for _ in range(rate_per_s * duration_s // batch_count)]
     sent = [each for batch in await asyncio.gather(*map(fire_batch, times)) for each in batch]
     await asyncio.sleep(3)
     confirmed_at = observer.confirmed_at
@@ -120,8 +123,13 @@ async def compare_senders(
     async with await Client.connect(dataclasses.replace(options, timeout_ms=60_000)) as client:
         senders = {"direct": create_direct_sender(cluster, observer), label: create_quorate_sender(cluster, client)}
         for rate_per_s, duration_s in loads:
-            for name, send in senders.items():
-                await run_load(name, send, observer, rate_per_s, duration_s)
+            runs = [run_load(name, send, observer, rate_per_s, duration_s) for name, send in senders.items()]
+            # At a low rate both run together and meet the same blocks. At a high one they would compete.
+            if rate_per_s <= MAX_PAIRED_RATE_PER_S:
+                await asyncio.gather(*runs)
+            else:
+                for run in runs:
+                    await run
 
 
 def main() -> None:
@@ -130,8 +138,10 @@ def main() -> None:
     parser.add_argument("--topology", default="global")
     parser.add_argument("--region", default="us-east", help="where the bot runs")
     parser.add_argument("--alpenglow", action="store_true")
-    parser.add_argument("--unstaked", nargs="*", default=["20x20", "20x20", "20x20", "100x5"], metavar="RATExSECONDS")
-    parser.add_argument("--staked", nargs="*", default=["1000x5", "3000x5"], metavar="RATExSECONDS")
+    parser.add_argument(
+        "--unstaked", nargs="*", default=["20x20", "20x21", "20x22", "200x10", "400x10"], metavar="RATExSECONDS"
+    )
+    parser.add_argument("--staked", nargs="*", default=["2000x10", "4000x10"], metavar="RATExSECONDS")
     arguments = parser.parse_args()
     check_network_isolation()
     with tempfile.TemporaryDirectory() as directory:

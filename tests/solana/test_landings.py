@@ -1,10 +1,26 @@
 """What lands on a real validator, and what the answer says of it."""
 
+import asyncio
 import base64
 import json
+import re
 import struct
+import subprocess
+import uuid
+from pathlib import Path
 
-from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
+import quorate
+from solana_helpers import (
+    SOL,
+    TIMEOUT_S,
+    TRANSIENT_REASONS,
+    Cluster,
+    Json,
+    build_action,
+    build_transfer,
+    create_address,
+    wait_until,
+)
 from solders.address_lookup_table_account import ID as LOOKUP_TABLE_PROGRAM
 from solders.address_lookup_table_account import derive_lookup_table_address
 from solders.instruction import AccountMeta, Instruction
@@ -12,6 +28,11 @@ from solders.keypair import Keypair
 from solders.pubkey import Pubkey
 from solders.system_program import ID as SYSTEM_PROGRAM
 from token_helpers import build_token_transfer, create_mint, create_token_account, get_token_balance
+
+
+def has_delayed_finality(cluster: Cluster) -> bool:
+    """Alpenglow finalizes a block as it confirms it."""
+    return cluster.node.get_height("finalized") + 8 < cluster.node.get_height()
 
 
 def check_landing(cluster: Cluster, answer: Json) -> Json:
@@ -118,8 +139,7 @@ def test_signature_and_confirmed_result_come_before_the_final_answer(cluster: Cl
     _, final = cluster.call_api(2, path)
     check_landing(cluster, final)
     assert signed["provisional"]["signature"] == final["signature"] and "provisional" not in final
-    # Alpenglow finalizes a block as it confirms it.
-    if cluster.node.get_height("finalized") + 8 < cluster.node.get_height():
+    if has_delayed_finality(cluster):
         assert (confirmed["status"], confirmed["reason"]) == ("pending", "awaiting_finality")
     result = confirmed["provisional"]["confirmed"] if confirmed["status"] == "pending" else confirmed
     keys = ["slot", "solana_slot", "has_failed", "execution_error", "fee_lamports"]
@@ -151,3 +171,31 @@ def test_status_serves_and_shows_the_fee_payer_balance(cluster: Cluster) -> None
 
     wait_until("the balance is current", has_balance)
     cluster.run_command("status")
+
+
+def test_transfer_of_the_manual_lands(cluster: Cluster) -> None:
+    root = Path(__file__).parents[2]
+    (commands,) = re.findall(r"```sh\n(FEE_PAYER=.*?)```", (root / "docs/solana.md").read_text(), re.DOTALL)
+    script = f'quorate() {{ "$QUORATE_BINARY" "$@"; }}\n{commands}'
+    output = subprocess.check_output(["bash", "-ec", script], cwd=cluster.data_dir.parent, text=True)
+    (landing,) = cluster.node.list_landings("first-transfer")
+    assert landing["err"] is None and landing["signature"] in output
+
+
+def test_sdk_reports_the_provisional_result_before_its_answer(cluster: Cluster) -> None:
+    async def submit_transfer() -> tuple[list[quorate.Provisional], quorate.FinalAnswer]:
+        action = quorate.Instructions([build_transfer(cluster.fee_payer, create_address(), SOL)])
+        options = quorate.ClientOptions.load(cluster.load_description()["client_config"])
+        async with await quorate.Client.connect(options) as client:
+            while True:
+                results: list[quorate.Provisional] = []
+                intent = quorate.Intent(uuid.uuid4().hex, action, window_ms=2000)
+                answer = await client.submit(intent, on_provisional=results.append)
+                if not isinstance(answer, quorate.Refused) or answer.reason not in TRANSIENT_REASONS:
+                    return results, answer
+
+    results, answer = asyncio.run(asyncio.wait_for(submit_transfer(), TIMEOUT_S))
+    assert isinstance(answer, quorate.Submitted) and answer.fee_lamports == 5000
+    assert {result.signature for result in results} == {answer.signature}
+    if has_delayed_finality(cluster):
+        assert results[-1].confirmed and results[-1].confirmed.solana_slot == answer.solana_slot

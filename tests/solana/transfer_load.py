@@ -83,4 +83,6 @@ class TransferLoad:
     def check_answers(self) -> Counter[str]:
         """Returns the number of ids with each status or refusal reason."""
         outcomes = check_outcomes(self.cluster, self.answers, self.recipient, LAMPORTS)
+        statuses = [self.cluster.call_api(index, "/v1/status")[1] for index in range(len(self.cluster.executors))]
+        assert not any(status["alarm_count"] for status in statuses), statuses
         return Counter(outcome.get("reason", outcome["status"]) for outcome in outcomes)

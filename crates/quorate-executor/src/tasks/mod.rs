@@ -54,7 +54,10 @@ impl Tasks {
                 Ok(())
             }),
             Task::ScanBlocks { followed_slot } => {
-                self.spawn("block-scanner", Placement::Idle, move |tasks| tasks.scan_blocks(followed_slot));
+                // Without receipts every answer waits for this thread.
+                let placement =
+                    if self.node.get_driver().ledger.lacks_receipts() { Placement::Any } else { Placement::Idle };
+                self.spawn("block-scanner", placement, move |tasks| tasks.scan_blocks(followed_slot));
             }
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 block_on(tasks.node.activate());

@@ -41,7 +41,7 @@ pub struct Arguments {
     #[arg(long)]
     dry_run: bool,
     /// How long to wait for a ready executor, and then for a final answer.
-    #[arg(long, default_value_t = 10_000)]
+    #[arg(long, default_value_t = 30_000)]
     timeout_ms: u32,
 }
 
