@@ -205,7 +205,8 @@ impl<C> Router<C> {
         for (tag, call) in self.calls.iter_mut().filter(|(_, call)| call.waiting.contains(index)) {
             call.waiting.remove(index);
             // An executor that ends a stream with an error code has first replied to every call that it took.
-            if call.has_effect() && error.is_transient() && !unsent_tags.contains(tag) {
+            let may_have_effect = error.is_transient() || call.acknowledged.contains(index);
+            if call.has_effect() && may_have_effect && !unsent_tags.contains(tag) {
                 call.indeterminate_reason = Some(error.to_string());
             }
         }

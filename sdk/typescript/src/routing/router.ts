@@ -88,9 +88,10 @@ export class Router {
     this.scheduler.statistics.disconnectCount += 1;
     const unsentCalls = new Set(link.outbox);
     for (const call of this.scheduler.calls.values()) {
-      const wasSent = call.removeCopy(index) !== undefined && !unsentCalls.has(call);
+      const copy = call.removeCopy(index);
       // An executor that ends a stream with an error code has first replied to every call that it took.
-      if (wasSent && call.kind !== "read" && error.isTransient) call.indeterminateReason = error.message;
+      const mayHaveEffect = copy && !unsentCalls.has(call) && (error.isTransient || copy.isAcknowledged);
+      if (mayHaveEffect && call.kind !== "read") call.indeterminateReason = error.message;
     }
     this.table.updatePin(now);
     const isPermanent = this.table.hasPermanentError();

@@ -76,7 +76,7 @@ class Router:
         for call in self.scheduler.calls.values():
             was_sent = call.waiting.pop(index, None) is not None and call not in unsent_calls
             # An executor that ends a stream with an error code has first replied to every call that it took.
-            if was_sent and call.kind != "read" and error.is_transient:
+            if was_sent and call.kind != "read" and (error.is_transient or call.acknowledged >> index & 1):
                 call.indeterminate_reason = str(error)
         self.table.update_pin(now)
         is_permanent = self.table.has_permanent_error()
