@@ -31,6 +31,11 @@ also make a limit affect the bytes, so changing one on a running cluster would s
 | Give each executor a fifth of the cap | Every executor signs every intent, so the usual case would stop at a fifth. |
 | Each executor counts what it signs | Exact when all sign the same, and at most n/q otherwise, with no message. |
 
+A fee cap of 0.2 SOL was reached after 4 s of `peak.toml` at 3,000/s on a local cluster: the fees that landed summed to
+99.86% of it. At 20,000/s on a machine that compilers overloaded, 64% of a cap landed, because intents that were signed
+and then timed out count too. Under a backlog, executors skip builds that others have certified, so their counters
+diverge and the n/q bound is the one that holds.
+
 Redundant bots build one intent in several versions, of which at most one lands, so an intent counts with its largest.
 A cap refuses in the build and never at the ingress: a 403 says "no effect", which would be false for the retry of an
 intent that has landed.
