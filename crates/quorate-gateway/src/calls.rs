@@ -14,10 +14,10 @@ use quorate_config::Scope;
 use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, Request};
 use slab::Slab;
 
-use crate::admission::Admission;
 use crate::engine::{Preview, Reply, ReplySink, Waiter};
 use crate::service::Service;
 use crate::tokens::Usage;
+use crate::validator::RequestValidator;
 
 pub(crate) enum CallEvent {
     Acknowledged,
@@ -116,14 +116,14 @@ impl CallTable {
     /// Adds `intent` to the batch that [`Self::flush_intents`] hands to the engine.
     pub fn stage_intent(
         &mut self,
-        admission: &Admission,
+        validator: &RequestValidator,
         tag: u64,
         intent: &Intent,
         wait_ms: Option<u32>,
     ) -> Result<(), ApiError> {
         let timeout_ms = resolve_wait_ms(wait_ms)?;
-        let request = admission.admit_intent(intent, self.sink.usage.token_id)?;
-        let is_in_window = request.deadline_ms >= admission.time_ms;
+        let request = validator.validate_intent(intent, self.sink.usage.token_id)?;
+        let is_in_window = request.deadline_ms >= validator.time_ms;
         let triggered_at_ms = is_in_window.then(|| request.deadline_ms - u64::from(intent.window_ms));
         let waiter = self.add_call(
             WaitingCall { tag, triggered_at_ms, key: request.key, is_dry_run: intent.is_dry_run },
@@ -142,14 +142,14 @@ impl CallTable {
     pub fn start_id_call(
         &mut self,
         service: &Service,
-        admission: &Admission,
+        validator: &RequestValidator,
         operation: IdOperation,
         tag: u64,
         intent_id: &str,
         wait_ms: Option<u32>,
     ) -> Result<(), ApiError> {
         let timeout_ms = resolve_wait_ms(wait_ms)?;
-        let bound_slot = admission.admit_intent_id(intent_id)?;
+        let bound_slot = validator.validate_intent_id(intent_id)?;
         let key = IntentKey::from_intent_id(intent_id);
         // The call must see an intent that the same batch submitted before it.
         self.flush_intents(service);
@@ -195,7 +195,7 @@ impl CallTable {
                     handle_event(tag, CallEvent::Acknowledged);
                     continue;
                 }
-                Reply::Rejected(rejection) => Err(crate::admission::convert_rejection(rejection)),
+                Reply::Rejected(rejection) => Err(crate::validator::convert_rejection(rejection)),
                 // A dry run leaves nothing to explain. Other answers omit the detail, so that they are equal everywhere.
                 Reply::Answer(Answer::Final {
                     outcome: Outcome { status: OutcomeStatus::Refused { reason }, .. },

@@ -2,7 +2,6 @@
 //!
 //! `docs/api.md` is the manual.
 
-mod admission;
 mod calls;
 mod connection;
 mod cursor;
@@ -24,9 +23,9 @@ mod status_page;
 mod stream;
 mod tokens;
 mod unadmitted;
+mod validator;
 mod wait;
 
-pub use admission::convert_rejection;
 pub use cursor::OutcomeCursor;
 pub use engine::{Engine, EngineState, Preview, Rejection, Reply, ReplySink, Waiter};
 pub use quorate_api::format_signature;
@@ -37,3 +36,4 @@ pub use quorate_api::proto::{
 pub use server::{Gateway, GatewayError, serve};
 pub use server_state::{convert_state, must_publish_state};
 pub use settings::GatewaySettings;
+pub use validator::convert_rejection;

@@ -10,10 +10,10 @@ use quorate_protocol::{IntentKey, TokenId};
 use quorate_storage::{OutcomeFilter, VERSION_1_EPOCH};
 use tokio::time::Instant;
 
-use crate::admission::check_ready;
 use crate::cursor::OutcomeCursor;
 use crate::service::{Service, report_disk_error};
 use crate::tokens::Caller;
+use crate::validator::check_ready;
 
 /// How often a reader at the end of the store looks for new outcomes.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

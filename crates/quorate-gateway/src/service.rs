@@ -12,7 +12,6 @@ use quorate_protocol::{IntentKey, OutcomeStatus};
 use quorate_transaction::{ActiveBuilder, RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
 
-use crate::admission::{Admission, SlotClock, check_ready};
 use crate::calls::{CallEvent, CallTable, IdOperation};
 use crate::engine::{Engine, EngineState};
 use crate::history::History;
@@ -21,6 +20,7 @@ use crate::names::Names;
 use crate::server_state::StatePublisher;
 use crate::settings::GatewaySettings;
 use crate::tokens::{Caller, TokenTable};
+use crate::validator::{RequestValidator, SlotClock, check_ready};
 use crate::wait::{CallResult, Wait, WaitFor};
 
 /// Status, explanations and outcome pages may use this many threads at once.
@@ -86,8 +86,8 @@ impl Service {
         *self.engine_state.borrow()
     }
 
-    pub fn prepare_admission(&self) -> Admission<'_> {
-        Admission {
+    pub fn create_validator(&self) -> RequestValidator<'_> {
+        RequestValidator {
             builder: self.builder.load(),
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
@@ -98,7 +98,7 @@ impl Service {
 
     pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.stage_intent(&self.prepare_admission(), 0, intent, wait.wait_ms)?;
+        calls.stage_intent(&self.create_validator(), 0, intent, wait.wait_ms)?;
         calls.flush_intents(self);
         self.wait_for_result(calls, wait.wait_for).await
     }
@@ -111,7 +111,7 @@ impl Service {
         wait: Wait,
     ) -> Result<CallResult, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.start_id_call(self, &self.prepare_admission(), operation, 0, intent_id, wait.wait_ms)?;
+        calls.start_id_call(self, &self.create_validator(), operation, 0, intent_id, wait.wait_ms)?;
         self.wait_for_result(calls, wait.wait_for).await
     }
 

@@ -91,7 +91,7 @@ impl IntentStream {
                 return Ok(());
             }
         };
-        let (admission, now) = (service.prepare_admission(), Instant::now());
+        let (validator, now) = (service.create_validator(), Instant::now());
         for Call { tag, wait_ms, operation, default_pin_slot } in batch {
             let result = match operation {
                 None => {
@@ -101,17 +101,17 @@ impl IntentStream {
                 }
                 Some(Operation::Submit(bytes)) => caller.authorize(Scope::Submit, now).and_then(|()| {
                     calls.stage_intent(
-                        &admission,
+                        &validator,
                         tag,
-                        &apply_default_pin(Intent::decode(bytes)?, default_pin_slot, admission.state.pin_slot),
+                        &apply_default_pin(Intent::decode(bytes)?, default_pin_slot, validator.state.pin_slot),
                         wait_ms,
                     )
                 }),
                 Some(Operation::GetIntentId(intent_id)) => caller.authorize(Scope::Read, now).and_then(|()| {
-                    calls.start_id_call(service, &admission, IdOperation::Get, tag, &intent_id, wait_ms)
+                    calls.start_id_call(service, &validator, IdOperation::Get, tag, &intent_id, wait_ms)
                 }),
                 Some(Operation::SettleIntentId(intent_id)) => caller.authorize(Scope::Submit, now).and_then(|()| {
-                    calls.start_id_call(service, &admission, IdOperation::Settle, tag, &intent_id, wait_ms)
+                    calls.start_id_call(service, &validator, IdOperation::Settle, tag, &intent_id, wait_ms)
                 }),
             };
             if let Err(error) = result {

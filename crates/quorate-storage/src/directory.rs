@@ -19,10 +19,10 @@ const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DirectoryState {
-    /// The directory was missing, wiped or discarded, and [`DataDirectory::mark_recovered`] has not been called since.
-    /// It may hold what an interrupted recovery copied. The state survives restarts.
+    /// The directory was created by [`DataDirectory::open`], or has discarded data since it was formatted. The log's
+    /// progress record tells whether a recovery has completed since.
     Empty,
-    /// The directory has completed [`DataDirectory::format`] or a recovery.
+    /// [`DataDirectory::format`] created the directory for a new cluster.
     Formatted,
 }
 
@@ -51,7 +51,7 @@ impl DataDirectory {
         if path.join(IDENTITY_FILE_NAME).exists() {
             return Err(StorageError::NotEmpty { path: path.to_owned() });
         }
-        Self::open(path, cluster_id, executor_index)?.mark_recovered()
+        Self::open(path, cluster_id, executor_index)?.write_state(DirectoryState::Formatted)
     }
 
     /// Locks the directory and checks its identity. A missing or wiped directory is created as
@@ -123,16 +123,6 @@ impl DataDirectory {
         }
     }
 
-    /// Durably sets the state to [`DirectoryState::Formatted`]. Call it once a recovery is complete and synced.
-    pub fn mark_recovered(&self) -> Result<()> {
-        self.write_state(DirectoryState::Formatted)
-    }
-
-    /// Durably sets the state to [`DirectoryState::Empty`] and keeps the data, for a disk that is known to be old.
-    pub fn mark_unrecovered(&self) -> Result<()> {
-        self.write_state(DirectoryState::Empty)
-    }
-
     /// Sets the state to [`DirectoryState::Empty`] and replaces the log with an empty one. The log must be closed.
     pub fn discard_log(&self) -> Result<()> {
         self.discard_subdirectories(&[LOG])
@@ -159,7 +149,7 @@ impl DataDirectory {
     }
 
     fn discard_subdirectories(&self, subdirectories: &[Subdirectory]) -> Result<()> {
-        self.mark_unrecovered()?;
+        self.write_state(DirectoryState::Empty)?;
         self.remove_temporary_subdirectories()?;
         for path in subdirectories.iter().map(|subdirectory| self.0.path.join(subdirectory.name)) {
             if path.exists() {

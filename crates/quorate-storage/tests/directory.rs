@@ -25,16 +25,17 @@ fn formatted_directory_is_locked_and_checks_its_identity() {
 }
 
 #[test]
-fn empty_state_survives_restarts_until_recovery_completes() {
+fn missing_or_discarded_directory_stays_empty_across_restarts() {
     let root = tempfile::tempdir().unwrap();
-    let open_directory = || DataDirectory::open(&root.path().join("missing/data"), CLUSTER_ID, 0).unwrap();
-    assert_eq!(open_directory().get_state(), DirectoryState::Empty);
-    assert_eq!(open_directory().get_state(), DirectoryState::Empty);
-    for discard in [DataDirectory::discard_log, DataDirectory::discard_all, DataDirectory::mark_unrecovered] {
-        open_directory().mark_recovered().unwrap();
-        assert_eq!(open_directory().get_state(), DirectoryState::Formatted);
-        discard(&open_directory()).unwrap();
-        assert_eq!(open_directory().get_state(), DirectoryState::Empty);
+    let open_directory = |name: &str| DataDirectory::open(&root.path().join(name), CLUSTER_ID, 0).unwrap();
+    for _ in 0..2 {
+        assert_eq!(open_directory("missing/data").get_state(), DirectoryState::Empty);
+    }
+    for (name, discard) in ["log", "all"].into_iter().zip([DataDirectory::discard_log, DataDirectory::discard_all]) {
+        DataDirectory::format(&root.path().join(name), CLUSTER_ID, 0).unwrap();
+        assert_eq!(open_directory(name).get_state(), DirectoryState::Formatted);
+        discard(&open_directory(name)).unwrap();
+        assert_eq!(open_directory(name).get_state(), DirectoryState::Empty);
     }
 }
 

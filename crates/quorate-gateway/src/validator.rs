@@ -53,7 +53,7 @@ impl SlotClock {
 }
 
 /// The state against which one batch of calls is checked.
-pub(crate) struct Admission<'a> {
+pub(crate) struct RequestValidator<'a> {
     pub builder: Arc<TransactionBuilder>,
     pub state: EngineState,
     pub time_ms: u64,
@@ -61,13 +61,13 @@ pub(crate) struct Admission<'a> {
     pub retention_slots: Option<u64>,
 }
 
-impl Admission<'_> {
-    pub fn admit_intent(&self, intent: &Intent, token: TokenId) -> Result<Request, ApiError> {
+impl RequestValidator<'_> {
+    pub fn validate_intent(&self, intent: &Intent, token: TokenId) -> Result<Request, ApiError> {
         if !(1..=MAX_WINDOW_MS).contains(&intent.window_ms) {
             return Err(ApiError::from_field("window_ms", intent.window_ms, format_args!("1 to {MAX_WINDOW_MS}")));
         }
         let body = self.builder.validate_request(&intent.action, &intent.options, &intent.intent_id, token)?;
-        let bound_slot = self.admit_intent_id(&intent.intent_id)?;
+        let bound_slot = self.validate_intent_id(&intent.intent_id)?;
         let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms);
         self.check_trigger_time(triggered_at_ms)?;
         let pinned_slot = intent.pinned_slot.or(bound_slot).unwrap_or(self.state.pin_slot);
@@ -94,7 +94,7 @@ impl Admission<'_> {
     }
 
     /// Returns the slot of a slot-bound id.
-    pub fn admit_intent_id(&self, intent_id: &str) -> Result<Option<Slot>, ApiError> {
+    pub fn validate_intent_id(&self, intent_id: &str) -> Result<Option<Slot>, ApiError> {
         let bound_slot = parse_intent_id(intent_id)?;
         check_ready(&self.state)?;
         let Some(slot) = bound_slot else { return Ok(None) };
