@@ -128,6 +128,10 @@ impl Driver for ProcessDriver {
         }
     }
 
+    fn may_have_outcome(&self, key: IntentKey) -> bool {
+        !matches!(self.disk.store.probe(key), Probe::Absent)
+    }
+
     fn insert_outcome(&self, outcome: &Outcome) {
         unwrap_or_exit(self.disk.store.insert(outcome), STORE_FAILURE);
     }

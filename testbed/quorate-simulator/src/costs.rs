@@ -36,12 +36,12 @@ impl Costs {
 
     /// From the profile of a saturated executor of version 0.1.0, in which three shards hold about 75,000 intents/s.
     pub const PROFILED: Self = Self {
-        build_ns: 23_000,
-        input_ns: 1_600,
-        output_ns: 1_500,
+        build_ns: 21_000,
+        input_ns: 1_300,
+        output_ns: 1_000,
         frame_ns: 400,
         datagram_ns: 1_500,
-        call_ns: 30_000,
+        call_ns: 8_000,
         submission_ns: 4_000,
         pass_ns: 200_000,
     };

@@ -181,7 +181,7 @@ impl Environment {
         let mut delay_us = hold_us + self.draw_link_delay_us(sender, receiver);
         let regions = &self.clusters[sender].settings.regions;
         if regions[sender] != regions[receiver] {
-            self.history.inter_region_bytes += bytes.len() as u64 + HEADER_BYTES;
+            self.history.work.inter_region_bytes += bytes.len() as u64 + HEADER_BYTES;
         }
         if let Some(kbit_s) = self.conditions[sender].kbit_s.filter(|_| regions[sender] != regions[receiver]) {
             let queue_delay_us = self.uplink_idle_us[sender].saturating_sub(self.now_us);

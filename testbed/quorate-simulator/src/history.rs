@@ -78,6 +78,16 @@ impl IntentHistory {
     }
 }
 
+/// What the cluster has spent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    /// The size of the datagrams between executors of different regions, with their IP and UDP headers.
+    pub inter_region_bytes: u64,
+    /// The CPU time of all executors' shards.
+    pub shard_ns: u64,
+    pub call_count: u64,
+}
+
 #[derive(Clone, Debug)]
 pub struct History {
     pub quorum_size: usize,
@@ -94,8 +104,7 @@ pub struct History {
     pub unsafe_recovery_us: Option<u64>,
     /// Each executor that became active without the outcome of a landing that it claimed to have followed.
     pub scan_gaps: Vec<(ExecutorIndex, IntentKey)>,
-    /// The size of the datagrams between executors of different regions, with their IP and UDP headers.
-    pub inter_region_bytes: u64,
+    pub work: Work,
     /// A hash of every step so far.
     pub trace_hash: u64,
 }
@@ -111,7 +120,7 @@ impl History {
             corrupt_feed_executors: ExecutorSet::EMPTY,
             unsafe_recovery_us: None,
             scan_gaps: Vec::new(),
-            inter_region_bytes: 0,
+            work: Work::default(),
             trace_hash: 0,
         }
     }

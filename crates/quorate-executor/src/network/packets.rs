@@ -3,7 +3,7 @@
 use quorate_gateway::Waiter;
 use quorate_protocol::node::{PeerChannel, Reply};
 use quorate_protocol::wire::Frame;
-use quorate_protocol::{Cluster, Delivery, ExecutorSet, Incarnations};
+use quorate_protocol::{Cluster, Delivery, ExecutorIndex, ExecutorSet, Incarnations};
 use quorate_transport::{Packet, PeerLinks, PeerSocket};
 
 use super::flush_schedule::FlushSchedule;
@@ -53,6 +53,10 @@ impl PeerChannel<Waiter> for PacketChannel {
     fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery) {
         self.schedule.add_frame(now_us, receivers, frame);
         self.links.send_frame(now_us, receivers, frame, delivery);
+    }
+
+    fn get_send_queue_us(&self, now_us: u64, peer: ExecutorIndex) -> u64 {
+        self.links.get_link(peer).get_send_queue_delay_us(now_us)
     }
 
     fn send_reply(&mut self, now_us: u64, waiter: Waiter, reply: Reply) {

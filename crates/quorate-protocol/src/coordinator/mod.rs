@@ -84,8 +84,6 @@ pub struct LocalStatus {
     pub is_ledger_reachable: bool,
     /// How long work currently waits for a core or a sync.
     pub backlog_us: u64,
-    /// The part of `backlog_us` that is spent waiting for a core.
-    pub build_delay_us: u64,
     /// The number of outcomes that the store has synced.
     pub outcome_count: u64,
     /// At least the highest slot in which one of them landed.
@@ -299,7 +297,6 @@ impl Coordinator {
             },
             newest_slot: self.local.newest_slot.unwrap_or(0),
             backlog_us: self.local.backlog_us,
-            build_delay_us: self.local.build_delay_us,
             can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded,
             health: self.health,
             suspected: self.view.suspected,
@@ -367,14 +364,6 @@ impl Coordinator {
             self.view.inactive | self.cluster.peers.filter(has_old_heartbeat),
             &newest_slots,
         )
-    }
-
-    /// Returns the build delay at the slowest of the `peer_count` least loaded peers, if that many are active.
-    pub fn find_peer_build_delay_us(&self, peer_count: usize) -> Option<u64> {
-        let active = self.cluster.peers - self.view.inactive;
-        let mut delays_us: Vec<u64> = active.iter().map(|peer| self.peers[peer].heartbeat.build_delay_us).collect();
-        delays_us.sort_unstable();
-        delays_us.get(peer_count - 1).copied()
     }
 
     pub fn get_peer_status(&self, index: ExecutorIndex) -> PeerStatus {

@@ -22,7 +22,7 @@ pub struct NodeState {
     /// This executor and the active peers that hear it form a quorum.
     pub has_quorum: bool,
     pub is_stopped: bool,
-    /// The measured time from taking a request to its first certificate, at any executor. 0 if unknown.
+    /// The predicted time from taking a request to its arrival at the ledger. It is zero without a quorum.
     pub certificate_delay_us: u64,
 }
 
@@ -50,7 +50,7 @@ impl<D: Driver> Node<D> {
     pub fn submit(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>) {
         let mut batches = self.create_shard_batches();
         for (request, waiter, timeout_us) in calls {
-            match self.check_admission(request.key) {
+            match self.check_serving(request.key) {
                 Ok(()) => {
                     batches.push(request.key.to_prefix(), ShardInput::ClientRequest { request, waiter, timeout_us })
                 }
@@ -94,15 +94,12 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    fn check_admission(&self, key: IntentKey) -> Result<(), Rejection> {
+    fn check_serving(&self, key: IntentKey) -> Result<(), Rejection> {
         self.check_ready(key)?;
-        let load = &self.shard_loads[key.to_prefix().to_shard_index(self.settings.shard_count)];
         if self.driver.is_stopped() {
             Err(Rejection::Stopped)
         } else if self.is_pin_stale.load(Ordering::Relaxed) {
             Err(Rejection::StaleFeed)
-        } else if !self.admission.admits_request(key, load.get_build_delay_us()) {
-            Err(Rejection::Overloaded)
         } else {
             Ok(())
         }

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 
 use futures::channel::oneshot;
 
-use super::admission::PeerDelays;
-use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
+use super::admission::QuorumPath;
+use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, ShardLoad, Ticket};
 use crate::wire::{Frame, LogRecord};
 use crate::{
     CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, FeePayerAddress, HealthInput,
@@ -201,6 +201,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             self.coordinator.handle_synced(sequence);
         }
         let (ledger, store) = (driver.get_ledger_status(), driver.get_store_status());
+        node.ledger_slot.fetch_max(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
         let build_delay_us = node.get_max_build_delay_us();
         let local = LocalStatus {
             wall_offset_us: driver.measure_wall_offset_us(),
@@ -209,29 +210,33 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             is_activated: node.is_ready(),
             is_ledger_reachable: ledger.is_reachable && !driver.is_stopped(),
             backlog_us: build_delay_us + driver.get_log_backlog_us(),
-            build_delay_us,
             outcome_count: store.synced_count,
             highest_outcome_slot: store.highest_slot,
             refusal_end: node.refusal_end.load(Ordering::Relaxed),
         };
-        let previous_us = std::mem::replace(&mut self.advanced_us, driver.get_monotonic_us());
+        self.advanced_us = driver.get_monotonic_us();
         self.coordinator.advance(self.advanced_us, &local);
         if node.get_view() != self.coordinator.get_view() {
             node.view.store(Arc::new(self.coordinator.get_view()));
         }
-        let quorum_size = node.cluster.get_quorum_size();
-        let peer_delays = PeerDelays {
-            with_own_us: self.coordinator.find_peer_build_delay_us(quorum_size - 1).unwrap_or(0),
-            without_own_us: self.coordinator.find_peer_build_delay_us(quorum_size).unwrap_or(u64::MAX),
-        };
-        node.admission.record_delays(self.advanced_us.saturating_sub(previous_us), build_delay_us, peer_delays);
+        node.quorum_path.store(self.find_quorum_path());
         self.state = self.compute_state(local.newest_slot.unwrap_or(0));
+    }
+
+    /// Returns the path over the peers that are not suspected or, if those are too few, over all active ones.
+    fn find_quorum_path(&self) -> Option<QuorumPath> {
+        let (cluster, view) = (&self.node.cluster, self.coordinator.get_view());
+        let get_delay_us = |peer| self.coordinator.get_peer_status(peer).round_trip_us.unwrap_or(0) / 2;
+        let get_queue_us = |peer| self.channel.get_send_queue_us(self.advanced_us, peer);
+        let find_path = |ignored| QuorumPath::find(cluster, cluster.peers - ignored, get_delay_us, get_queue_us);
+        find_path(view.suspected).or_else(|| find_path(view.inactive))
     }
 
     fn compute_state(&self, own_slot: Slot) -> NodeState {
         let (cluster, view) = (&self.node.cluster, self.coordinator.get_view());
         let peer_slots = cluster.peers.iter().map(|peer| self.coordinator.get_peer_status(peer).heartbeat.newest_slot);
         let unreached = cluster.peers.filter(|peer| view.silent_at[peer].contains(cluster.get_own_index()));
+        let queue_us = self.node.shard_loads.iter().map(ShardLoad::get_queue_us).max().unwrap_or(0);
         NodeState {
             pin_slot: self.coordinator.choose_pin_slot(),
             newest_slot: peer_slots.fold(own_slot, Slot::max),
@@ -239,7 +244,11 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             is_ready: self.node.is_ready(),
             has_quorum: cluster.find_quorum_delay_us(view.inactive | unreached).is_some(),
             is_stopped: self.node.driver.is_stopped(),
-            certificate_delay_us: 0,
+            certificate_delay_us: self
+                .node
+                .quorum_path
+                .load()
+                .map_or(0, |path| path.ledger_us + queue_us.max(path.link_queue_us)),
         }
     }
 

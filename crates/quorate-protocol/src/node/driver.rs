@@ -3,8 +3,8 @@
 use super::{ControlInput, Reply, ShardInput};
 use crate::wire::{Frame, LogRecord};
 use crate::{
-    BuildResults, CertifiedTransaction, Delivery, Event, ExecutorSet, Incarnations, IntentKey, LedgerDelay, Lookup,
-    Outcome, Request, Slot,
+    BuildResults, CertifiedTransaction, Delivery, Event, ExecutorIndex, ExecutorSet, Incarnations, IntentKey,
+    LedgerDelay, Lookup, Outcome, Request, Slot,
 };
 
 /// A position in the log. Later appends have higher tickets.
@@ -72,6 +72,9 @@ pub trait Driver {
     /// After [`Lookup::Deferred`], the key's shard gets [`ShardInput::Lookup`].
     fn find_outcome(&self, key: IntentKey) -> Lookup;
 
+    /// Returns false if the store certainly has no outcome of `key`. It starts no read.
+    fn may_have_outcome(&self, key: IntentKey) -> bool;
+
     fn insert_outcome(&self, outcome: &Outcome);
 
     fn get_store_status(&self) -> StoreStatus;
@@ -117,6 +120,9 @@ pub trait PeerChannel<W> {
     fn set_incarnations(&mut self, incarnations: &Incarnations);
 
     fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery);
+
+    /// Returns how long a live frame to `peer` would wait before it is sent.
+    fn get_send_queue_us(&self, now_us: u64, peer: ExecutorIndex) -> u64;
 
     /// Passes `reply` to the client after the frames so far have left.
     fn send_reply(&mut self, now_us: u64, waiter: W, reply: Reply);

@@ -17,7 +17,6 @@ mod checkpoint;
 mod client;
 mod control;
 mod driver;
-mod fair_share;
 mod input;
 mod replay;
 mod worker;
@@ -35,7 +34,7 @@ pub use input::{ControlInput, ShardBatches, ShardInput};
 pub use replay::{Replay, replay_log};
 pub use worker::{ShardLoad, ShardWorker};
 
-use self::admission::Admission;
+use self::admission::SharedPath;
 use crate::{Cluster, FeePayerLists, UnfinishedIntent, View};
 
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +59,7 @@ pub struct Node<D> {
     view: ArcSwap<View>,
     fee_payers: ArcSwap<FeePayerLists>,
     shard_loads: Vec<ShardLoad>,
-    admission: Admission,
+    quorum_path: SharedPath,
     /// Recovery is complete, and the process is not shutting down.
     is_ready: AtomicBool,
     /// The newest slot that the ledger has reported, which a lagging feed has not delivered yet.
@@ -84,7 +83,7 @@ impl<D: Driver> Node<D> {
             view: ArcSwap::from_pointee(view),
             fee_payers: ArcSwap::default(),
             shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
-            admission: Admission::default(),
+            quorum_path: SharedPath::default(),
             is_ready: AtomicBool::new(false),
             ledger_slot: AtomicU64::new(0),
             is_pin_stale: AtomicBool::new(false),

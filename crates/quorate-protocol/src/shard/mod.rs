@@ -410,6 +410,11 @@ impl<H: Host> Shard<H> {
         self.shared.build_queue.get_delay_us(self.now_us)
     }
 
+    /// Returns whether the intent is in memory.
+    pub fn has_intent(&mut self, key: IntentKey) -> bool {
+        self.intents.find_index(key).is_some()
+    }
+
     pub fn get_unfinished_count(&self) -> usize {
         self.shared.unfinished.total_count
     }

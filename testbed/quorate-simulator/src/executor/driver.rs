@@ -177,6 +177,10 @@ impl Driver for SimulatedDriver {
         stored.map_or(Lookup::Absent, Lookup::Found)
     }
 
+    fn may_have_outcome(&self, key: IntentKey) -> bool {
+        self.get_machine().disk.store.find_outcome(key).is_some()
+    }
+
     fn insert_outcome(&self, outcome: &Outcome) {
         self.get_machine().disk.store.insert_outcome(*outcome);
     }

@@ -228,6 +228,7 @@ impl Process {
             Input::Datagram(datagram) => self.datagrams.push(datagram),
             Input::Call(call) => {
                 environment.print_trace(self.id.machine, format_args!("{call:?}"));
+                environment.history.work.call_count += 1;
                 self.calls.push_back(call);
             }
             Input::Receipt { key, slot } => self.push_shard_input(key, ShardInput::Receipt { key, slot }),

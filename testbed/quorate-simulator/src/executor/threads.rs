@@ -30,6 +30,7 @@ impl Process {
                 Some(_) => self.run_gateway(),
             }
             let machine = &mut *self.node.get_driver().get_machine();
+            environment.history.work.shard_ns += if thread_index < self.workers.len() { machine.used_ns } else { 0 };
             let busy_us = std::mem::take(&mut machine.used_ns).max(machine.settings.costs.pass_ns) / 1000;
             let is_preempted = environment.draw_chance(machine.settings.preemption_fraction);
             let preemption_us = if is_preempted { machine.random.random_range(0..MAX_PREEMPTION_US) } else { 0 };
@@ -121,7 +122,7 @@ impl Process {
 
     fn run_gateway(&mut self) {
         /// The most calls in one pass.
-        const BATCH_COUNT: usize = 16;
+        const BATCH_COUNT: usize = 64;
         let count = self.calls.len().min(BATCH_COUNT);
         for call in self.calls.drain(..count) {
             let bound_slot = call.request.flags.is_slot_bound.then_some(call.request.pinned_slot);

@@ -11,7 +11,7 @@ use quorate_client::ClientError;
 use quorate_client::router::{Event as RouterEvent, NewCall, Router, RouterSettings};
 use quorate_gateway::{convert_rejection, convert_state, must_publish_state};
 use quorate_protocol::node::Reply;
-use quorate_protocol::{ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request};
+use quorate_protocol::{ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request, TokenId};
 
 use crate::environment::{BotReply, Environment, Event, ProcessId, Waiter};
 use crate::executor::{ClientCall, Input};
@@ -118,7 +118,7 @@ impl Bots {
                 pinned_slot: router.get_pin_slot().saturating_sub(firing.is_skewed.into()),
                 deadline_ms: (EPOCH_US + now_us) / MS + self.window_ms,
                 flags: Default::default(),
-                token: None,
+                token: Some(TokenId::from_name("bot")),
                 body: ActionKind::Liquidation.to_body().into_iter().chain([0; BODY_PADDING_BYTES]).collect(),
             });
         // The router does not read an intent's bytes, so they only say where the history has the call.

@@ -13,6 +13,7 @@ pub use report::{Figures, LoadReport};
 
 use self::bots::{Bots, Firing};
 use self::faults::FaultSchedule;
+use crate::history::Work;
 use crate::settings::to_us;
 use crate::{Costs, FaultKind, SECOND, Settings, World};
 
@@ -65,11 +66,10 @@ pub fn run_workload(workload: &Workload, settings: LoadSettings) -> LoadReport {
     let mut faults = FaultSchedule::new(&workload, origin_us, settings.scale);
     let mut firings = BinaryHeap::new();
     let end_us = origin_us + to_us(workload.duration_s * 1e3);
-    let mut initial_bytes = 0;
     while world.get_time_us() < end_us + DRAIN_US {
         let now_us = world.get_time_us();
         if now_us <= origin_us {
-            initial_bytes = world.get_history().inter_region_bytes;
+            world.environment.history.work = Work::default();
         }
         faults.apply_due_steps(&mut world);
         while let Some(trigger) = triggers.next_if(|next| origin_us.saturating_add_signed(next.time_us) <= now_us) {
@@ -81,7 +81,7 @@ pub fn run_workload(workload: &Workload, settings: LoadSettings) -> LoadReport {
         bots.run_step(&mut world);
         world.run_for(STEP_US);
     }
-    LoadReport::new(&workload, world.get_history(), &bots.rejected_keys, origin_us, initial_bytes)
+    LoadReport::new(&workload, world.get_history(), &bots.rejected_keys, origin_us, settings.scale)
 }
 
 fn list_firings(trigger: &Trigger, now_us: u64) -> impl Iterator<Item = Firing> {

@@ -52,17 +52,21 @@ pub struct LoadReport {
     pub seconds: Vec<Vec<Figures>>,
     pub inter_region_bytes_per_intent: u64,
     pub ledger_copies_per_intent: f64,
+    /// With hedges and retries.
+    pub calls_per_intent: f64,
+    /// The CPU time of all executors' shards, at full scale.
+    pub shard_us_per_landing: f64,
     pub violations: Vec<Violation>,
 }
 
 impl LoadReport {
-    /// `initial_bytes` had crossed between regions by `origin_us`, the end of the warm-up.
+    /// `origin_us` is the end of the warm-up, and the costs were divided by `scale`.
     pub(super) fn new(
         workload: &Workload,
         history: &History,
         rejected_keys: &HashSet<IntentKey>,
         origin_us: u64,
-        initial_bytes: u64,
+        scale: f64,
     ) -> Self {
         let mut seconds =
             vec![vec![Figures::default(); workload.get_region_count()]; workload.duration_s.ceil() as usize];
@@ -84,9 +88,12 @@ impl LoadReport {
                 }
             }
         }
+        let landed_count = Figures::sum(seconds.iter().flatten()).get_landed_count();
         Self {
             seconds,
-            inter_region_bytes_per_intent: (history.inter_region_bytes - initial_bytes) / intent_count.max(1),
+            inter_region_bytes_per_intent: history.work.inter_region_bytes / intent_count.max(1),
+            calls_per_intent: history.work.call_count as f64 / intent_count as f64,
+            shard_us_per_landing: history.work.shard_ns as f64 * scale / 1e3 / landed_count as f64,
             ledger_copies_per_intent: copy_count as f64 / intent_count as f64,
             violations: check_history(history),
         }
@@ -128,11 +135,13 @@ impl fmt::Display for LoadReport {
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "{violation}"))?;
         write!(
             formatter,
-            "{} worst_p99_ms={} inter_region_bytes_per_intent={} ledger_copies_per_intent={:.2} violation_count={}",
+            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2}; shard_us_per_landing={:.0} violation_count={}",
             self.sum_figures(),
             self.find_worst_p99_us() / MS,
             self.inter_region_bytes_per_intent,
             self.ledger_copies_per_intent,
+            self.calls_per_intent,
+            self.shard_us_per_landing,
             self.violations.len()
         )
     }

@@ -11,10 +11,10 @@ use futures::channel::oneshot;
 
 use self::deferred::DeferredInputs;
 use self::host::BufferedHost;
-use super::fair_share::compute_token_budget;
+use super::admission::{Admission, UnfinishedCounts, compute_token_budget};
 use super::{ControlInput, Driver, Node, Reply, ShardInput, Ticket};
 use crate::wire::Message;
-use crate::{Event, LogSequence, PREFETCH_BATCH_COUNT, Shard, Slot, TokenId};
+use crate::{Event, LogSequence, PREFETCH_BATCH_COUNT, Request, Shard, Slot};
 
 /// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
 const DEFERRED_BATCH_COUNT: usize = 32;
@@ -27,6 +27,7 @@ const BUILD_COST_US: u64 = 50;
 #[repr(align(128))]
 pub struct ShardLoad {
     build_delay_us: AtomicU64,
+    queue_us: AtomicU64,
     unfinished_count: AtomicU64,
 }
 
@@ -34,6 +35,11 @@ impl ShardLoad {
     /// Returns how long a new request waits before it is built.
     pub fn get_build_delay_us(&self) -> u64 {
         self.build_delay_us.load(Ordering::Relaxed)
+    }
+
+    /// Returns how long a new request waits at all executors and on their links.
+    pub fn get_queue_us(&self) -> u64 {
+        self.queue_us.load(Ordering::Relaxed)
     }
 
     pub fn get_unfinished_count(&self) -> u64 {
@@ -46,8 +52,11 @@ pub struct ShardWorker<D: Driver> {
     shard: Shard<BufferedHost<D>>,
     shard_index: usize,
     clock_offset_us: i64,
+    /// The monotonic time of the present step.
+    now_us: u64,
     /// The cluster time of the present step.
     time_us: u64,
+    admission: Admission,
     deferred_inputs: DeferredInputs<D::Waiter>,
     /// The appended batches that are not durable yet.
     unsynced_batches: VecDeque<(Ticket, LogSequence)>,
@@ -61,7 +70,9 @@ impl<D: Driver> ShardWorker<D> {
             node,
             shard_index,
             clock_offset_us: 0,
+            now_us: 0,
             time_us: 0,
+            admission: Admission::default(),
             deferred_inputs: DeferredInputs::new(),
             unsynced_batches: VecDeque::new(),
             reported_slot: 0,
@@ -84,8 +95,10 @@ impl<D: Driver> ShardWorker<D> {
         let view = self.node.get_view();
         self.clock_offset_us = view.clock_offset_us;
         self.shard.set_view(view);
-        self.shard.set_ledger_delay(self.node.driver.get_ledger_delay());
+        let ledger_delay = self.node.driver.get_ledger_delay();
+        self.shard.set_ledger_delay(ledger_delay);
         self.update_time();
+        self.admission.set_conditions(self.now_us, self.node.quorum_path.load(), ledger_delay.queue_us);
         self.admit_inputs(inputs);
         self.handle_deferred_inputs();
         self.shard.advance();
@@ -100,9 +113,9 @@ impl<D: Driver> ShardWorker<D> {
     }
 
     fn update_time(&mut self) {
-        let now_us = self.node.driver.get_monotonic_us();
-        self.shard.set_time(now_us);
-        self.time_us = now_us.saturating_add_signed(self.clock_offset_us);
+        self.now_us = self.node.driver.get_monotonic_us();
+        self.shard.set_time(self.now_us);
+        self.time_us = self.now_us.saturating_add_signed(self.clock_offset_us);
     }
 
     fn admit_inputs(&mut self, inputs: &mut Vec<ShardInput<D::Waiter>>) {
@@ -117,9 +130,8 @@ impl<D: Driver> ShardWorker<D> {
 
     fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
         let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
-        let exceeds_share =
-            matches!(&input, ShardInput::ClientRequest { request, .. } if self.exceeds_share(request.token));
-        if exceeds_share || is_deferred && self.deferred_inputs.is_full() {
+        let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request));
+        if is_rejected || is_deferred && self.deferred_inputs.is_full() {
             return input.reject(&self.node.driver);
         }
         if let ShardInput::ClientRequest { waiter, .. } = &input {
@@ -139,7 +151,14 @@ impl<D: Driver> ShardWorker<D> {
     fn handle_input(&mut self, input: ShardInput<D::Waiter>) {
         match input {
             ShardInput::ClientRequest { request, waiter, timeout_us } => {
+                let (key, unfinished_count) = (request.key, self.shard.get_unfinished_count());
+                let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
+                // A wait for a future slot is no sign of a queue.
+                let has_slot = request.pinned_slot <= self.node.ledger_slot.load(Ordering::Relaxed);
                 self.shard.handle_client_request(request, waiter, timeout_us);
+                if remaining_us > 0 && has_slot && self.shard.get_unfinished_count() > unfinished_count {
+                    self.admission.record_admission(self.now_us, key, remaining_us);
+                }
             }
             ShardInput::ClientQuery { key, bound_slot, settles: true, waiter, timeout_us } => {
                 self.shard.handle_client_settle(key, bound_slot, waiter, timeout_us);
@@ -178,10 +197,22 @@ impl<D: Driver> ShardWorker<D> {
         let _ = reply.send(result);
     }
 
-    fn exceeds_share(&self, token: Option<TokenId>) -> bool {
-        let budget = self.node.get_max_unfinished_count_per_shard();
-        let total_count = self.shard.get_unfinished_count() as u64;
-        total_count > compute_token_budget(budget, self.shard.get_token_unfinished_count(token) as u64, total_count)
+    /// A known intent and an expired trigger add no build, and get their usual answers.
+    fn admits_request(&mut self, request: &Request) -> bool {
+        let counts = UnfinishedCounts {
+            token_count: self.shard.get_token_unfinished_count(request.token) as u64,
+            total_count: self.shard.get_unfinished_count() as u64,
+        };
+        let has_memory = counts.total_count
+            <= compute_token_budget(
+                self.node.get_max_unfinished_count_per_shard(),
+                counts.token_count,
+                counts.total_count,
+            );
+        let remaining_us = (request.deadline_ms * 1000).checked_sub(self.time_us);
+        let has_time = remaining_us
+            .is_none_or(|remaining_us| self.admission.admits_request(self.now_us, request.key, remaining_us, counts));
+        has_memory && has_time || self.shard.has_intent(request.key) || self.node.driver.may_have_outcome(request.key)
     }
 
     /// Returns whether peers' requests count as lost. Clients are rejected at half this number.
@@ -199,6 +230,7 @@ impl<D: Driver> ShardWorker<D> {
             host.log_batch.clear();
             host.log_sequence += 1;
         }
+        self.admission.record_events(self.now_us, &host.events);
         driver.record_events(self.shard_index, self.time_us, &mut host.events);
     }
 
@@ -221,6 +253,7 @@ impl<D: Driver> ShardWorker<D> {
         let load = &self.node.shard_loads[self.shard_index];
         let build_work_us = self.shard.get_build_queue_length() as u64 * BUILD_COST_US;
         load.build_delay_us.store(self.shard.get_build_delay_us().min(build_work_us), Ordering::Relaxed);
+        load.queue_us.store(self.admission.estimate_queue_us(self.now_us), Ordering::Relaxed);
         load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
         let slot = self.shard.get_followed_slot();
         if std::mem::replace(&mut self.reported_slot, slot) != slot {

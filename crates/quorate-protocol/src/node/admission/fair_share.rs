@@ -6,7 +6,7 @@
 
 /// Returns the part of `budget` that may be in use when a token with `token_count` of the `total_count` unfinished
 /// intents gets one more: all of it for a token without any, and three quarters for a token with all.
-pub(super) fn compute_token_budget(budget: u64, token_count: u64, total_count: u64) -> u64 {
+pub fn compute_token_budget(budget: u64, token_count: u64, total_count: u64) -> u64 {
     budget - budget * token_count / (4 * total_count.max(1))
 }
 

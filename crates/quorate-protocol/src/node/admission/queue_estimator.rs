@@ -1,0 +1,100 @@
+//! Predicts how long a new request waits in queues, wherever they are, from the progress of earlier ones.
+//!
+//! A measured delay alone is too late: it describes a request that entered the queue one delay ago. The prediction
+//! therefore applies Little's law to the requests that are still in flight, whose number responds at once.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+
+use crate::IntentKey;
+
+/// A few requests that wait say nothing about load: they may have collided, or lost a message.
+pub const MIN_IN_FLIGHT_COUNT: u64 = 32;
+/// A stall looks like a bottleneck without throughput, so a queue is predicted to grow by at most this multiple.
+const MAX_EXTRAPOLATION: u64 = 3;
+/// Certificates come in batches, so a shorter period does not show the throughput.
+const MIN_PERIOD_US: u64 = 10_000;
+/// A request that is in flight for this long is in no queue, whatever its deadline.
+const MAX_AGE_US: u64 = 1_000_000;
+/// The measured delay is a moving average over about this many requests.
+const SAMPLE_COUNT: u64 = 16;
+
+#[derive(Default)]
+pub struct QueueEstimator {
+    /// The time of admission of each request without a certificate or an outcome.
+    in_flight: HashMap<IntentKey, u64>,
+    /// The times at which requests stop counting as in flight, in the order of admission.
+    expiries: VecDeque<(u64, IntentKey)>,
+    completion_times_us: VecDeque<u64>,
+    /// How long recent requests were in flight, and when the last one ended.
+    mean_delay_us: u64,
+    sampled_us: u64,
+    /// The part of the delay that does not depend on the load, such as that of slow disks.
+    unloaded_delay_us: u64,
+}
+
+impl QueueEstimator {
+    fn is_loaded(&self) -> bool {
+        self.in_flight.len() as u64 > MIN_IN_FLIGHT_COUNT
+    }
+
+    /// The request counts as in flight for `timeout_us` at most.
+    pub fn record_admission(&mut self, now_us: u64, key: IntentKey, timeout_us: u64) {
+        self.in_flight.insert(key, now_us);
+        self.expiries.push_back((now_us + timeout_us.min(MAX_AGE_US), key));
+    }
+
+    /// Reports that `key`, which may be any intent, has a certificate or an outcome.
+    pub fn record_completion(&mut self, now_us: u64, key: IntentKey) {
+        if self.end_flight(now_us, key) {
+            self.completion_times_us.push_back(now_us);
+        }
+    }
+
+    /// Returns the time by which recent requests have exceeded `round_trip_us`.
+    pub fn get_measured_queue_us(&self, round_trip_us: u64) -> u64 {
+        self.mean_delay_us.saturating_sub(round_trip_us)
+    }
+
+    /// Returns the time by which a new request exceeds `round_trip_us`, the time to a certificate with empty queues.
+    pub fn predict_queue_us(&mut self, now_us: u64, round_trip_us: u64) -> u64 {
+        while let Some((_, key)) = self.expiries.pop_front_if(|expiry| expiry.0 <= now_us) {
+            self.end_flight(now_us, key);
+        }
+        while self.completion_times_us.pop_front_if(|time_us| now_us - *time_us > MAX_AGE_US).is_some() {}
+        if !self.is_loaded() || now_us - self.sampled_us > self.mean_delay_us {
+            return 0;
+        }
+        let measured_us = self.get_measured_queue_us(round_trip_us);
+        let variable_us = measured_us.min(self.mean_delay_us.saturating_sub(self.unloaded_delay_us));
+        // The bottleneck has been busy for as long as a request has waited there, so that period shows its throughput.
+        // The end of the period shows it better after a stall.
+        let delay_us = self.compute_drain_us(now_us, variable_us).min(self.compute_drain_us(now_us, variable_us / 4));
+        delay_us.saturating_sub(round_trip_us).min(measured_us + MAX_EXTRAPOLATION * variable_us)
+    }
+
+    /// Returns how long the requests in flight take to complete at the throughput of the last `period_us`, or of a
+    /// longer period if that has too few samples.
+    fn compute_drain_us(&self, now_us: u64, period_us: u64) -> u64 {
+        let sample_start_index = self.completion_times_us.len().saturating_sub(MIN_IN_FLIGHT_COUNT as usize);
+        let sample_period_us = self.completion_times_us.get(sample_start_index).map_or(0, |time_us| now_us - time_us);
+        let period_us = period_us.max(sample_period_us).max(MIN_PERIOD_US);
+        let start_index = self.completion_times_us.partition_point(|&time_us| now_us - time_us >= period_us);
+        let completion_count = (self.completion_times_us.len() - start_index) as u64;
+        (self.in_flight.len() as u64 * period_us).checked_div(completion_count).unwrap_or(u64::MAX)
+    }
+
+    /// Returns whether the request was in flight.
+    fn end_flight(&mut self, now_us: u64, key: IntentKey) -> bool {
+        let Some(admitted_us) = self.in_flight.remove(&key) else { return false };
+        let delay_us = now_us - admitted_us;
+        if now_us - std::mem::replace(&mut self.sampled_us, now_us) > self.mean_delay_us {
+            (self.mean_delay_us, self.unloaded_delay_us) = (delay_us, delay_us);
+        }
+        self.mean_delay_us = ((SAMPLE_COUNT - 1) * self.mean_delay_us + delay_us) / SAMPLE_COUNT;
+        self.unloaded_delay_us =
+            if self.is_loaded() { self.unloaded_delay_us.min(self.mean_delay_us) } else { self.mean_delay_us };
+        true
+    }
+}

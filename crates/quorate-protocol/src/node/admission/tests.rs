@@ -1,0 +1,121 @@
+use std::collections::VecDeque;
+
+use super::*;
+use crate::ExecutorSet;
+
+const PATH: QuorumPath = QuorumPath { ledger_us: 41_000, round_trip_us: 80_000, link_queue_us: 0 };
+const WINDOW_US: u64 = 300_000;
+const CAPACITY_PER_MS: usize = 10;
+
+/// An ingress in front of one bottleneck, whose certificates return after the round trip and `fixed_delay_ms`.
+#[derive(Default)]
+struct Model {
+    admission: Admission,
+    fixed_delay_ms: u64,
+    time_ms: u64,
+    offered_count: u64,
+    queue: VecDeque<IntentKey>,
+    returning: VecDeque<(u64, IntentKey)>,
+    max_queue_ms: usize,
+}
+
+impl Model {
+    fn new(fixed_delay_ms: u64) -> Self {
+        let mut model = Self { fixed_delay_ms, ..Self::default() };
+        model.admission.set_conditions(0, Some(PATH), 0);
+        model
+    }
+
+    fn admits_request(&mut self, key: IntentKey, window_us: u64) -> bool {
+        let count = (self.queue.len() + self.returning.len()) as u64;
+        let counts = UnfinishedCounts { token_count: count, total_count: count };
+        self.admission.admits_request(self.time_ms * 1000, key, window_us, counts)
+    }
+
+    /// Returns the number of admitted requests.
+    fn offer_load(&mut self, rate_per_ms: usize, duration_ms: usize) -> usize {
+        let mut admitted_count = 0;
+        self.max_queue_ms = 0;
+        for _ in 0..duration_ms {
+            self.time_ms += 1;
+            for _ in 0..rate_per_ms {
+                self.offered_count += 1;
+                let key = IntentKey::from_intent_id(&self.offered_count.to_string());
+                if self.admits_request(key, WINDOW_US) {
+                    self.admission.record_admission(self.time_ms * 1000, key, WINDOW_US);
+                    self.queue.push_back(key);
+                    admitted_count += 1;
+                }
+            }
+            let return_ms = self.time_ms + PATH.round_trip_us / 1000 + self.fixed_delay_ms;
+            self.returning
+                .extend(self.queue.drain(..self.queue.len().min(CAPACITY_PER_MS)).map(|key| (return_ms, key)));
+            while let Some((_, key)) = self.returning.pop_front_if(|entry| entry.0 <= self.time_ms) {
+                let event = Event::Certified { round: 0, voters: ExecutorSet::EMPTY };
+                self.admission.record_events(self.time_ms * 1000, &[(key, event)]);
+            }
+            self.max_queue_ms = self.max_queue_ms.max(self.queue.len() / CAPACITY_PER_MS);
+        }
+        admitted_count
+    }
+}
+
+#[test]
+fn bursts_that_can_land_are_admitted() {
+    let mut model = Model::new(0);
+    for _ in 0..5 {
+        assert_eq!(model.offer_load(20, 100), 2_000);
+        assert_eq!(model.offer_load(4, 300), 1_200);
+    }
+}
+
+#[test]
+fn sustained_overload_fills_the_capacity_inside_the_window_and_ends_with_its_load() {
+    for rate_per_ms in [12, 20, 100] {
+        let mut model = Model::new(0);
+        model.offer_load(rate_per_ms, 3_000);
+        let admitted_count = model.offer_load(rate_per_ms, 5_000);
+        assert!(admitted_count.abs_diff(50_000) < 2_500, "rate_per_ms={rate_per_ms} admitted_count={admitted_count}");
+        assert!(model.max_queue_ms < 259, "rate_per_ms={rate_per_ms} max_queue_ms={}", model.max_queue_ms);
+        model.offer_load(8, 500);
+        assert_eq!(model.offer_load(8, 1_000), 8_000, "rate_per_ms={rate_per_ms}");
+    }
+}
+
+#[test]
+fn fixed_delay_that_fits_the_window_causes_no_rejection() {
+    assert_eq!(Model::new(120).offer_load(8, 3_000), 24_000);
+}
+
+#[test]
+fn each_request_is_judged_by_its_own_deadline() {
+    let mut model = Model::new(100);
+    model.offer_load(8, 1_000);
+    let key = IntentKey([0; 16]);
+    assert_eq!([100_000, 10_000_000].map(|window_us| model.admits_request(key, window_us)), [false, true]);
+}
+
+#[test]
+fn minority_and_light_tokens_are_not_rejected() {
+    let mut model = Model::new(1_000);
+    model.offer_load(8, 400);
+    let (now_us, key) = (model.time_ms * 1000, IntentKey([0; 16]));
+    assert!(!model.admits_request(key, WINDOW_US));
+    assert!(model.admission.admits_request(
+        now_us,
+        key,
+        WINDOW_US,
+        UnfinishedCounts { token_count: 5, total_count: 5_000 }
+    ));
+    model.admission.set_conditions(0, None, 0);
+    assert!(model.admits_request(key, WINDOW_US));
+}
+
+#[test]
+fn only_a_standing_queue_at_the_ledger_causes_rejections() {
+    let mut model = Model::new(0);
+    for (duration_ms, expected_count) in [(300, 2_400), (300, 2_400), (100, 0)] {
+        model.admission.set_conditions(model.time_ms * 1000, Some(PATH), 60_000);
+        assert_eq!(model.offer_load(8, duration_ms) / 100, expected_count / 100, "time_ms={}", model.time_ms);
+    }
+}
