@@ -7,6 +7,10 @@ use quorate_protocol::LedgerDelay;
 /// The round trip with empty queues is the minimum over the present period and the one before. A route that has
 /// become longer counts as a queue for up to two periods, in which it can withhold every copy.
 const BASE_PERIOD_US: u64 = 2_000_000;
+/// A full queue has a constant delay too, but it drops pings. Periods with more losses than this keep the earlier
+/// minimums, up to `MAX_PERIOD_COUNT` periods.
+const MAX_LOST_PING_COUNT: usize = 4;
+const MAX_PERIOD_COUNT: usize = 16;
 const PEAK_HALF_LIFE_US: f64 = 100_000.0;
 /// A longer queue delay counts as this in the peak, so that the peak of an outage decays within a second.
 const MAX_PEAK_US: u64 = 200_000;
@@ -21,9 +25,10 @@ pub struct DelayEstimator {
     unanswered_times_us: VecDeque<u64>,
     newest_round_trip_us: u64,
     newest_pong_us: u64,
-    /// The minimum of the previous period and of the present one.
-    min_round_trips_us: [Option<u64>; 2],
+    /// The minimum of each recent period, oldest first.
+    min_round_trips_us: VecDeque<u64>,
     period_end_us: u64,
+    lost_ping_count: usize,
     peak_us: u64,
     peak_time_us: u64,
 }
@@ -35,7 +40,8 @@ impl DelayEstimator {
             unanswered_times_us: VecDeque::new(),
             newest_round_trip_us: 0,
             newest_pong_us: 0,
-            min_round_trips_us: [None; 2],
+            min_round_trips_us: VecDeque::new(),
+            lost_ping_count: 0,
             period_end_us: 0,
             peak_us: 0,
             peak_time_us: 0,
@@ -51,19 +57,23 @@ impl DelayEstimator {
 
     /// Records the pong of the ping that was sent at `sent_us`. Earlier pings count as lost.
     pub fn record_pong(&mut self, sent_us: u64, round_trip_us: u64) {
-        while self.unanswered_times_us.pop_front_if(|time_us| *time_us <= sent_us).is_some() {}
+        let ended_count = self.unanswered_times_us.partition_point(|&time_us| time_us <= sent_us);
+        self.unanswered_times_us.drain(..ended_count);
+        self.lost_ping_count += ended_count.saturating_sub(1);
+        let minimums_us = &mut self.min_round_trips_us;
         if sent_us >= self.period_end_us {
-            self.min_round_trips_us = [self.min_round_trips_us[1], None];
+            let is_lossy = std::mem::take(&mut self.lost_ping_count) > MAX_LOST_PING_COUNT;
+            minimums_us.push_back(round_trip_us);
+            minimums_us.drain(..minimums_us.len().saturating_sub(if is_lossy { MAX_PERIOD_COUNT } else { 2 }));
             self.period_end_us = sent_us + BASE_PERIOD_US;
         }
-        let minimum_us = self.min_round_trips_us[1].get_or_insert(round_trip_us);
-        *minimum_us = round_trip_us.min(*minimum_us);
+        minimums_us.back_mut().into_iter().for_each(|minimum_us| *minimum_us = round_trip_us.min(*minimum_us));
         (self.newest_round_trip_us, self.newest_pong_us) = (round_trip_us, sent_us + round_trip_us);
     }
 
     /// An overdue ping counts with its age, so a stalled link shows before its pongs arrive.
     pub fn update_estimate(&mut self, now_us: u64) -> LedgerDelay {
-        let measured_us = self.min_round_trips_us.into_iter().flatten().min().unwrap_or(0);
+        let measured_us = self.min_round_trips_us.iter().copied().min().unwrap_or(0);
         let round_trip_us = measured_us.max(self.configured_round_trip_us);
         let unanswered_us = self.unanswered_times_us.front().map_or(0, |&sent_us| now_us.saturating_sub(sent_us));
         let queue_us = unanswered_us.max(self.newest_round_trip_us).saturating_sub(round_trip_us);
@@ -119,6 +129,19 @@ mod tests {
         let delays: Vec<_> = (1..=20).map(|index| exchange_ping(&mut estimator, index * 200_000, 182_000)).collect();
         assert_eq!(delays[0].queue_us, 180_000);
         assert_eq!((delays[19].round_trip_us, delays[19].queue_us), (182_000, 0));
+    }
+
+    #[test]
+    fn full_queue_that_drops_pings_stays_a_queue_for_half_a_minute() {
+        let mut estimator = DelayEstimator::new(2_000);
+        exchange_ping(&mut estimator, 0, 2_000);
+        let lose_every_other_ping = |index: u64| {
+            estimator.record_ping(index * 200_000 - 4_000);
+            exchange_ping(&mut estimator, index * 200_000, 102_000).queue_us
+        };
+        let queues_us: Vec<_> = (1..=170).map(lose_every_other_ping).collect();
+        assert!(queues_us[..150].iter().all(|&queue_us| queue_us == 100_000), "{queues_us:?}");
+        assert_eq!(queues_us[169], 0);
     }
 
     #[test]

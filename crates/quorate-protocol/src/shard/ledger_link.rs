@@ -7,6 +7,7 @@ use super::retry_budget::{RetryBudget, Urgency};
 /// this range. Otherwise a slow ledger would get every copy, and get slower.
 const MIN_STAGGER_US: u64 = 5_000;
 const MAX_STAGGER_US: u64 = 20_000;
+const MAX_TOLERANCE_US: u64 = 50_000;
 const RECEIPT_SAMPLE_COUNT: u64 = 64;
 /// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
 /// preemption inside the system call.
@@ -60,7 +61,13 @@ impl LedgerLink {
     }
 
     pub fn get_stagger_us(&self) -> u64 {
-        (2 * self.receipt_delay_us).clamp(MIN_STAGGER_US, MAX_STAGGER_US)
+        (2 * self.receipt_delay_us).min(MAX_STAGGER_US).max(MIN_STAGGER_US + self.get_tolerance_us())
+    }
+
+    /// Returns how much longer a submitter waits for a slow peer before it sends a copy that may be a duplicate. A
+    /// duplicate is free on an idle link, and delays every other copy on a link with a queue.
+    pub fn get_tolerance_us(&self) -> u64 {
+        self.delay.peak_queue_us.min(MAX_TOLERANCE_US)
     }
 
     /// Returns the time beyond the one-way delay that a copy needs before its deadline. A queue may still be growing,
@@ -80,7 +87,10 @@ impl LedgerLink {
 
     /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
     pub fn try_admit_copy(&self, now_us: u64, rank: CopyRank, retries: &mut RetryBudget) -> bool {
+        // Even a budget of repeats keeps a nearly full link's queue full, and then first copies are dropped.
+        let has_spare_capacity = self.delay.queue_us <= CONGESTION_DELAY_US;
         !self.delay.is_stalled
+            && (rank == 0 || has_spare_capacity)
             && (rank == 0
                 || !self.is_congested(now_us)
                 || retries.try_take_tokens(now_us, REPEAT_TOKEN_COUNT, Urgency::Low))
@@ -108,6 +118,8 @@ mod tests {
         assert_eq!(count_admitted_copies(&create_link(0, 5_000), 1), 1_000);
         assert_eq!(count_admitted_copies(&create_link(0, 30_000), 1), 312);
         assert_eq!(count_admitted_copies(&create_link(0, 30_000), 0), 1_000);
+        assert_eq!(count_admitted_copies(&create_link(30_000, 30_000), 1), 0);
+        assert_eq!(count_admitted_copies(&create_link(30_000, 30_000), 0), 1_000);
     }
 
     #[test]
@@ -118,6 +130,14 @@ mod tests {
         link.add_receipt_sample(0, 1_000);
         link.add_receipt_sample(0, 50_000);
         assert!(!link.is_congested(0));
+    }
+
+    #[test]
+    fn submitters_wait_longer_for_each_other_only_on_a_link_with_a_queue() {
+        let get_waits_us = |link: LedgerLink| (link.get_tolerance_us(), link.get_stagger_us());
+        assert_eq!(get_waits_us(create_link(0, 0)), (0, 5_000));
+        assert_eq!(get_waits_us(create_link(0, 30_000)), (30_000, 35_000));
+        assert_eq!(get_waits_us(create_link(200_000, 200_000)), (50_000, 55_000));
     }
 
     #[test]

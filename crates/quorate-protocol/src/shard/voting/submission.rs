@@ -19,7 +19,7 @@ const OVERTAKE_MARGIN_US: u64 = 4_500;
 const VOTE_MARGIN_US: u64 = 5_000;
 /// A backup sends at least this long before its copy would arrive late.
 const LAST_SEND_MARGIN_US: u64 = 30_000;
-/// A first copy that the link cannot take is tried again after this long.
+/// A first copy that the link cannot take is tried again after this long, and a repeat after a multiple of it.
 const HELD_COPY_RETRY_US: u64 = 5_000;
 
 /// When this executor sends its own first copy.
@@ -91,8 +91,8 @@ impl Submission {
         let resend_interval_us = 2 * one_way_us + link.delay.queue_us + 2 * link.get_stagger_us();
         let next_send_us = match transaction {
             Some(_) if link.delay.lacks_receipts => u64::MAX,
-            None if rank == 0 => context.now_us + HELD_COPY_RETRY_US,
-            _ => context.now_us + compute_backoff_us(resend_interval_us, self.send_count),
+            None => context.now_us + HELD_COPY_RETRY_US * (1 + 2 * rank),
+            Some(_) => context.now_us + compute_backoff_us(resend_interval_us, self.send_count),
         };
         context.header.timers.set(Timer::Send, next_send_us);
         if let Some(transaction) = transaction {
@@ -129,6 +129,7 @@ fn plan_send<H: Host>(context: &Context<H>, vote_times_us: &[(ExecutorIndex, u64
     let (own_index, ledger_delays_us) = (cluster.get_own_index(), &cluster.settings.ledger_delays_us);
     let own_arrival_us = now_us + ledger_delays_us[own_index];
     let get_tie_order = |index: ExecutorIndex| (ledger_delays_us[index], context.header.get_tie_order(index));
+    let tolerance_us = context.shared.ledger_link.get_tolerance_us();
     let (mut earlier_count, mut receipt_us) = (0, u64::MAX);
     for &(peer, _) in vote_times_us {
         if peer == own_index || context.shared.view.unable_to_submit.contains(peer) {
@@ -141,9 +142,9 @@ fn plan_send<H: Host>(context: &Context<H>, vote_times_us: &[(ExecutorIndex, u64
         let Some(certified_us) = vote_arrivals_us.get(cluster.get_quorum_size() - 1) else { break };
         let arrival_us = certified_us + ledger_delays_us[peer];
         let is_earlier = if get_tie_order(peer) < get_tie_order(own_index) {
-            arrival_us <= own_arrival_us + YIELD_TOLERANCE_US
+            arrival_us <= own_arrival_us + YIELD_TOLERANCE_US + tolerance_us
         } else {
-            arrival_us + OVERTAKE_MARGIN_US < own_arrival_us
+            arrival_us + OVERTAKE_MARGIN_US + tolerance_us * 3 / 2 < own_arrival_us
         };
         if is_earlier {
             earlier_count += 1;
@@ -180,12 +181,13 @@ fn predict_vote_times_us<H: Host>(
     let mut times_us: SmallVec<_> = voters.iter().map(|voter| (voter, get_sent_us(voter))).collect();
     let decided = tally.get_authors().filter(|author| tally.get_round_count(author) > certificate.round);
     let undecided = cluster.peers - decided - tally.get_closed() - mismatched - context.shared.view.suspected;
+    let margin_us = VOTE_MARGIN_US + context.shared.ledger_link.get_tolerance_us();
     let mut first_overdue_us = u64::MAX;
     for peer in undecided.iter() {
         // A request travels with the first votes.
         let sent_us = voters.iter().map(|voter| get_sent_us(voter) + cluster.get_delay_us(voter, peer)).min();
         let Some(sent_us) = sent_us else { break };
-        let overdue_us = sent_us + cluster.get_delay_us(peer, own_index) + VOTE_MARGIN_US;
+        let overdue_us = sent_us + cluster.get_delay_us(peer, own_index) + margin_us;
         if overdue_us > context.now_us {
             times_us.push((peer, sent_us));
             first_overdue_us = first_overdue_us.min(overdue_us);
