@@ -21,4 +21,4 @@ pub use settings::{LinkSettings, PeerSettings, Redundancy, StreamSettings};
 pub use socket::PeerSocket;
 pub use statistics::{LinkStatistics, PortStatistics};
 pub use stream::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
-pub use stream_pacer::{QueueDelays, StreamPacer};
+pub use stream_pacer::{LinkLoad, SharedLinkLoads, StreamPacer};

@@ -12,7 +12,7 @@ use crate::link::SegmentBatch;
 use crate::links::PeerLinks;
 use crate::settings::PeerSettings;
 use crate::statistics::{LinkStatistics, PortStatistics};
-use crate::stream_pacer::QueueDelays;
+use crate::stream_pacer::SharedLinkLoads;
 
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Receive offload (GRO) joins datagrams up to this length.
@@ -43,7 +43,7 @@ pub struct PeerSocket {
     port: Port,
     /// By executor index.
     peers: Vec<Peer>,
-    queue_delays: QueueDelays,
+    link_loads: SharedLinkLoads,
     receive_buffers: Vec<u8>,
     warned_unknown_source_count: u64,
     next_report_us: u64,
@@ -63,7 +63,7 @@ impl PeerSocket {
         Ok(Self {
             port,
             peers: peers.collect(),
-            queue_delays: QueueDelays::default(),
+            link_loads: SharedLinkLoads::default(),
             receive_buffers: vec![0; RECEIVE_BUFFER_COUNT * RECEIVE_BUFFER_BYTES],
             warned_unknown_source_count: 0,
             next_report_us: 0,
@@ -71,16 +71,16 @@ impl PeerSocket {
         })
     }
 
-    /// Returns a handle through which other threads read the links' queue delays at the last flush.
-    pub fn get_queue_delays(&self) -> QueueDelays {
-        self.queue_delays.clone()
+    /// Returns a handle through which other threads read the links' load at the last flush.
+    pub fn get_link_loads(&self) -> SharedLinkLoads {
+        self.link_loads.clone()
     }
 
     /// Flushes `links` into the socket.
     pub fn flush_links(&mut self, now_us: u64, links: &mut PeerLinks) {
         links.flush(now_us, |peer, batch| self.port.send_batch(self.peers[peer].address, batch));
         for peer in links.get_peers().iter() {
-            self.queue_delays.set_delay_us(peer, links.get_link(peer).get_queue_delay_us(now_us));
+            self.link_loads.set_queue_delay_us(peer, links.get_link(peer).get_queue_delay_us(now_us));
         }
         if now_us >= self.next_report_us {
             self.next_report_us = now_us + REPORT_INTERVAL_US;
@@ -130,17 +130,18 @@ impl PeerSocket {
     /// Logs from the counters on a timer, so that the log's volume is independent of the traffic.
     fn report_changes(&mut self, now_us: u64, links: &PeerLinks) {
         let is_warning_due = now_us >= self.next_warning_us;
-        let mut has_warned = false;
+        let (mut has_warned, mut sent_bytes) = (false, 0);
         for index in links.get_peers().iter() {
             let Peer { name: peer, reported, warned_invalid_count, .. } = &mut self.peers[index];
             let current = links.get_link(index).get_statistics(now_us);
+            sent_bytes += current.sent_bytes - reported.sent_bytes;
             let get_state = |link: &LinkStatistics| (link.is_connected, link.is_duplicating, link.is_congested);
             if get_state(&current) != get_state(reported) {
                 let (is_connected, is_duplicating, is_congested) = get_state(&current);
                 tracing::info!(peer, is_connected, is_duplicating, is_congested, "peer link changed state");
             }
             let expired_count = current.expired_payload_count - reported.expired_payload_count;
-            if expired_count > 0 {
+            if expired_count > 0 && current.is_congested {
                 let queue_delay_ms = current.queue_delay_us / 1000;
                 tracing::warn!(peer, expired_count, queue_delay_ms, "packets expired before the link had capacity");
             }
@@ -160,6 +161,7 @@ impl PeerSocket {
             }
             *reported = current;
         }
+        self.link_loads.set_sent_bytes_per_s(sent_bytes * 1_000_000 / REPORT_INTERVAL_US);
         let PortStatistics { unknown_source_count, last_unknown_source, send_error_count } = self.port.statistics;
         let count = unknown_source_count - self.warned_unknown_source_count;
         if let Some(last_source) = last_unknown_source.filter(|_| is_warning_due && count > 0) {

@@ -15,7 +15,7 @@ use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerCo
 
 use crate::error::TransportError;
 use crate::settings::{PeerSettings, StreamSettings};
-use crate::stream_pacer::{QueueDelays, StreamPacer};
+use crate::stream_pacer::{SharedLinkLoads, StreamPacer};
 
 /// Bytes that wait in the kernel would leave at TCP's rate instead of the pacer's.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -27,14 +27,14 @@ pub struct StreamEndpoint {
     server_config: Arc<ServerConfig>,
     members: Arc<[PeerSettings]>,
     server_name: &'static str,
-    queue_delays: QueueDelays,
+    link_loads: SharedLinkLoads,
     own_index: ExecutorIndex,
     listen_address: SocketAddr,
 }
 
 impl StreamEndpoint {
-    /// Each stream yields to the datagram link whose delay `queue_delays` has.
-    pub fn new(settings: StreamSettings, queue_delays: QueueDelays) -> Result<Self, TransportError> {
+    /// Each stream yields to the datagram links that `link_loads` describes.
+    pub fn new(settings: StreamSettings, link_loads: SharedLinkLoads) -> Result<Self, TransportError> {
         let own = &settings.executors[settings.own_index];
         if hash_certificate(&settings.certificate_chain[0]) != own.certificate_sha256 {
             let message = format!("certificate_file does not match the certificate_sha256 of executor {}", own.name);
@@ -50,7 +50,7 @@ impl StreamEndpoint {
             server_config: Arc::new(server_config),
             members: settings.executors.into(),
             server_name: settings.server_name,
-            queue_delays,
+            link_loads,
             own_index: settings.own_index,
             listen_address: settings.listen_address,
         })
@@ -101,13 +101,13 @@ impl StreamEndpoint {
         let peer = peer.filter(|&peer| peer != self.own_index).ok_or_else(|| {
             io::Error::new(io::ErrorKind::PermissionDenied, "the certificate matches no peer's certificate_sha256")
         })?;
-        let queue_delays = self.queue_delays.clone();
+        let link_loads = self.link_loads.clone();
         Ok(PeerStream {
             connection,
             socket,
             peer,
             pacer: StreamPacer::default(),
-            queue_delays,
+            link_loads,
             opened_at: Instant::now(),
         })
     }
@@ -211,7 +211,7 @@ pub struct PeerStream {
     socket: TcpStream,
     peer: ExecutorIndex,
     pacer: StreamPacer,
-    queue_delays: QueueDelays,
+    link_loads: SharedLinkLoads,
     opened_at: Instant,
 }
 
@@ -246,7 +246,7 @@ impl Write for PeerStream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let bytes = &bytes[..bytes.len().min(StreamPacer::MAX_WRITE_BYTES)];
         let now_us = self.opened_at.elapsed().as_micros() as u64;
-        let send_us = self.pacer.schedule_write(now_us, bytes.len(), self.queue_delays.get_delay_us(self.peer));
+        let send_us = self.pacer.schedule_write(now_us, bytes.len(), self.link_loads.get_load(self.peer));
         std::thread::sleep(Duration::from_micros(send_us.saturating_sub(now_us)));
         match &mut self.connection {
             Connection::Client(connection) => Stream::new(connection, &mut self.socket).write(bytes),

@@ -11,26 +11,48 @@ use quorate_protocol::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 /// Below the delay at which a link limits its own repair traffic, so that catch-up yields first.
 const MAX_QUEUE_DELAY_US: u64 = 5_000;
 const INITIAL_BYTES_PER_S: f64 = 4e6;
-const MIN_BYTES_PER_S: f64 = 64e3;
+const MIN_BYTES_PER_S: f64 = 256e3;
 /// The rate grows by the factor e in this time, until the first queue and after it.
 const INITIAL_GROWTH_TIME_US: f64 = 750_000.0;
 const GROWTH_TIME_US: f64 = 2_000_000.0;
 /// It shrinks by that factor in this time while a queue lasts.
 const DECAY_TIME_US: f64 = 200_000.0;
+/// Bursts of live traffic form queues whatever the stream does, and would lower its rate without end. Between queues it
+/// therefore gets at least this share of the links' own rate, which is about the rate at which new outcomes arise.
+const MIN_SHARE_OF_LINK_RATE: f64 = 0.5;
 /// The stream may catch up with its schedule by this much after a late wake-up.
 const MAX_BURST_US: u64 = 2_000;
 
-/// The queue delay of each peer's link, shared between threads.
-#[derive(Clone, Default)]
-pub struct QueueDelays(Arc<[AtomicU64; MAX_EXECUTOR_COUNT]>);
+/// What a stream knows of the datagram links.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkLoad {
+    /// That of the link to the stream's peer.
+    pub queue_delay_us: u64,
+    /// The sum over all links, in the last second.
+    pub sent_bytes_per_s: u64,
+}
 
-impl QueueDelays {
-    pub fn get_delay_us(&self, peer: ExecutorIndex) -> u64 {
-        self.0[peer].load(Ordering::Relaxed)
+/// The load of the links, shared between threads.
+#[derive(Clone, Default)]
+pub struct SharedLinkLoads {
+    queue_delays_us: Arc<[AtomicU64; MAX_EXECUTOR_COUNT]>,
+    sent_bytes_per_s: Arc<AtomicU64>,
+}
+
+impl SharedLinkLoads {
+    pub(crate) fn get_load(&self, peer: ExecutorIndex) -> LinkLoad {
+        LinkLoad {
+            queue_delay_us: self.queue_delays_us[peer].load(Ordering::Relaxed),
+            sent_bytes_per_s: self.sent_bytes_per_s.load(Ordering::Relaxed),
+        }
     }
 
-    pub fn set_delay_us(&self, peer: ExecutorIndex, delay_us: u64) {
-        self.0[peer].store(delay_us, Ordering::Relaxed);
+    pub(crate) fn set_queue_delay_us(&self, peer: ExecutorIndex, delay_us: u64) {
+        self.queue_delays_us[peer].store(delay_us, Ordering::Relaxed);
+    }
+
+    pub(crate) fn set_sent_bytes_per_s(&self, rate: u64) {
+        self.sent_bytes_per_s.store(rate, Ordering::Relaxed);
     }
 }
 
@@ -51,11 +73,13 @@ impl StreamPacer {
     /// A write has at most this many bytes.
     pub const MAX_WRITE_BYTES: usize = 16 << 10;
 
-    /// Schedules a write of `byte_count` bytes, and returns its time. `queue_delay_us` is that of the peer's link.
-    pub fn schedule_write(&mut self, now_us: u64, byte_count: usize, queue_delay_us: u64) -> u64 {
-        let duration_us = byte_count as f64 * 1e6 / self.bytes_per_s;
+    /// Schedules a write of `byte_count` bytes, and returns its time.
+    pub fn schedule_write(&mut self, now_us: u64, byte_count: usize, load: LinkLoad) -> u64 {
+        let has_queue = load.queue_delay_us > MAX_QUEUE_DELAY_US;
+        let min_bytes_per_s = if has_queue { 0.0 } else { MIN_SHARE_OF_LINK_RATE * load.sent_bytes_per_s as f64 };
+        let duration_us = byte_count as f64 * 1e6 / self.bytes_per_s.max(min_bytes_per_s);
         let earliest_us = now_us.saturating_sub(MAX_BURST_US);
-        if queue_delay_us > MAX_QUEUE_DELAY_US {
+        if has_queue {
             self.bytes_per_s = (self.bytes_per_s / (1.0 + duration_us / DECAY_TIME_US)).max(MIN_BYTES_PER_S);
             self.growth_time_us = GROWTH_TIME_US;
         } else if self.next_send_us >= earliest_us {

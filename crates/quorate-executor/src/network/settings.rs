@@ -26,7 +26,7 @@ pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, Pe
         certificate_chain,
         private_key,
     };
-    let streams = StreamEndpoint::new(stream_settings, socket.get_queue_delays())?;
+    let streams = StreamEndpoint::new(stream_settings, socket.get_link_loads())?;
     Ok((socket, links, streams))
 }
 

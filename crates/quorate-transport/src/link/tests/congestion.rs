@@ -5,7 +5,7 @@ use std::ops::Range;
 use quorate_protocol::{Delivery, Priority};
 
 use super::simulation::{Bottleneck, DELAY_MS, PAYLOAD_BYTES, Simulation, create_settings, get_send_time_ms};
-use crate::StreamPacer;
+use crate::{LinkLoad, StreamPacer};
 
 fn create_simulation() -> Simulation {
     let mut simulation = Simulation::connect(&create_settings());
@@ -205,7 +205,11 @@ fn a_catch_up_stream_uses_spare_capacity_and_keeps_the_queue_short() {
             while write_us <= now_us {
                 write_count +=
                     usize::from(bottleneck.enqueue_bytes(simulation.now_ms, StreamPacer::MAX_WRITE_BYTES).is_some());
-                write_us = pacer.schedule_write(now_us, StreamPacer::MAX_WRITE_BYTES, queue_delay_us);
+                write_us = pacer.schedule_write(
+                    now_us,
+                    StreamPacer::MAX_WRITE_BYTES,
+                    LinkLoad { queue_delay_us, sent_bytes_per_s: 3000 * PAYLOAD_BYTES as u64 },
+                );
             }
             run_traffic(&mut simulation, 1, 3, 0);
         }
@@ -216,4 +220,16 @@ fn a_catch_up_stream_uses_spare_capacity_and_keeps_the_queue_short() {
         assert!(live.delivered_per_ms == 3.0 && live.mean_delay_ms <= 5 && live.max_delay_ms <= 40, "{live:?}");
         assert!(used_share > 0.5, "capacity={capacity}, used_share={used_share}");
     }
+}
+
+#[test]
+fn a_catch_up_stream_progresses_between_queues_that_it_does_not_cause() {
+    let (mut pacer, mut now_us, mut byte_count) = (StreamPacer::default(), 0, 0);
+    while now_us < 20_000_000 {
+        let queue_delay_us = if now_us % 400_000 < 120_000 { 30_000 } else { 0 };
+        let load = LinkLoad { queue_delay_us, sent_bytes_per_s: 10_000_000 };
+        now_us = now_us.max(pacer.schedule_write(now_us, StreamPacer::MAX_WRITE_BYTES, load));
+        byte_count += StreamPacer::MAX_WRITE_BYTES;
+    }
+    assert!(byte_count / 20 >= 2_500_000, "byte_count={byte_count}");
 }
