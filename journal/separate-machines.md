@@ -213,3 +213,73 @@ Runs 70 to 98 gave these figures for commit c423a78. The highest rate without a 
 (busiest executor 4.0 cores, ledger 2.0), 40,000/s with 4, 25,000/s with 2 and 10,000/s with 1. An executor was ready 4.3 s after a
 power loss, and 9.8 s after a replacement with 2.8 million outcomes to copy. In run 73, 56 of the 100 listed late copies landed,
 at most 26 ms late.
+
+## Congestion control and the ledger's link
+
+All these runs have an MTU of 1,500 and `--cpus 0-7`. *Surge N* is 40,000/s, then N for 10 s, then 40,000/s for 13 s. *Step N* is
+40,000/s for 5 s, then N for 7 s. Runs 99 to 105 and 106 to 120 used different machines. No run had a violation other than
+`late_send`. The checker of fdfd5ff did not count late landings.
+
+### The peer links alone
+
+cef592e has the links' congestion control, but not yet the bounded repair work or the admission.
+
+| run | commit | load | intents | missed | p99 in ms | copies | late sends | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 99 | cef592e | surge 80,000 | 1,399,569 | 1,833 | 196 / 128 / 157 | 1.56 | 8,392 | 262 |
+| 100 | fdfd5ff | surge 80,000 | 1,399,569 | 8,128 | ∞ / 178 / 199 | 1.55 | 17,471 | |
+| 101 | cef592e | surge 160,000 | 2,198,359 | 1,541,993 | ∞ | 0.54 | 25,077 | 2,637 |
+| 102 | fdfd5ff | surge 160,000 | 2,198,359 | 1,569,185 | ∞ | 0.56 | 29,392 | |
+| 103 | cef592e | `cascade.toml` | 1,040,213 | 649,212 | ∞ | 0.82 | 10,299 | 1,258 |
+| 104 | cef592e | 80,000; one executor profiled | 799,299 | 89,053 | ∞ | 1.89 | 98,340 | 11,064 |
+| 105 | cef592e | 60,000; one executor profiled | 600,060 | 0 | 81 / 72 / 112 | 1.40 | 0 | 0 |
+
+These machines were fast enough that fdfd5ff did not collapse at 80,000/s. At 160,000/s both commits landed almost nothing, and
+needed 7 s afterwards to land everything again. The links alone cannot cure that: every message was still live traffic, and an
+executor received 700 to 900 Mbit/s of it.
+
+### Duplicates to the ledger
+
+The ledger's link is the first to fill here, and it carried 1.4 to 1.9 copies per intent. Counters showed that most extra copies
+were not backups. Both executors of a region had sent a *first* copy, because one's vote was more than 5 ms late. Four policies
+were compared, on the shard of 7abde16 shortly before it landed:
+
+- **A:** the fixed tolerances.
+- **B:** a backup waits for the mean plus four deviations of the outcomes' measured lateness, as TCP's timeout does.
+- **C:** B, and the tolerances between submitters grow by the same time.
+- **D:** the tolerances and the wait grow by the recent peak of the ping's queue delay.
+
+| run | policy | load | missed | landed per second at 40,000/s; in the step | copies | late sends | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 106, 107, 108 | A, C, D | step 90,000; one machine was very slow, and then replaced | 149,958; 142,237; 141,861 | | 1.38; 1.50; 1.46 | 63,673; 61,545; 45,866 | 14,907; 5,288; 5,898 |
+| 109 | A | step 70,000 | 0 | | 1.50 | 606 | 0 |
+| 110 | C | step 70,000 | 1,940 | | 1.49 | 6,107 | 301 |
+| 111 | B | step 70,000 | 67 | | 1.47 | 3,795 | 44 |
+| 112 | D | step 70,000 | 9 | | 1.35 | 0 | 0 |
+| 113 | A | step 70,000; the ledger capped at 480 Mbit/s, or about 47,000 copies/s | 229,909 | 36,000; 40,000 | 0.82 | 1,130 | 670 |
+| 114 | D | the same | 221,208 | 37,000; 41,000 | 0.82 | 8,726 | 4,752 |
+| 115 | C and D | the same | 211,035 | 37,000; 42,000 | 0.82 | 5,371 | 3,466 |
+| 116 | D, E | the same | 196,850 | 38,000; 44,000 | 0.82 | 2,473 | 2,069 |
+| 117 | A | the same | 235,637 | 36,000; 39,000 | 0.82 | 5,055 | 2,792 |
+| 119 | D, E, F | the same | 190,576 | 37,000; 44,000 | 0.82 | 33 | 17 |
+| 120 | D, E, F | the same | 170,711 | 40,000; 45,000 | 0.81 | 0 | 0 |
+
+B and C were the expected winners, and lost. They removed the double first copies only in C, and then the most distant executor,
+which never measures a first backup, sent more. In the simulator they raised the worst p99 of `bad-links.toml` from 67 ms to 100
+and 121. D changes nothing on an idle link, so it stays. The capped runs then showed two more faults:
+
+- **E:** a queue that stayed full for 4 s became the baseline, which lifted the limit on repeats and halved the send margin. A
+  period in which pings are lost now keeps the earlier baseline, for up to 32 s.
+- **F:** the budget for repeats, about 15,000 copies/s in the cluster by calculation, was enough to keep the queue full. No repeat
+  is now sent while the present queue exceeds 20 ms.
+
+At 85% of the cap the link still has two stable states, as runs 119 and 120 show: once its queue is full, the remaining double
+first copies can keep it so.
+
+### Catch-up during bursts
+
+Run 118 is `bursts.toml` on the code of run 116, with a power loss of us-east-1 for 4 s. It missed 2,180 of 801,168 triggers, all
+from us-east in the second of the loss, and none during the catch-up; fdfd5ff had missed 1.3 to 2.5%. It had 410 late sends and no
+late landing. The executor was ready after 7.7 s, because every burst formed a queue and slowed the streams. By calculation a queue
+for more than 9% of the time would have lowered their rate without end, so between queues a stream now gets at least half of the
+links' own rate.
