@@ -17,6 +17,8 @@ type BlockSender = UnboundedSender<(Slot, Vec<Landing>)>;
 
 pub(crate) enum LedgerInput {
     SlotState(Slot),
+    /// The ledger's newest slot, as in a pong, which a lagging feed does not delay.
+    NewestSlot(Slot),
     /// The blocks through this slot are available.
     Blocks(Slot),
     PingTimer,
@@ -30,6 +32,7 @@ pub(super) struct LedgerLink {
     /// The last block that the scanner has got, and its queue.
     scanner: Option<(Slot, BlockSender)>,
     available_slot: Slot,
+    pub reported_slot: Slot,
     connected_us: u64,
     estimator: DelayEstimator,
 }
@@ -39,7 +42,8 @@ impl LedgerLink {
         let index = to_executor_index(process.machine);
         let round_trip_us = 2 * environment.get_ledger_delay_us(index);
         let estimator = DelayEstimator::new(round_trip_us);
-        let link = Self { process, index, scanner: None, available_slot: 0, connected_us: 0, estimator };
+        let link =
+            Self { process, index, scanner: None, available_slot: 0, reported_slot: 0, connected_us: 0, estimator };
         link.send_newest_slot(environment, round_trip_us);
         if environment.settings.measures_ledger_delay {
             link.schedule_input(environment, 0, LedgerInput::PingTimer);
@@ -67,6 +71,7 @@ impl LedgerLink {
         let slot = environment.history.ledger.get_newest_slot(environment.now_us);
         let delay_us = extra_delay_us + environment.get_ledger_delay_us(self.index) + conditions.feed_lag_us;
         self.schedule_input(environment, delay_us, LedgerInput::SlotState(slot));
+        self.schedule_input(environment, delay_us - conditions.feed_lag_us, LedgerInput::NewestSlot(slot));
         let scanned_slot = environment.history.ledger.get_scanned_slot(slot);
         self.schedule_input(environment, delay_us + conditions.block_lag_us, LedgerInput::Blocks(scanned_slot));
     }
@@ -92,6 +97,7 @@ impl LedgerLink {
                 return true;
             }
             LedgerInput::SlotState(_) => {}
+            LedgerInput::NewestSlot(slot) => self.reported_slot = self.reported_slot.max(slot),
             LedgerInput::Blocks(slot) => self.pass_blocks(environment, slot),
             LedgerInput::PingTimer => {
                 self.estimator.record_ping(machine.now_us);

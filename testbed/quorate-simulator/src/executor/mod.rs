@@ -5,6 +5,7 @@ mod clock;
 mod disk;
 mod driver;
 mod effects;
+mod health;
 mod ledger_link;
 mod stream;
 mod tasks;
@@ -94,6 +95,7 @@ pub(crate) struct Process {
     /// The input that arrived during a pause.
     held_inputs: Vec<Input>,
     ledger_link: LedgerLink,
+    health: health::Health,
     contact_times_us: ContactTimes,
     recovery_sources: Rc<Cell<RecoverySources>>,
 }
@@ -147,6 +149,7 @@ impl Process {
             datagrams: Vec::new(),
             calls: VecDeque::new(),
             held_inputs: Vec::new(),
+            health: health::Health::new(settings.slot_us),
             ledger_link: LedgerLink::connect(environment, id),
             contact_times_us: ContactTimes::default(),
             recovery_sources: Rc::default(),

@@ -100,7 +100,9 @@ impl Process {
             }
         }
         let phase = self.get_coordinator().get_phase();
-        self.control.finish_pass(now_us, &mut inputs);
+        if self.control.finish_pass(now_us, &mut inputs) {
+            self.update_health(now_us);
+        }
         if phase != self.get_coordinator().get_phase() {
             environment.print_trace(self.id.machine, format_args!("phase={:?}", self.get_coordinator().get_phase()));
         }

@@ -1,4 +1,4 @@
-//! One schedule for each bug in `journal/simulation.md` and `journal/collision-policy.md` that a script reaches.
+//! One schedule for each bug in the journal that a script reaches.
 
 use quorate_protocol::{Answer, Phase};
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Settings, Trigger, run_seed};
@@ -151,4 +151,18 @@ fn cluster_time_is_right_after_a_slew() {
     world.apply_fault(FaultKind::ClockSlew { offset_us: -60_000 }.with_targets([A]));
     world.run_for(SECOND);
     assert!(world.find_max_clock_lag_us() < 1_000, "lag_us={}", world.find_max_clock_lag_us());
+}
+
+/// A pin's age was measured against the feeds, so it looked fresh while all of them were late.
+#[test]
+fn nothing_is_sent_from_state_that_the_ledger_has_left_behind() {
+    let mut world = start_world(create_settings());
+    let lag_us = 5 * world.get_settings().slot_us;
+    world.apply_fault(FaultKind::FeedLag { delay_us: lag_us }.with_targets(ALL));
+    world.run_for(2 * lag_us);
+    let call = world.fire_trigger(&create_trigger(A));
+    world.run_for(lag_us);
+    assert_eq!((world.get_result(call), find_voters(&world)), (None, to_set(&[])));
+    finish_run(&mut world);
+    assert_eq!(count_landings(&world), 0);
 }
