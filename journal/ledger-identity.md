@@ -23,6 +23,11 @@ with a wrong but running ledger adopted it, and could prove refusals from its bl
 the hash, because a new directory learns it after the socket is bound. Every recovery passes through catch-up streams
 after the ledger has answered, so those now begin with the hash.
 
+The test of a replaced ledger passed, but took 84 s. An executor without a stored hash had chosen its incarnation from the
+wrong ledger's slot before it rejected that ledger, and the next cold start waited until the right ledger got there. A
+directory that holds a landing is now verified before the state feed starts. An empty directory on a wrong simulated
+ledger can still record too high a slot, which delays only its own later cold starts.
+
 The submission port and the feed are two addresses, and can belong to two ledgers with one seed, hence equal blockhashes.
 The reply to a probe carries the identity too.
 

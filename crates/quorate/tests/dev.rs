@@ -319,9 +319,11 @@ fn executors_reject_a_replaced_ledger_and_resume_with_their_own() {
     ledger.wait().unwrap();
     assert_ledger_is_rejected(&data_dir, "lacks a transaction that landed there");
 
+    let rejected_bytes = get_index_bytes(ledger_directory);
     std::fs::remove_dir_all(ledger_directory).unwrap();
     std::fs::rename(&original, ledger_directory).unwrap();
     let cluster = DevCluster::start(directory.path(), "dev");
+    assert!(get_index_bytes(ledger_directory) < rejected_bytes, "the cold start waited for the rejected ledger's slot");
     assert_eq!(cluster.read_signature(1, "before"), signature);
     cluster.land_transfer(2, "after");
     assert!(description.executors.iter().all(|executor| executor.data_dir.join("ledger").exists()));

@@ -66,6 +66,21 @@ impl LedgerState {
         self.identity.genesis_hash.get().copied()
     }
 
+    /// Verifies the ledger before recovery, if `store` has a landing to verify it by. An incarnation would otherwise keep
+    /// a wrong ledger's slot, and every later cold start would wait for that slot.
+    pub fn verify_history(&self, store: &OutcomeStore) -> anyhow::Result<()> {
+        if self.identity.is_confirmed() {
+            return Ok(());
+        }
+        self.find_landing_to_verify(store)?.map_or(Ok(()), |(slot, _)| self.adopt_identity(slot, store))
+    }
+
+    fn find_landing_to_verify(&self, store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
+        let landing = if self.connection.has_configured_identity() { None } else { find_newest_landing(store)? };
+        // No transaction can be built before the ledger has a history of blockhashes, so an earlier landing is synthetic.
+        Ok(landing.filter(|landing| landing.0 >= self.identity.max_blockhash_age))
+    }
+
     /// Stores the ledger's identity if the directory has none: it is new, rebuilt from the peers, or from version 0.1.0.
     /// In the last two cases the ledger must have reached `followed_slot`, and hold the newest landing in `store`.
     pub(super) fn adopt_identity(&self, followed_slot: Slot, store: &OutcomeStore) -> anyhow::Result<()> {
@@ -77,9 +92,7 @@ impl LedgerState {
             Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(()))) })
         };
         self.run_subscription("block", subscribe, |()| Ok(Some(())))?;
-        let landing = if self.connection.has_configured_identity() { None } else { find_newest_landing(store)? };
-        // No transaction can be built before the ledger has a history of blockhashes, so an earlier landing is synthetic.
-        if let Some((slot, signature)) = landing.filter(|landing| landing.0 >= self.identity.max_blockhash_age) {
+        if let Some((slot, signature)) = self.find_landing_to_verify(store)? {
             let block =
                 self.run_subscription("block", || self.connection.subscribe_blocks(slot), |block| Ok(Some(block)))?;
             if !block.transactions.iter().any(|entry| entry.signature == signature) {

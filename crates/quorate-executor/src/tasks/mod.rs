@@ -31,7 +31,9 @@ impl Tasks {
         let tasks = Arc::new(Self { node, config, streams });
         tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
         tasks.spawn("state-feed", Placement::Any, |tasks| {
-            tasks.node.get_driver().ledger.run_state_feed(|| tasks.node.broadcast_input(|| ShardInput::NewSlot))
+            let driver = tasks.node.get_driver();
+            driver.ledger.verify_history(&driver.disk.store)?;
+            driver.ledger.run_state_feed(|| tasks.node.broadcast_input(|| ShardInput::NewSlot))
         });
         tasks.spawn("reload", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
