@@ -202,15 +202,15 @@ impl Driver {
     fn create_call_stream(self: Arc<Self>, index: usize) -> impl Stream<Item = CallBatch> {
         let generation = self.senders[index].generation.load(Relaxed);
         futures::stream::poll_fn(move |context| {
-            self.update_router(|router, now_us| {
-                let sender = &self.senders[index];
-                if sender.generation.load(Relaxed) != generation {
-                    return Poll::Ready(None);
-                }
-                sender.waker.register(context.waker());
-                let calls = router.take_calls(index, now_us);
-                if calls.is_empty() { Poll::Pending } else { Poll::Ready(Some(CallBatch { calls })) }
-            })
+            // Taking calls has no effect that `update_router` would apply.
+            let router = &mut self.state.lock().router;
+            let sender = &self.senders[index];
+            if sender.generation.load(Relaxed) != generation {
+                return Poll::Ready(None);
+            }
+            sender.waker.register(context.waker());
+            let calls = router.take_calls(index, self.get_time_us());
+            if calls.is_empty() { Poll::Pending } else { Poll::Ready(Some(CallBatch { calls })) }
         })
     }
 }
