@@ -18,7 +18,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 use tonic::{Request, Status, Streaming};
 
-use crate::options::ClientOptions;
+use crate::options::{ClientOptions, Connector};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection that is silent for this long gets an HTTP/2 ping, and ends if that has no reply for as long again.
@@ -45,6 +45,7 @@ impl Interceptor for BearerToken {
 pub struct ExecutorClient {
     name: String,
     transport: tonic::transport::Endpoint,
+    connector: Option<Connector>,
     token: BearerToken,
 }
 
@@ -81,15 +82,28 @@ impl ExecutorClient {
         let mut value: AsciiMetadataValue =
             format!("Bearer {}", options.token.expose_secret()).parse().expect("a token is printable ASCII");
         value.set_sensitive(true);
-        Ok(Self { name: name.clone(), transport, token: BearerToken(value) })
+        Ok(Self { name: name.clone(), transport, connector: options.connector.clone(), token: BearerToken(value) })
     }
 
     pub fn get_name(&self) -> &str {
         &self.name
     }
 
+    async fn open_channel(&self) -> Result<Channel, tonic::transport::Error> {
+        let Some(stream) = self.connector.as_ref().and_then(|connector| connector(&self.name)) else {
+            return self.transport.connect().await;
+        };
+        // The client replaces a channel whose connection has ended, so each channel needs one stream.
+        let mut stream = Some(stream);
+        let take_stream = tower::service_fn(move |_| {
+            let stream = stream.take().ok_or(std::io::ErrorKind::NotConnected);
+            async { stream?.await.map(hyper_util::rt::TokioIo::new) }
+        });
+        self.transport.connect_with_connector(take_stream).await
+    }
+
     pub(crate) async fn connect(&self) -> Result<GrpcClient, ApiError> {
-        let channel = match tokio::time::timeout(CONNECT_TIMEOUT, self.transport.connect()).await {
+        let channel = match tokio::time::timeout(CONNECT_TIMEOUT, self.open_channel()).await {
             Ok(result) => result.map_err(|error| Status::from_error(error.into()))?,
             Err(_) => return Err(ErrorCode::Unreachable.with_message(format!("no connection in {CONNECT_TIMEOUT:?}"))),
         };

@@ -23,7 +23,7 @@ pub mod router;
 
 pub use client::{Client, FireOptions, Fired};
 pub use executor_client::{ExecutorClient, OutcomeSubscription};
-pub use options::ClientOptions;
+pub use options::{ClientOptions, Connection, Connector};
 pub use quorate_api::config::{Endpoint, Token};
 pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, parse_instruction_json, proto};
 pub use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};

@@ -6,7 +6,20 @@ use std::time::Duration;
 
 use quorate_api::config::{ClientConfig, ConfigError, Endpoint, Token};
 
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
 use crate::results::Observer;
+
+/// A byte stream to an executor. The client adds TLS and HTTP/2.
+pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
+
+/// Opens the stream to the executor with the given name, for example through a proxy. If it returns `None`, the client
+/// connects to the executor's URL.
+pub type Connector =
+    Arc<dyn Fn(&str) -> Option<BoxFuture<'static, std::io::Result<Box<dyn Connection>>>> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -22,6 +35,7 @@ pub struct ClientOptions {
     /// Further intents are rejected while this many have no result.
     pub max_in_flight_count: usize,
     pub observer: Option<Arc<dyn Observer>>,
+    pub connector: Option<Connector>,
 }
 
 impl ClientOptions {
@@ -34,6 +48,7 @@ impl ClientOptions {
             timeout: Duration::from_secs(60),
             max_in_flight_count: 200_000,
             observer: None,
+            connector: None,
         }
     }
 

@@ -1,46 +1,78 @@
-//! How many threads an executor runs, and on which of its CPUs.
+//! How many threads an executor runs, and on which of its CPUs. `journal/cpu-plan.md` has the measurements.
+//!
+//! The shards take the first CPUs, one each. The network thread takes the next, and the gateway those after it. The last
+//! CPU also serves the log and background work. With too few CPUs for that, the later roles share the last one.
 
-use quorate_scheduling::{Placement, get_process_cpu_count, has_background_cpus};
+use quorate_scheduling::{Placement, get_process_cpu_count};
 
-/// Of a process's own CPUs, the last two are left to the network thread and to I/O.
-const IO_CPU_COUNT: usize = 2;
+const MAX_DEFAULT_SHARD_COUNT: usize = 10;
 /// Each further gateway thread makes batches smaller and wake-ups more frequent.
-const SHARDS_PER_GATEWAY_THREAD: usize = 3;
+const SHARDS_PER_GATEWAY_THREAD: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct CpuLayout {
     pub shard_count: usize,
+    cpu_count: usize,
+    is_pinned: bool,
 }
 
 impl CpuLayout {
     pub fn new(shard_count: Option<usize>) -> Self {
-        Self { shard_count: shard_count.unwrap_or_else(get_shard_cpu_count) }
+        let get_machine_cpu_count = || std::thread::available_parallelism().map_or(1, usize::from);
+        let pinned_count = get_process_cpu_count();
+        Self::from_counts(shard_count, pinned_count.unwrap_or_else(get_machine_cpu_count), pinned_count.is_some())
+    }
+
+    fn from_counts(shard_count: Option<usize>, cpu_count: usize, is_pinned: bool) -> Self {
+        // Signing and the protocol are about two thirds of an executor's work.
+        let default_count = (cpu_count * 2 / 3).clamp(1, MAX_DEFAULT_SHARD_COUNT);
+        Self { shard_count: shard_count.unwrap_or(default_count), cpu_count, is_pinned }
     }
 
     pub fn get_gateway_thread_count(self) -> usize {
-        self.shard_count.div_ceil(SHARDS_PER_GATEWAY_THREAD)
+        let thread_count = self.shard_count.div_ceil(SHARDS_PER_GATEWAY_THREAD);
+        if self.is_pinned { thread_count.min(self.list_gateway_cpus().len()) } else { thread_count }
+    }
+
+    /// Returns the number of CPUs that run shards. One is always left to the other threads.
+    fn get_shard_cpu_count(self) -> usize {
+        self.shard_count.min(self.cpu_count - 1).max(1)
     }
 
     pub fn get_shard_placement(self, shard_index: usize) -> Placement {
-        Placement::Cpu(shard_index % get_shard_cpu_count())
+        Placement::Cpu(shard_index % self.get_shard_cpu_count())
     }
 
     pub fn get_network_placement(self) -> Placement {
-        Placement::Cpu(get_process_cpu_count().unwrap_or(0).saturating_sub(IO_CPU_COUNT).max(1))
+        Placement::Cpu(self.get_shard_cpu_count())
     }
 
-    /// Returns whether each shard and the network thread has a CPU to itself.
-    pub fn has_own_cpus(self) -> bool {
-        has_background_cpus()
-            && get_process_cpu_count().is_some_and(|cpu_count| cpu_count >= self.shard_count + IO_CPU_COUNT)
+    fn list_gateway_cpus(self) -> std::ops::Range<usize> {
+        let first_index = (self.get_shard_cpu_count() + 1).min(self.cpu_count - 1);
+        first_index..(self.cpu_count - 1).max(first_index + 1)
+    }
+
+    pub fn get_gateway_placement(self) -> Placement {
+        let cpus = self.list_gateway_cpus();
+        Placement::Cpus { start: cpus.start, end: cpus.end }
     }
 }
 
-/// Returns the number of CPUs that the shards can use. A quarter of a whole machine is left to other threads.
-fn get_shard_cpu_count() -> usize {
-    const MAX_COUNT: usize = 8;
-    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) * 3 / 4;
-    get_process_cpu_count()
-        .map_or_else(get_machine_share, |count| count.saturating_sub(IO_CPU_COUNT))
-        .clamp(1, MAX_COUNT)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roles_take_the_cpus_in_turn_and_share_the_last() {
+        let cases = [(1, 1, 0..1), (2, 1, 1..2), (4, 2, 3..4), (8, 5, 6..7), (16, 10, 11..15)];
+        for (cpu_count, shard_count, gateway_cpus) in cases {
+            let layout = CpuLayout::from_counts(None, cpu_count, true);
+            assert_eq!(
+                (layout.shard_count, layout.list_gateway_cpus()),
+                (shard_count, gateway_cpus),
+                "cpu_count={cpu_count}"
+            );
+        }
+        assert_eq!(CpuLayout::from_counts(Some(6), 4, true).get_shard_placement(3), Placement::Cpu(0));
+    }
 }

@@ -18,7 +18,6 @@ mod health;
 mod ledger;
 mod mailbox;
 mod network;
-mod polling;
 mod provisional;
 mod queues;
 mod shard_threads;

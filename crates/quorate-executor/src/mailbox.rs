@@ -8,8 +8,6 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
-use crate::clock::get_monotonic_us;
-
 struct Queue<T> {
     items: Vec<T>,
     /// A sender wakes the receiver only while this is set, which saves a system call per batch under load.
@@ -70,13 +68,6 @@ impl<T> Mailbox<T> {
             Signal::Condition(condition) => drop(condition.notify_one()),
             // The only failure is a full counter, and then the receiver is being woken.
             Signal::Descriptor(descriptor) => drop(rustix::io::write(descriptor, &1_u64.to_ne_bytes())),
-        }
-    }
-
-    /// Spins until the queue may have an item, or until the monotonic clock reaches `end_us`.
-    pub fn spin_until(&self, end_us: u64) {
-        while self.get_length() == 0 && get_monotonic_us() < end_us {
-            (0..16).for_each(|_| std::hint::spin_loop());
         }
     }
 

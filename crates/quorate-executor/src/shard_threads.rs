@@ -6,13 +6,12 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use quorate_protocol::IntentKey;
 use quorate_protocol::node::{ShardInput, ShardWorker};
-use quorate_scheduling::Placement;
+use quorate_scheduling::{Placement, ThreadPacer};
 
 use crate::clock::get_monotonic_us;
 use crate::cpu_layout::CpuLayout;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
-use crate::polling::PollPolicy;
 
 const IDLE_TIMEOUT_US: u64 = 1_000_000;
 /// Reads wait for the disk, not for a core.
@@ -22,7 +21,7 @@ pub fn start_shard_threads(node: &Arc<ProcessNode>, layout: CpuLayout, lookup_re
     for shard_index in 0..layout.shard_count {
         let node = Arc::clone(node);
         spawn_thread(format!("shard-{shard_index}"), layout.get_shard_placement(shard_index), move || {
-            run_shard(&node, shard_index, PollPolicy::new(layout.has_own_cpus()))
+            run_shard(&node, shard_index)
         });
     }
     for thread_index in 0..LOOKUP_THREAD_COUNT {
@@ -31,22 +30,20 @@ pub fn start_shard_threads(node: &Arc<ProcessNode>, layout: CpuLayout, lookup_re
     }
 }
 
-fn run_shard(node: &Arc<ProcessNode>, shard_index: usize, mut poll_policy: PollPolicy) -> ! {
+fn run_shard(node: &Arc<ProcessNode>, shard_index: usize) -> ! {
     let mailbox = &node.get_driver().queues.shards[shard_index];
     let (mut worker, mut inputs) = (ShardWorker::new(Arc::clone(node), shard_index), Vec::new());
+    let mut pacer = ThreadPacer::start();
     loop {
         let now_us = get_monotonic_us();
-        let mut timeout_us =
-            worker.find_next_timeout_us().map_or(IDLE_TIMEOUT_US, |due_us| due_us.saturating_sub(now_us));
-        if let Some(end_us) = poll_policy.find_poll_end_us(now_us) {
-            mailbox.spin_until(end_us.min(now_us + std::mem::take(&mut timeout_us)));
+        let timeout_us = worker.find_next_timeout_us().map_or(IDLE_TIMEOUT_US, |due_us| due_us.saturating_sub(now_us));
+        let mut receive_inputs = |timeout| mailbox.receive(&mut inputs, timeout, None);
+        match timeout_us {
+            // For the pacer, a pass lasts until the shard has caught up with its builds.
+            0 => receive_inputs(Duration::ZERO),
+            _ => pacer.wait_for_input(Duration::from_micros(timeout_us), receive_inputs),
         }
-        mailbox.receive(&mut inputs, Duration::from_micros(timeout_us), None);
-        let start_us = (!inputs.is_empty()).then(get_monotonic_us);
         worker.run_pass(&mut inputs);
-        if let Some(start_us) = start_us {
-            poll_policy.record_work(start_us, get_monotonic_us());
-        }
     }
 }
 

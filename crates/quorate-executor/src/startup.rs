@@ -27,7 +27,6 @@ use crate::event_log::EventLog;
 use crate::failure::spawn_thread;
 use crate::ledger::LedgerState;
 use crate::network::{Network, Observers, open_transport};
-use crate::polling::PollPolicy;
 use crate::queues::Queues;
 use crate::shard_threads::start_shard_threads;
 use crate::spending::{SpendingFile, save_spending_continuously};
@@ -88,9 +87,7 @@ pub fn run_executor(
     let health = Arc::new(Mutex::new(Judgement::default()));
     let observers = Observers { state_sender: state_sender.clone(), health: Arc::clone(&health), status_requests };
     let network = Network::new(Arc::clone(&node), Arc::clone(&config), socket, links, replay, observers);
-    spawn_thread("network", layout.get_network_placement(), move || {
-        network.run(&tasks, PollPolicy::new(layout.has_own_cpus()))
-    });
+    spawn_thread("network", layout.get_network_placement(), move || network.run(&tasks));
     let engine = Arc::new(ExecutorEngine {
         node: Arc::clone(&node),
         simulator: Default::default(),
@@ -99,7 +96,8 @@ pub fn run_executor(
         health,
         status_requests: status_sender,
     });
-    let gateway = start_threads(Placement::LastCpu, || quorate_gateway::serve(gateway_settings, engine, builder))?;
+    let gateway =
+        start_threads(layout.get_gateway_placement(), || quorate_gateway::serve(gateway_settings, engine, builder))?;
 
     signals.forever().next();
     if node.begin_shutdown() {

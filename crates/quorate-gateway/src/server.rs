@@ -1,5 +1,6 @@
 //! The listener and the gateway's threads.
 
+use std::cell::RefCell;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use quorate_config::{ConfigError, TlsIdentity};
+use quorate_scheduling::ThreadPacer;
 use quorate_transaction::ActiveBuilder;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
@@ -25,6 +27,10 @@ use crate::unadmitted::UnadmittedConnections;
 const LISTEN_BACKLOG: u32 = 4_096;
 /// An exhausted file table makes `accept` fail at once, again and again.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+thread_local! {
+static PACER: RefCell<ThreadPacer> = RefCell::new(ThreadPacer::start());
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
@@ -80,7 +86,12 @@ pub fn serve(
     let mut gateway = Gateway { local_address: address, shutdown: watch::Sender::new(()), threads: Vec::new() };
     let mut runtimes = Vec::new();
     for index in 0..settings.thread_count {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("gateway-disk").build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .on_thread_park(|| PACER.with_borrow_mut(|pacer| pacer.finish_pass(None)))
+            .on_thread_unpark(|| PACER.with_borrow_mut(ThreadPacer::start_pass))
+            .enable_all()
+            .thread_name("gateway-disk")
+            .build()?;
         runtimes.push(runtime.handle().clone());
         let mut shutdown = gateway.shutdown.subscribe();
         let thread = std::thread::Builder::new().name(format!("gateway-{index}"));

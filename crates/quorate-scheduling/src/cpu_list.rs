@@ -16,6 +16,11 @@ impl CpuList {
         Ok(Self((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect()))
     }
 
+    /// Returns whether a cgroup grants this process less CPU time than these CPUs have, so that others must share them.
+    pub fn has_quota(&self) -> bool {
+        std::thread::available_parallelism().is_ok_and(|count| count.get() < self.0.len())
+    }
+
     /// Restricts the calling thread to these CPUs.
     pub fn confine_thread(&self) -> io::Result<()> {
         let mut set = CpuSet::new();

@@ -3,11 +3,13 @@
 //! without one, placement does nothing. `journal/scheduling.md` has the measurements.
 
 mod cpu_list;
+mod pacing;
 
 use std::io;
 use std::sync::OnceLock;
 
 pub use cpu_list::CpuList;
+pub use pacing::ThreadPacer;
 
 static PROCESS_CPUS: OnceLock<CpuList> = OnceLock::new();
 static BACKGROUND_CPUS: OnceLock<CpuList> = OnceLock::new();
@@ -17,6 +19,11 @@ static BACKGROUND_CPUS: OnceLock<CpuList> = OnceLock::new();
 pub enum Placement {
     /// On the CPU with this index in the list. Indexes wrap around.
     Cpu(usize),
+    /// On the CPUs whose indexes lie in this range.
+    Cpus {
+        start: usize,
+        end: usize,
+    },
     /// On the last CPU of the list, which is meant for short I/O steps.
     LastCpu,
     Any,
@@ -40,17 +47,14 @@ pub fn get_process_cpu_count() -> Option<usize> {
     PROCESS_CPUS.get().map(|cpus| cpus.0.len())
 }
 
-/// Returns whether background threads have CPUs of their own. Otherwise a thread that polls would starve them.
-pub fn has_background_cpus() -> bool {
-    BACKGROUND_CPUS.get().is_some()
-}
-
 /// Places the calling thread. It cannot leave [`Placement::Idle`] again.
 pub fn place_thread(placement: Placement) {
     let Some(cpus) = PROCESS_CPUS.get() else { return };
+    let last_cpu = CpuList(cpus.0[cpus.0.len() - 1..].to_vec());
     let selected = match placement {
         Placement::Cpu(index) => &CpuList(vec![cpus.0[index % cpus.0.len()]]),
-        Placement::LastCpu => &CpuList(cpus.0[cpus.0.len() - 1..].to_vec()),
+        Placement::Cpus { start, end } => &CpuList(cpus.0[start..end].to_vec()),
+        Placement::LastCpu => &last_cpu,
         Placement::Any => cpus,
         Placement::Idle => BACKGROUND_CPUS.get().unwrap_or(cpus),
     };
@@ -71,10 +75,19 @@ pub fn start_threads<T: Send>(placement: Placement, start: impl FnOnce() -> T + 
     std::thread::scope(|scope| scope.spawn(run).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// Makes the calling thread's sleeps end on time. By default the kernel may extend each by 50 us.
-pub fn disable_timer_slack() {
-    // SAFETY: PR_SET_TIMERSLACK takes an integer and affects only this thread.
-    unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong) };
+/// Makes the calling thread run soon after its wake-ups. By default the kernel may extend each sleep by 50 us, and lets
+/// a running thread finish a time slice of some milliseconds. Since Linux 6.12, a shorter slice preempts a longer one.
+pub fn request_prompt_wake_ups() {
+    const TIME_SLICE_NS: u64 = 200_000;
+    // SAFETY: PR_SET_TIMERSLACK takes an integer. Zero bytes are a valid `sched_attr`, and its size is passed with it.
+    unsafe {
+        libc::prctl(libc::PR_SET_TIMERSLACK, 1 as libc::c_ulong);
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of_val(&attributes), 0) == 0 {
+            attributes.sched_runtime = TIME_SLICE_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
 }
 
 #[cfg(test)]

@@ -84,6 +84,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
     let generator = Generator::connect(GeneratorSettings {
         workload: &workload,
         client_configs,
+        direct_addresses: None,
         protocol: arguments.protocol,
         clock,
     })?;

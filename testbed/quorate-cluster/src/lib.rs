@@ -12,8 +12,8 @@ mod timeline;
 pub use crate::emulator::{DroppedSubmission, Lateness, SubmissionStall, TrafficClass};
 pub use active_fault::{FaultId, check_fault};
 pub use cluster::{
-    ClusterDescription, ClusterOptions, CpuPlan, ExecutorDescription, LedgerDescription, LocalCluster, ProcessRole,
-    ProcessUsage, ValidatorOptions,
+    ClusterDescription, ClusterOptions, CpuCounts, CpuPlan, ExecutorDescription, LedgerDescription, LocalCluster,
+    PlannedLoad, ProcessRole, ProcessUsage, ValidatorOptions,
 };
 pub use fault::{Fault, FaultKind, ScheduledFault};
 pub use network::NetworkCounters;

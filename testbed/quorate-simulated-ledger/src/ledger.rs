@@ -10,7 +10,7 @@ use crate::market::Market;
 use anyhow::{Context, Result, anyhow};
 use quorate_ledger::wire::Hello;
 use quorate_ledger::{DatagramSocket, LedgerAddresses};
-use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
+use quorate_scheduling::{Placement, place_thread};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -143,10 +143,8 @@ impl Ledger {
         let verified_digests = Arc::new(VerifiedDigests::default());
         for (index, queue) in verifier_queues.into_iter().enumerate() {
             let verified_digests = verified_digests.clone();
-            // A spare verifier gets a batch only while all earlier ones are busy.
-            let is_spare = get_process_cpu_count().is_some_and(|cpu_count| index >= cpu_count);
-            let placement = if is_spare { Placement::Idle } else { Placement::Cpu(index) };
-            ledger.spawn_thread("ledger-verify", placement, move || run_verifier(queue, &verified_digests))?;
+            ledger
+                .spawn_thread("ledger-verify", Placement::Cpu(index), move || run_verifier(queue, &verified_digests))?;
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {

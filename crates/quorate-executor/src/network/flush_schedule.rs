@@ -1,120 +1,78 @@
-//! When a polling network thread sends its open packets. `journal/scheduling.md` has the measurements.
+//! When the network thread sends its open packets. `journal/scheduling.md` has the measurements.
 //!
-//! Each packet costs its headers and two system calls, so a frame waits for others unless a certificate waits for it.
+//! Each packet costs its headers and two system calls, so a link sends at most one partial packet per interval. The
+//! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all.
 
-use quorate_protocol::wire::{Frame, Message};
-use quorate_protocol::{Cluster, ExecutorSet};
+use quorate_protocol::{Cluster, ExecutorSet, MAX_EXECUTOR_COUNT};
 
-/// Lets the votes that all shards release after one sync share a packet.
-const VOTE_DELAY_US: u64 = 40;
-/// The wait of a request whose own region's votes, which follow one sync later, complete the certificate.
-const REQUEST_DELAY_US: u64 = 300;
-/// The longest wait of any frame or reply.
-const MAX_DELAY_US: u64 = 600;
+/// The link's one-way delay, divided by this, is its interval.
+const DELAY_PER_INTERVAL: u64 = 200;
 
-/// Peers whose packets are sent together, and with those of all earlier tiers.
-struct Tier {
-    peers: ExecutorSet,
-    vote_delay_us: u64,
-    request_delay_us: u64,
-    due_us: u64,
+#[derive(Clone, Copy, Default)]
+struct Link {
+    interval_us: u64,
+    next_flush_us: u64,
+    /// When the first frame of the open packet was added.
+    opened_us: u64,
 }
 
-/// The tiers are this region, the other peers on the fastest path to the ledger, and the rest.
-pub struct FlushSchedule([Tier; 3]);
+pub struct FlushSchedule {
+    links: [Link; MAX_EXECUTOR_COUNT],
+    open_peers: ExecutorSet,
+}
 
 impl FlushSchedule {
     pub fn new(cluster: &Cluster) -> Self {
-        let (own_index, settings) = (cluster.get_own_index(), &cluster.settings);
-        let local = cluster.peers.filter(|peer| settings.regions[peer] == settings.regions[own_index]);
-        let radius_us = cluster.find_quorum_delay_us(ExecutorSet::EMPTY).unwrap_or(u64::MAX);
-        let quorum = cluster.peers.filter(|peer| cluster.get_delay_us(own_index, peer) <= radius_us);
-        let get_arrival_us =
-            |peer| cluster.get_delay_us(own_index, peer).max(radius_us) + settings.ledger_delays_us[peer];
-        let arrival_us = quorum.iter().map(get_arrival_us).min().unwrap_or(u64::MAX);
-        let near = (quorum | cluster.peers.filter(|peer| get_arrival_us(peer) <= arrival_us)) - local;
-        // Otherwise the certificate needs two remote votes, which wait for the request alone.
-        let needs_one_remote_vote = local.len() + 2 >= cluster.get_quorum_size();
-        let create_tier =
-            |peers, vote_delay_us, request_delay_us| Tier { peers, vote_delay_us, request_delay_us, due_us: u64::MAX };
-        Self([
-            create_tier(local, 0, 0),
-            create_tier(near, VOTE_DELAY_US, if needs_one_remote_vote { REQUEST_DELAY_US } else { VOTE_DELAY_US }),
-            create_tier(cluster.peers - local - near, MAX_DELAY_US, MAX_DELAY_US),
-        ])
-    }
-
-    pub fn add_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame) {
-        for tier in self.0.iter_mut().filter(|tier| !(tier.peers & receivers).is_empty()) {
-            let delay_us = match frame {
-                // A heartbeat's wait would count as clock error.
-                Frame::Heartbeat(_) | Frame::FeePayers(_) => 0,
-                Frame::Message(Message::CompactVote { .. } | Message::Record { .. }) => tier.vote_delay_us,
-                Frame::Message(Message::Request { .. }) => tier.request_delay_us,
-                Frame::Message(_) => MAX_DELAY_US,
-            };
-            tier.due_us = tier.due_us.min(now_us + delay_us);
+        let mut links = [Link::default(); MAX_EXECUTOR_COUNT];
+        for peer in cluster.peers.iter() {
+            links[peer].interval_us = cluster.get_delay_us(cluster.get_own_index(), peer) / DELAY_PER_INTERVAL;
         }
+        Self { links, open_peers: ExecutorSet::EMPTY }
     }
 
-    /// Schedules a reply to a client, which must follow the packets to all peers.
-    pub fn add_reply(&mut self, now_us: u64) {
-        let [.., last] = &mut self.0;
-        last.due_us = last.due_us.min(now_us + MAX_DELAY_US);
+    /// An urgent frame is sent at the end of the present pass.
+    pub fn add_frame(&mut self, now_us: u64, receivers: ExecutorSet, is_urgent: bool) {
+        (receivers - self.open_peers).iter().for_each(|peer| self.links[peer].opened_us = now_us);
+        receivers.iter().filter(|_| is_urgent).for_each(|peer| self.links[peer].next_flush_us = 0);
+        self.open_peers |= receivers;
+    }
+
+    /// Returns `u64::MAX` if no packet is open.
+    pub fn get_next_flush_us(&self) -> u64 {
+        self.open_peers.iter().map(|peer| self.links[peer].next_flush_us).min().unwrap_or(u64::MAX)
+    }
+
+    /// Returns the time before which every added frame has been sent.
+    pub fn get_sent_before_us(&self) -> u64 {
+        self.open_peers.iter().map(|peer| self.links[peer].opened_us).min().unwrap_or(u64::MAX)
     }
 
     /// Returns the peers whose packets are due at `now_us`, and counts them as sent.
     pub fn take_due_peers(&mut self, now_us: u64) -> ExecutorSet {
-        let due_count = self.0.iter().rposition(|tier| now_us >= tier.due_us).map_or(0, |index| index + 1);
-        self.0[..due_count].iter_mut().fold(ExecutorSet::EMPTY, |peers, tier| {
-            tier.due_us = u64::MAX;
-            peers | tier.peers
-        })
+        let due_peers = self.open_peers.filter(|peer| self.links[peer].next_flush_us <= now_us);
+        due_peers.iter().for_each(|peer| self.links[peer].next_flush_us = now_us + self.links[peer].interval_us);
+        self.open_peers = self.open_peers - due_peers;
+        due_peers
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{ClusterSettings, IntentKey, Request};
-
     use super::*;
 
-    /// Returns the peers that a request of `own_index` has reached after each delay, on three regions of 2, 2 and 1.
-    fn list_reached_peers(own_index: usize, ledger_delays_us: [u64; 5]) -> [Vec<usize>; 4] {
-        let regions = [0, 0, 1, 1, 2];
-        let delays_us = [[250, 40_000, 75_000], [40_000, 250, 115_000], [75_000, 115_000, 250]];
-        let cluster = Cluster::new(ClusterSettings {
-            own_index,
-            regions: regions.into(),
-            peer_delays_us: regions.map(|from| regions.map(|to| delays_us[from][to]).into()).into(),
-            ledger_delays_us: ledger_delays_us.into(),
-            lifetime_slots: 8,
-            vote_timeout_us: 15_000,
-            suspicion_timeout_us: 50_000,
-        });
-        let request = Request {
-            key: IntentKey([0; 16]),
-            pinned_slot: 0,
-            deadline_ms: 0,
-            flags: Default::default(),
-            token: None,
-            body: Default::default(),
+    #[test]
+    fn busy_link_sends_once_per_interval_and_a_quiet_one_at_once() {
+        let mut schedule = FlushSchedule { links: Default::default(), open_peers: ExecutorSet::EMPTY };
+        (schedule.links[1].interval_us, schedule.links[2].interval_us) = (200, 500);
+        let peers = ExecutorSet::from_count(3);
+        let mut add_and_flush = |now_us, is_urgent| {
+            schedule.add_frame(now_us, peers, is_urgent);
+            let due_peers: Vec<_> = schedule.take_due_peers(now_us).iter().collect();
+            (due_peers, schedule.get_next_flush_us(), schedule.get_sent_before_us())
         };
-        let mut schedule = FlushSchedule::new(&cluster);
-        schedule.add_frame(0, cluster.peers, &Frame::Message(Message::Request { request, is_ingress: true }));
-        [0, VOTE_DELAY_US, REQUEST_DELAY_US, MAX_DELAY_US]
-            .map(|now_us| schedule.take_due_peers(now_us).iter().collect())
-    }
-
-    #[test]
-    fn request_waits_only_where_no_certificate_waits_for_it() {
-        assert_eq!(list_reached_peers(0, [1_000; 5]), [vec![1], vec![], vec![1, 2, 3], vec![1, 2, 3, 4]]);
-        assert_eq!(list_reached_peers(4, [1_000; 5]), [vec![], vec![0, 1], vec![], vec![0, 1, 2, 3]]);
-    }
-
-    #[test]
-    fn distant_peer_beside_the_only_ledger_is_on_the_fastest_path() {
-        let reached = list_reached_peers(0, [75_000, 75_000, 115_000, 115_000, 1_000]);
-        assert_eq!(reached, [vec![1], vec![], vec![1, 2, 3, 4], vec![]]);
+        assert_eq!(add_and_flush(1000, false), (vec![0, 1, 2], u64::MAX, u64::MAX));
+        assert_eq!(add_and_flush(1100, false), (vec![0], 1200, 1100));
+        assert_eq!(add_and_flush(1200, false), (vec![0, 1], 1500, 1100));
+        assert_eq!(add_and_flush(1210, true), (vec![0, 1, 2], u64::MAX, u64::MAX));
     }
 }

@@ -17,6 +17,7 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::ExecutorStatus;
 use quorate_protocol::Judgement;
 use quorate_protocol::node::{Control, ControlInput, NodeState, Replay};
+use quorate_scheduling::ThreadPacer;
 use quorate_transaction::{Address, TransactionBuilder};
 use quorate_transport::{Packet, PeerLinks, PeerSocket};
 use tokio::sync::watch;
@@ -27,17 +28,8 @@ pub use self::settings::open_transport;
 use crate::clock::get_monotonic_us;
 use crate::driver::{ProcessDriver, ProcessNode};
 use crate::health::HealthPublisher;
-use crate::polling::PollPolicy;
 use crate::status::StatusSources;
 use crate::tasks::Tasks;
-
-/// A polling network thread reads its socket this often.
-const SOCKET_POLL_INTERVAL_US: u64 = 15;
-/// A busy network thread that does not poll starts a pass at most this often. While it sleeps nobody has to wake
-/// it, and its packets and the shards' batches grow. `journal/scheduling.md` has the measurements.
-const PASS_INTERVAL_US: u64 = 200;
-/// A pass that handles this many frames and inputs counts as busy.
-const BUSY_ITEM_COUNT: usize = 4;
 
 /// The network thread's end of its connection to the gateway.
 pub struct Observers {
@@ -74,19 +66,19 @@ impl Network {
         Self { node, config, control, monitor, announced_builder: None, health, observers }
     }
 
-    pub fn run(mut self, tasks: &Arc<Tasks>, mut poll_policy: PollPolicy) -> anyhow::Result<()> {
+    pub fn run(mut self, tasks: &Arc<Tasks>) -> anyhow::Result<()> {
         let (mut inputs, mut packets, mut frames) = (Vec::new(), Vec::new(), Vec::new());
-        quorate_scheduling::disable_timer_slack();
         let queues = Arc::clone(&self.node.get_driver().queues);
-        let mut is_polling = false;
+        let mut pacer = ThreadPacer::start();
         loop {
-            let timeout = if is_polling { Duration::ZERO } else { self.compute_timeout() };
-            queues.control.receive(&mut inputs, timeout, Some(self.control.channel.socket.as_fd()));
+            let socket = Some(self.control.channel.socket.as_fd());
+            pacer
+                .wait_for_input(self.compute_timeout(), |timeout| queues.control.receive(&mut inputs, timeout, socket));
             if self.control.has_stalled(get_monotonic_us()) {
                 self.control.channel.discard_waiting_packets();
             }
             self.control.channel.receive(&mut packets, &mut frames);
-            let (now_us, item_count) = (get_monotonic_us(), frames.len() + inputs.len());
+            let now_us = get_monotonic_us();
             let mut frames = frames.drain(..);
             for Packet { sender, incarnations, frame_count } in packets.drain(..) {
                 self.control.handle_packet(now_us, sender, &incarnations, frames.by_ref().take(frame_count));
@@ -100,27 +92,16 @@ impl Network {
             if self.control.is_superseded() {
                 bail!("a later incarnation of this executor exists; another process may use its identity");
             }
-            is_polling = poll_policy.find_poll_end_us(now_us).is_some();
-            self.control.channel.flush_due_packets(if is_polling { now_us } else { u64::MAX });
+            self.control.channel.flush_due_packets(now_us);
             std::iter::from_fn(|| self.control.poll_task()).for_each(|task| tasks.start_task(task));
             if has_advanced {
                 self.update_observers(now_us);
-            }
-            if is_polling {
-                queues.control.spin_until(now_us + SOCKET_POLL_INTERVAL_US);
-            } else if item_count >= BUSY_ITEM_COUNT {
-                std::thread::sleep(Duration::from_micros(
-                    (now_us + PASS_INTERVAL_US).saturating_sub(get_monotonic_us()),
-                ));
-            }
-            if item_count > 0 {
-                poll_policy.record_work(now_us, get_monotonic_us());
             }
         }
     }
 
     fn compute_timeout(&self) -> Duration {
-        let timeout_us = self.control.get_next_timeout_us().min(self.control.channel.links.get_next_timeout_us());
+        let timeout_us = self.control.get_next_timeout_us().min(self.control.channel.get_next_timeout_us());
         Duration::from_micros(timeout_us.saturating_sub(get_monotonic_us()))
     }
 

@@ -1,5 +1,7 @@
 //! Connects the node core to the peer links and their socket.
 
+use std::collections::VecDeque;
+
 use quorate_gateway::Waiter;
 use quorate_protocol::node::{PeerChannel, Reply};
 use quorate_protocol::wire::Frame;
@@ -13,21 +15,27 @@ pub struct PacketChannel {
     pub socket: PeerSocket,
     pub links: PeerLinks,
     schedule: FlushSchedule,
-    replies: Vec<(Waiter, Reply)>,
+    /// Each with the time at which it was added.
+    replies: VecDeque<(u64, Waiter, Reply)>,
 }
 
 impl PacketChannel {
     pub fn new(socket: PeerSocket, links: PeerLinks, cluster: &Cluster) -> Self {
-        Self { socket, links, schedule: FlushSchedule::new(cluster), replies: Vec::new() }
+        Self { socket, links, schedule: FlushSchedule::new(cluster), replies: VecDeque::new() }
     }
 
-    /// Sends the packets that are due at `time_us`, and the replies once no frame remains.
-    pub fn flush_due_packets(&mut self, time_us: u64) {
-        let (receivers, now_us) = (self.schedule.take_due_peers(time_us), get_monotonic_us());
+    pub fn get_next_timeout_us(&self) -> u64 {
+        self.schedule.get_next_flush_us().min(self.links.get_next_timeout_us())
+    }
+
+    /// Sends the packets that are due at `pass_us`, and each reply whose earlier frames are all sent.
+    pub fn flush_due_packets(&mut self, pass_us: u64) {
+        let (receivers, now_us) = (self.schedule.take_due_peers(pass_us), get_monotonic_us());
         self.links.close_packets(now_us, receivers);
         self.socket.flush_links(now_us, &mut self.links);
-        if receivers == self.links.get_peers() {
-            self.replies.drain(..).for_each(|(waiter, reply)| waiter.send_reply(reply));
+        let sent_before_us = self.schedule.get_sent_before_us();
+        while let Some((_, waiter, reply)) = self.replies.pop_front_if(|(time_us, ..)| *time_us < sent_before_us) {
+            waiter.send_reply(reply);
         }
     }
 
@@ -51,7 +59,8 @@ impl PeerChannel<Waiter> for PacketChannel {
     }
 
     fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery) {
-        self.schedule.add_frame(now_us, receivers, frame);
+        // A heartbeat's wait would count as clock error.
+        self.schedule.add_frame(now_us, receivers & self.links.get_peers(), matches!(frame, Frame::Heartbeat(_)));
         self.links.send_frame(now_us, receivers, frame, delivery);
     }
 
@@ -60,7 +69,6 @@ impl PeerChannel<Waiter> for PacketChannel {
     }
 
     fn send_reply(&mut self, now_us: u64, waiter: Waiter, reply: Reply) {
-        self.schedule.add_reply(now_us);
-        self.replies.push((waiter, reply));
+        self.replies.push_back((now_us, waiter, reply));
     }
 }

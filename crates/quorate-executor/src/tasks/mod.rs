@@ -80,6 +80,7 @@ impl Tasks {
     }
 
     fn pass_receipts(&self) -> anyhow::Result<()> {
+        quorate_scheduling::request_prompt_wake_ups();
         let mut batches = self.node.create_shard_batches();
         self.node.get_driver().ledger.run_link(|landings| {
             landings.iter().for_each(|&(key, slot)| batches.push(key.to_prefix(), ShardInput::Receipt { key, slot }));

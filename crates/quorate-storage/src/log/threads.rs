@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use quorate_scheduling::ThreadPacer;
 
 use super::frame::{self, BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader, MAX_PAYLOAD_BYTES};
 use super::replay::Location;
@@ -22,9 +23,6 @@ const MAX_FREE_BYTES: u64 = 512 << 20;
 /// After this long without an append, an empty frame records that the last frame was synced. Without it, replay
 /// could not tell a flipped bit in the last frame from a torn write.
 const SEAL_DELAY: Duration = Duration::from_millis(100);
-/// A sync costs 70 to 100 us of CPU time whatever its size, and wakes the shards. On a disk that syncs faster than this
-/// interval, it saves up to half of the syncs for about 60 us of delay; see `journal/log-write-method.md`.
-const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(600);
 
 pub(super) struct Segments {
     /// The segment of `location`, then the spare ones.
@@ -161,14 +159,14 @@ impl Shared {
         let alignment_bytes = storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         let buffer = &mut storage[alignment_bytes..];
         let mut queue = self.queue.lock();
-        let mut is_seal_due = false;
+        let (mut is_seal_due, mut pacer) = (false, ThreadPacer::start());
         while queue.failure.is_none() {
             let is_unsealed = queue.sealed_position < queue.end_position;
             if !queue.pending.is_empty() || (is_unsealed && (is_seal_due || queue.is_closing)) {
                 is_seal_due = false;
-                let next_frame_at = Instant::now() + MIN_FRAME_INTERVAL;
+                pacer.start_pass();
                 self.commit_frame(&mut queue, buffer);
-                MutexGuard::unlocked(&mut queue, || std::thread::sleep(next_frame_at - Instant::now()));
+                MutexGuard::unlocked(&mut queue, || pacer.finish_pass(None));
             } else if queue.is_closing {
                 break;
             } else if is_unsealed {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quorate_config::ExecutorConfig;
+use quorate_scheduling::{CpuList, set_process_cpus};
 use quorate_transaction::StrategyRegistry;
 
 #[derive(clap::Args)]
@@ -11,6 +12,17 @@ pub struct Arguments {
     /// The executor's configuration file, as `quorate init` writes it.
     #[arg(long)]
     config: PathBuf,
+    /// Leaves all threads to the scheduler. By default they are pinned to the machine's CPUs, unless a peer runs on the
+    /// same machine or a CPU quota applies.
+    #[arg(long, conflicts_with = "cpus")]
+    no_pinning: bool,
+}
+
+/// Returns whether no peer has a loopback address or this executor's own.
+fn is_only_executor_on_machine(config: &ExecutorConfig) -> bool {
+    let own_address = config.executors[config.get_own_index()].peer_address.ip();
+    let addresses = config.executors.iter().map(|member| member.peer_address.ip());
+    addresses.filter(|address| address.is_loopback() || *address == own_address).count() == 1
 }
 
 pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result<ExitCode> {
@@ -18,6 +30,11 @@ pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
     super::reserve_resources()?;
     let config = ExecutorConfig::load(&arguments.config)?;
+    let cpus = CpuList::from_thread()?;
+    if !arguments.no_pinning && is_only_executor_on_machine(&config) && !cpus.has_quota() {
+        // It keeps the list of `--cpus`, if there is one.
+        set_process_cpus(cpus)?;
+    }
     let ledger = quorate_executor::connect_ledger(&config)?;
     quorate_executor::run_executor(arguments.config, config, strategies, ledger)?;
     Ok(ExitCode::SUCCESS)

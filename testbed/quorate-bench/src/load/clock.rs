@@ -24,6 +24,10 @@ impl Clock {
         self.anchor_us + self.anchor.elapsed().as_micros() as i64
     }
 
+    pub fn to_instant(&self, time_us: i64) -> Instant {
+        self.anchor + Duration::from_micros((time_us - self.anchor_us).max(0) as u64)
+    }
+
     /// Returns the time from now to `time_us`, or zero if it has passed.
     pub fn get_duration_until(&self, time_us: i64) -> Duration {
         Duration::from_micros((time_us - self.get_time_us()).max(0) as u64)

@@ -22,7 +22,7 @@ use crate::load::history::Header;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::Workload;
 use anyhow::{Context, ensure};
-use quorate_cluster::{ClusterOptions, CpuPlan, LocalCluster};
+use quorate_cluster::{ClusterOptions, LocalCluster};
 use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
 use quorate_simulated_ledger::LedgerRecords;
 
@@ -112,20 +112,28 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
         (cluster_options.cpu_plan.clone(), cluster_options.dropped_submissions_path.clone());
     let (topology, pinning) = (workload.topology.get_name(), if cpu_plan.is_some() { "pinned" } else { "unpinned" });
     eprintln!("Starting a cluster on {topology} in {}, with {pinning} threads", directory.get_path().display());
+    cpu_plan.iter().for_each(|plan| eprintln!("CPUs: {plan}"));
     let cluster = LocalCluster::start(cluster_options)?;
     if let Some(plan) = cpu_plan {
-        set_background_cpus(plan.get_background_cpus());
+        set_background_cpus(plan.background.clone());
         set_process_cpus(plan.bots.clone())?;
         // The threads that watch the run start from this one.
-        plan.get_background_cpus().confine_thread()?;
+        plan.background.confine_thread()?;
     }
     wait_until_ready(&cluster, READY_TIMEOUT, &is_cancelled)?;
 
     let clock = Clock::start();
     let client_configs = (0..workload.get_region_count()).map(|index| cluster.get_client_config(index).map(Some));
     let client_configs = client_configs.collect::<anyhow::Result<_>>()?;
-    let generator =
-        Generator::connect(GeneratorSettings { workload, client_configs, protocol: options.protocol, clock })?;
+    let executor_indexes = 0..workload.topology.get_executor_count();
+    let direct_addresses = Some(executor_indexes.map(|index| cluster.get_executor_config(index).listen.api).collect());
+    let generator = Generator::connect(GeneratorSettings {
+        workload,
+        client_configs,
+        direct_addresses,
+        protocol: options.protocol,
+        clock,
+    })?;
     let grid = SlotGrid { slot_us: cluster.get_executor_config(0).settings.slot_ms as i64 * 1000, boundary_us: 0 };
     let earliest_origin_us = clock.get_time_us() + START_DELAY_US + convert_seconds_to_us(workload.warmup_s);
     let origin_us = align_to_slot(&cluster, grid.slot_us, earliest_origin_us)?;
@@ -186,7 +194,7 @@ fn create_cluster_options(
     if !options.no_pinning {
         cluster.cpu_plan = pinning::choose_cpu_plan(workload, cluster.settings.slot_ms, cpus)?;
     }
-    let planned_shard_count = cluster.cpu_plan.as_ref().map(CpuPlan::get_shard_count);
+    let planned_shard_count = cluster.cpu_plan.as_ref().map(|plan| plan.shard_count);
     cluster.settings.shard_count = options.shard_count.or(planned_shard_count).or(cluster.settings.shard_count);
     Ok(cluster)
 }

@@ -3,38 +3,25 @@
 //! The timeout of `epoll_wait` is rounded up to milliseconds, and that of `epoll_pwait2` gets timer slack of 0.1% of
 //! its length. A timerfd has neither error.
 //!
-//! Wake-ups cost more than relaying does, especially in a virtual machine, so a busy thread avoids them in three ways.
-//! It ignores its sockets while its next deadline is nearer than its shortest path: whatever arrives meanwhile has a
-//! timestamp and is not due before then. It starts at most one pass per interval. And on a CPU of its own it spins
-//! through short waits.
+//! A thread ignores its sockets while its next deadline is nearer than its shortest path: whatever arrives meanwhile has a
+//! timestamp and is not due before then.
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
+use quorate_scheduling::ThreadPacer;
 
 use crate::emulator::clock::{NS_PER_US, convert_to_timespec, get_time_ns};
 
-/// Adds half of this to the mean delay while a thread is busy. See `journal/network-emulator.md` for other values.
-const SLEEPING_PASS_INTERVAL_NS: u64 = 100 * NS_PER_US;
-/// The same for a thread that spins. Deliveries of one pass share the wake-up of their receiver.
-const SPINNING_PASS_INTERVAL_NS: u64 = 50 * NS_PER_US;
-/// The longest wait through which a thread with its own CPU spins. A sleep costs 25 us of CPU time and ends 40 us late.
-const MAX_SPIN_NS: u64 = 200 * NS_PER_US;
 const TIMER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 /// Bounds the time for which a thread ignores its waker.
 const MAX_SLEEP_NS: u64 = 1000 * NS_PER_US;
 const EVENT_CAPACITY: usize = 256;
-
-fn sleep_until(deadline_ns: u64) {
-    let deadline = convert_to_timespec(deadline_ns);
-    // SAFETY: `deadline` is valid for the call, and the output may be null. A signal only ends the sleep early.
-    unsafe { libc::clock_nanosleep(libc::CLOCK_MONOTONIC, libc::TIMER_ABSTIME, &deadline, std::ptr::null_mut()) };
-}
 
 /// Which socket of a connection an event belongs to.
 #[derive(Clone, Copy)]
@@ -75,14 +62,12 @@ pub struct Poller {
     events: Events,
     timer: OwnedFd,
     armed_deadline_ns: u64,
-    last_wake_ns: u64,
+
     shortest_delay_ns: u64,
-    owns_cpu: bool,
 }
 
 impl Poller {
-    /// `owns_cpu` says that no other thread needs the CPU of the thread that will wait.
-    pub fn new(owns_cpu: bool) -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         // SAFETY: the call takes no pointers.
         let descriptor = unsafe { libc::timerfd_create(libc::CLOCK_MONOTONIC, libc::TFD_CLOEXEC) };
         if descriptor < 0 {
@@ -97,9 +82,8 @@ impl Poller {
             events: Events::with_capacity(EVENT_CAPACITY),
             timer,
             armed_deadline_ns: 0,
-            last_wake_ns: 0,
+
             shortest_delay_ns: u64::MAX,
-            owns_cpu,
         })
     }
 
@@ -118,29 +102,18 @@ impl Poller {
     }
 
     /// Returns at a socket event, a wake-up, or `deadline_ns`, whichever is first.
-    pub fn wait_until(&mut self, deadline_ns: Option<u64>) -> io::Result<()> {
-        let now_ns = get_time_ns();
-        let timeout = match deadline_ns {
-            Some(deadline_ns) if self.owns_cpu && deadline_ns <= now_ns + self.shortest_delay_ns.min(MAX_SPIN_NS) => {
-                self.last_wake_ns = deadline_ns.max(self.last_wake_ns + SPINNING_PASS_INTERVAL_NS).max(now_ns);
-                while get_time_ns() < self.last_wake_ns {
-                    std::hint::spin_loop();
-                }
-                Some(Duration::ZERO)
-            }
-            Some(deadline_ns) if deadline_ns <= now_ns => Some(Duration::ZERO),
-            Some(deadline_ns) if deadline_ns - now_ns <= self.shortest_delay_ns.min(MAX_SLEEP_NS) => {
-                self.last_wake_ns = deadline_ns.max(self.last_wake_ns + SLEEPING_PASS_INTERVAL_NS);
-                sleep_until(self.last_wake_ns);
-                Some(Duration::ZERO)
-            }
-            Some(deadline_ns) if deadline_ns != self.armed_deadline_ns => {
-                self.arm_timer(deadline_ns)?;
-                None
-            }
-            _ => None,
-        };
-        match self.poll.poll(&mut self.events, timeout) {
+    pub fn wait_until(&mut self, deadline_ns: Option<u64>, pacer: &mut ThreadPacer) -> io::Result<()> {
+        let remaining_ns = deadline_ns.map(|deadline_ns| deadline_ns.saturating_sub(get_time_ns()));
+        let near_ns = remaining_ns.filter(|&remaining_ns| remaining_ns <= self.shortest_delay_ns.min(MAX_SLEEP_NS));
+        pacer.finish_pass(near_ns.map(|remaining_ns| Instant::now() + Duration::from_nanos(remaining_ns)));
+        let timeout = near_ns.map(|_| Duration::ZERO);
+        if let Some(deadline_ns) = deadline_ns.filter(|&time_ns| near_ns.is_none() && time_ns != self.armed_deadline_ns)
+        {
+            self.arm_timer(deadline_ns)?;
+        }
+        let result = self.poll.poll(&mut self.events, timeout);
+        pacer.start_pass();
+        match result {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
             result => result,
         }

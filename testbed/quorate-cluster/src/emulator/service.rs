@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use mio::Waker;
-use quorate_scheduling::{Placement, disable_timer_slack, get_process_cpu_count, place_thread};
+use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -35,10 +35,10 @@ pub struct Emulator {
     threads: Vec<JoinHandle<()>>,
 }
 
-/// Returns one per CPU of the process, or else an eighth of the machine's CPUs. Fewer threads wake less often in total;
+/// Returns one per CPU of the process, or else a sixteenth of the machine's CPUs. Fewer threads wake less often in total;
 /// more work off the backlog after a stall sooner.
 fn get_worker_count() -> usize {
-    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) / 8;
+    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) / 16;
     get_process_cpu_count().unwrap_or_else(get_machine_share).clamp(1, 8)
 }
 
@@ -119,7 +119,7 @@ impl Emulator {
     }
 
     fn create_acceptor(&mut self, plan: &Plan) -> Result<Acceptor> {
-        let mut acceptor = Acceptor::new(self.create_poller(false)?.0, self.stream_relays.clone());
+        let mut acceptor = Acceptor::new(self.create_poller()?.0, self.stream_relays.clone());
         for link in &plan.stream_links {
             let route = StreamRoute {
                 class: link.class,
@@ -134,15 +134,15 @@ impl Emulator {
         Ok(acceptor)
     }
 
-    fn create_poller(&mut self, owns_cpu: bool) -> io::Result<(Poller, Arc<Waker>)> {
-        let poller = Poller::new(owns_cpu)?;
+    fn create_poller(&mut self) -> io::Result<(Poller, Arc<Waker>)> {
+        let poller = Poller::new()?;
         let waker = Arc::new(poller.create_waker()?);
         self.wakers.push(waker.clone());
         Ok((poller, waker))
     }
 
     fn create_worker(&mut self, seed: u64) -> io::Result<Worker> {
-        let (poller, waker) = self.create_poller(get_process_cpu_count().is_some())?;
+        let (poller, waker) = self.create_poller()?;
         let lateness = LatenessRecorder::default();
         let mut random = SmallRng::seed_from_u64(seed.rotate_left(8) ^ self.wakers.len() as u64);
         let (streams, handle) = StreamRelay::new(waker, SmallRng::from_rng(&mut random), lateness.clone());
@@ -160,7 +160,6 @@ impl Emulator {
     ) -> Result<()> {
         let is_stopping = self.is_stopping.clone();
         self.threads.push(std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-            disable_timer_slack();
             place_thread(placement);
             if let Err(error) = run(&is_stopping) {
                 tracing::error!(%error, "a relay thread failed");

@@ -6,6 +6,8 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use quorate_scheduling::ThreadPacer;
+
 use crate::emulator::clock::get_time_ns;
 use crate::emulator::datagram::DatagramRelay;
 use crate::emulator::poller::{EventSource, Poller};
@@ -19,9 +21,10 @@ pub struct Worker {
 
 impl Worker {
     pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
+        let mut pacer = ThreadPacer::start();
         while !is_stopping.load(Ordering::Relaxed) {
             let deadlines = [self.datagrams.get_deadline_ns(), self.streams.get_deadline_ns()];
-            self.poller.wait_until(deadlines.into_iter().flatten().min())?;
+            self.poller.wait_until(deadlines.into_iter().flatten().min(), &mut pacer)?;
             // Due bytes go first: reads lose nothing by waiting, because arrivals have timestamps.
             self.datagrams.send_due();
             self.streams.expire_timers(get_time_ns());

@@ -78,6 +78,7 @@ impl OrderedBatches {
 impl Committer {
     /// Runs until `queue` is closed and drained, or a write fails.
     pub fn run(mut self, queue: Receiver<Receiver<VerifiedBatch>>) -> Result<()> {
+        quorate_scheduling::request_prompt_wake_ups();
         let mut batches = OrderedBatches { queue, head: None };
         let mut commit = Commit::default();
         let mut slot_ends_at = Instant::now() + self.slot_duration;

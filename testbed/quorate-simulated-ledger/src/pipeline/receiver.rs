@@ -26,6 +26,7 @@ pub fn run_receiver(
     newest_slot: &AtomicU64,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
+    quorate_scheduling::request_prompt_wake_ups();
     let mut buffers = ReceiveBuffers::default();
     let mut receive_datagrams = |batch: &mut Batch, timeout| {
         socket.receive_datagrams(&mut buffers, timeout, |datagram, request| match Datagram::decode(datagram) {

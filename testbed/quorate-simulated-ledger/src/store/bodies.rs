@@ -28,7 +28,8 @@ const MAX_CHUNK_BYTES: usize = CHUNK_BYTES + 2 + MAX_TRANSACTION_BYTES;
 const HEADER_BYTES: usize = 16;
 /// The alignment that `O_DIRECT` requires.
 const ALIGNMENT_BYTES: usize = 4096;
-const COMPRESSION_LEVEL: i32 = 1;
+/// It finds the repeated keys. Higher levels add entropy coding, which gains little on hashes and signatures.
+const COMPRESSION_LEVEL: i32 = -1;
 
 fn format_segment_path(directory: &Path, first_ordinal: u64) -> PathBuf {
     directory.join(format!("{first_ordinal:020}"))

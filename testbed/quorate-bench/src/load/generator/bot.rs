@@ -1,18 +1,25 @@
 //! One SDK client, and the translation of its results into history records.
 
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use quorate_client::{
-    ApiError, Client, ClientError, ClientOptions, ErrorCode, FinalAnswer, FireOptions, Intent, IntentStatus, Observer,
+    ApiError, Client, ClientError, ClientOptions, Connection, Connector, ErrorCode, FinalAnswer, FireOptions, Intent,
+    IntentStatus, Observer,
 };
 use quorate_config::{ClientConfig, Topology};
 use quorate_protocol::{RefusalReason, Slot};
 
+use tokio::net::TcpStream;
+
 use super::Protocol;
+use super::bot_thread::PreciseTimer;
 use super::call_table::{CallId, CallTable};
 use super::http::HttpTransport;
+use super::local_link::LocalLink;
 use crate::load::history::{Attempt, Response, SignaturePrefix};
 
 /// How long a bot follows a trigger. It covers the expiry of signed bytes; the drain resolves what remains.
@@ -36,6 +43,31 @@ pub(super) fn create_options(
     options.region = Some(topology.get_region_name(region_index).to_owned());
     options.timeout = CALL_TIMEOUT;
     Ok(options)
+}
+
+/// Connects to the region's own executors at `direct_addresses` through a [`LocalLink`], and to the others at their URLs.
+pub(super) fn create_connector(
+    topology: &Topology,
+    region_index: usize,
+    direct_addresses: &[SocketAddr],
+    timer: Arc<PreciseTimer>,
+) -> Connector {
+    let create_route = |index: usize| {
+        let delay = Duration::from_secs_f64(topology.get_client_delay_ms(region_index, index) / 1e3);
+        (topology.get_executor_names()[index].clone(), (direct_addresses[index], delay))
+    };
+    let routes: HashMap<_, _> = topology.get_region_executors(region_index).iter().map(create_route).collect();
+    Arc::new(move |executor_name| {
+        let ((address, delay), timer) = (*routes.get(executor_name)?, timer.clone());
+        Some(Box::pin(async move {
+            timer.sleep_until(Instant::now() + 2 * delay).await;
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            // Linux always permits Reno. A default such as BBR would pace the deliveries.
+            socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?;
+            Ok(Box::new(LocalLink::new(stream, delay, timer)) as Box<dyn Connection>)
+        }))
+    })
 }
 
 pub(super) struct Bot {

@@ -1,51 +1,46 @@
 //! A thread that runs some bots and fires their triggers. `journal/load-generator.md` has the measurements.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::task::{Poll, Waker};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use quorate_scheduling::{Placement, disable_timer_slack, place_thread};
+use parking_lot::Mutex;
+use quorate_scheduling::{Placement, ThreadPacer, place_thread};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 
-use crate::load::clock::Clock;
-
 /// The runtime's timer is up to this much late.
 const TIMER_ERROR: Duration = Duration::from_millis(3);
-/// A wake-up costs several times as much as a trigger. The wait counts toward the measured latency.
-const MIN_SLEEP: Duration = Duration::from_micros(100);
-/// Bounds the time that a reply waits in its socket.
-const MAX_SLEEP: Duration = Duration::from_micros(300);
+/// Bounds the time that a reply waits in its socket while the thread waits for a wake-up that is near.
+const MAX_BLOCKING_TIME: Duration = Duration::from_micros(200);
 
 /// Dropping it cancels its tasks.
 pub(super) struct BotThread {
     pub runtime: Handle,
-    idle: Arc<Notify>,
+    pub timer: Arc<PreciseTimer>,
     shutdown: Arc<Notify>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl BotThread {
     pub fn start(cpu_index: usize) -> io::Result<Self> {
-        let (idle, shutdown) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
-        let (idle_sender, shutdown_receiver) = (idle.clone(), shutdown.clone());
+        let (timer, shutdown) = (Arc::new(PreciseTimer::default()), Arc::new(Notify::new()));
+        let (parking_timer, running_timer, shutdown_receiver) = (timer.clone(), timer.clone(), shutdown.clone());
         let runtime = Builder::new_current_thread()
-            .on_thread_park(move || idle_sender.notify_waiters())
+            .on_thread_park(move || parking_timer.idle.notify_waiters())
             .thread_name("bot-resolver")
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
         let thread = thread::Builder::new().name("bot".into()).spawn(move || {
             place_thread(Placement::Cpu(cpu_index));
-            disable_timer_slack();
+            runtime.spawn(running_timer.run());
             runtime.block_on(shutdown_receiver.notified());
         })?;
-        Ok(Self { runtime: handle, idle, shutdown, thread: Some(thread) })
-    }
-
-    pub fn create_timer(&self, clock: Clock) -> PreciseTimer {
-        PreciseTimer { clock, idle: self.idle.clone() }
+        Ok(Self { runtime: handle, timer, shutdown, thread: Some(thread) })
     }
 }
 
@@ -53,29 +48,83 @@ impl Drop for BotThread {
     fn drop(&mut self) {
         self.shutdown.notify_one();
         self.thread.take().expect("a thread is joined once").join().expect("a bot thread does not panic");
+        // A waker can hold a link, which holds the timer.
+        drop(std::mem::take(&mut *self.timer.schedule.lock()));
     }
 }
 
-/// A timer with an error of microseconds, for one task of a [`BotThread`].
+#[derive(Default)]
+struct Schedule {
+    /// By time and sequence number.
+    wakers: BTreeMap<(Instant, u64), Waker>,
+    next_sequence: u64,
+}
+
+/// A timer with an error of microseconds, for the tasks of one [`BotThread`].
+///
+/// Shortly before a wake-up it blocks the whole thread, once no other task is runnable. A reply that arrives meanwhile
+/// wakes nobody, and the next pass reads all replies together.
+#[derive(Default)]
 pub(super) struct PreciseTimer {
-    clock: Clock,
-    idle: Arc<Notify>,
+    schedule: Mutex<Schedule>,
+    /// Signals that the first wake-up has become earlier.
+    changed: Notify,
+    idle: Notify,
 }
 
 impl PreciseTimer {
-    /// Lets the other tasks run, and then waits at least a part of the time until `due_at_us`.
-    ///
-    /// Shortly before that time it blocks the whole thread, once no other task is runnable. A reply that arrives
-    /// meanwhile wakes nobody, and the next pass reads all replies together.
-    pub async fn wait_toward(&self, due_at_us: i64) {
-        tokio::task::yield_now().await;
-        match self.clock.get_duration_until(due_at_us).checked_sub(TIMER_ERROR) {
-            Some(duration) => tokio::time::sleep(duration).await,
-            None => {
-                self.idle.notified().await;
-                let remaining = self.clock.get_duration_until(due_at_us);
-                if !remaining.is_zero() {
-                    thread::sleep(remaining.clamp(MIN_SLEEP, MAX_SLEEP));
+    pub fn wake_at(&self, due_at: Instant, waker: Waker) {
+        let mut schedule = self.schedule.lock();
+        if schedule.wakers.first_key_value().is_none_or(|((first_at, _), _)| due_at < *first_at) {
+            self.changed.notify_one();
+        }
+        schedule.next_sequence += 1;
+        let key = (due_at, schedule.next_sequence);
+        schedule.wakers.insert(key, waker);
+    }
+
+    /// Lets the other tasks run, also if `due_at` has passed.
+    pub async fn sleep_until(&self, due_at: Instant) {
+        let mut is_scheduled = false;
+        std::future::poll_fn(|context| {
+            if !std::mem::replace(&mut is_scheduled, true) {
+                self.wake_at(due_at, context.waker().clone());
+                return Poll::Pending;
+            }
+            if Instant::now() >= due_at { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+
+    fn get_first_due_at(&self) -> Option<Instant> {
+        self.schedule.lock().wakers.first_key_value().map(|((due_at, _), _)| *due_at)
+    }
+
+    fn take_due_waker(&self, now: Instant) -> Option<Waker> {
+        self.schedule.lock().wakers.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut pacer = ThreadPacer::start();
+        loop {
+            pacer.start_pass();
+            let now = Instant::now();
+            std::iter::from_fn(|| self.take_due_waker(now)).for_each(Waker::wake);
+            // The runtime reads the sockets' events before it resumes this task.
+            tokio::task::yield_now().await;
+            self.idle.notified().await;
+            let (due_at, now) = (self.get_first_due_at(), Instant::now());
+            match due_at {
+                Some(due_at) if due_at <= now + TIMER_ERROR => {
+                    pacer.finish_pass(Some(due_at.min(now + MAX_BLOCKING_TIME)));
+                }
+                Some(due_at) => {
+                    pacer.finish_pass(None);
+                    _ = tokio::time::timeout_at((due_at - TIMER_ERROR).into(), self.changed.notified()).await;
+                }
+                None => {
+                    pacer.finish_pass(None);
+                    self.changed.notified().await;
                 }
             }
         }

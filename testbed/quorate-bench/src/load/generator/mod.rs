@@ -11,10 +11,12 @@ mod bot_thread;
 mod call_table;
 mod drain;
 mod http;
+mod local_link;
 mod pacer;
 
 pub use drain::{DrainPlan, RereadWindow};
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -38,7 +40,7 @@ use crate::load::workload::Workload;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Triggers per second of one thread on shared CPUs. Fewer threads make larger batches and fewer wake-ups.
-const MAX_THREAD_RATE: f64 = 40_000.0;
+const MAX_THREAD_RATE: f64 = 20_000.0;
 /// Many bots send one trigger per message, over connections whose state has left the CPU's caches.
 const MAX_THREAD_BOT_COUNT: usize = 75;
 
@@ -59,6 +61,8 @@ pub struct GeneratorSettings<'a> {
     pub workload: &'a Workload,
     /// By region index; `None` for a region whose share another generator fires.
     pub client_configs: Vec<Option<ClientConfig>>,
+    /// By executor index, its own API address, if the cluster runs behind the emulator. Bots of its region then connect to that address, and emulate the link's delay themselves.
+    pub direct_addresses: Option<Vec<SocketAddr>>,
     pub protocol: Protocol,
     pub clock: Clock,
 }
@@ -84,7 +88,7 @@ pub struct Run {
 impl Generator {
     /// Returns once every bot has a pin.
     pub fn connect(settings: GeneratorSettings) -> anyhow::Result<Self> {
-        let GeneratorSettings { workload, client_configs, protocol, clock } = settings;
+        let GeneratorSettings { workload, client_configs, direct_addresses, protocol, clock } = settings;
         let bot_count = client_configs.iter().flatten().count() * workload.load.clients_per_region;
         let threads: Vec<_> =
             (0..choose_thread_count(workload, bot_count)?).map(BotThread::start).collect::<Result<_, _>>()?;
@@ -97,7 +101,11 @@ impl Generator {
                 for bot_index in 0..workload.load.clients_per_region {
                     let thread_index = (bots.iter().map(Vec::len).sum::<usize>() + bot_index) % threads.len();
                     let calls = call_table::CallTable::new(region_index as u8, clock, history.clone());
-                    let options = bot::create_options(config, &workload.topology, region_index)?;
+                    let mut options = bot::create_options(config, &workload.topology, region_index)?;
+                    let timer = &threads[thread_index].timer;
+                    options.connector = direct_addresses.as_ref().map(|addresses| {
+                        bot::create_connector(&workload.topology, region_index, addresses, timer.clone())
+                    });
                     connecting.push(threads[thread_index].runtime.spawn(Bot::connect(
                         options,
                         protocol,
@@ -169,7 +177,7 @@ impl Run {
         let mut pacers = JoinSet::new();
         for (thread_index, thread) in self.generator.threads.iter().enumerate() {
             let pacer = Pacer::new(self, thread_index);
-            pacers.spawn_on(pacer.fire_schedule(grid, thread.create_timer(self.generator.clock)), &thread.runtime);
+            pacers.spawn_on(pacer.fire_schedule(grid, thread.timer.clone()), &thread.runtime);
         }
         while !pacers.is_empty() {
             thread::sleep(POLL_INTERVAL);

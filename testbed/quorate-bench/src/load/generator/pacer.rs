@@ -71,7 +71,7 @@ impl Pacer {
         }
     }
 
-    pub async fn fire_schedule(mut self, grid: SlotGrid, timer: PreciseTimer) {
+    pub async fn fire_schedule(mut self, grid: SlotGrid, timer: Arc<PreciseTimer>) {
         let workload = &self.header.clone().workload;
         if self.thread_index == 0 {
             for trigger in draw_preloaded_triggers(workload, grid) {
@@ -85,7 +85,7 @@ impl Pacer {
             .map(|index| Schedule::new(workload, grid, index).filter(is_own).peekable())
             .collect();
         while let Some(due_at_us) = self.fire_due_calls(&mut streams) {
-            timer.wait_toward(due_at_us).await;
+            timer.sleep_until(self.clock.to_instant(due_at_us)).await;
         }
     }
 
