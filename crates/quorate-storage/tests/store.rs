@@ -151,6 +151,24 @@ fn retention_drops_only_slot_bound_outcomes_below_the_floor() {
 }
 
 #[test]
+fn search_without_a_filter_passes_over_a_long_run_of_dropped_outcomes() {
+    const DROPPED_COUNT: u64 = 160 * SEGMENT_CAPACITY;
+    let root = tempfile::tempdir().unwrap();
+    let outcomes = (0..DROPPED_COUNT + 4 * SEGMENT_CAPACITY)
+        .map(|index| Outcome { is_slot_bound: index < DROPPED_COUNT, ..create_outcome(index) });
+    let store = open_store(root.path()).unwrap();
+    for chunk in outcomes.collect::<Vec<_>>().chunks(4 * SEGMENT_CAPACITY as usize) {
+        store.import(chunk).unwrap();
+    }
+    store.sync().unwrap();
+    wait_until_indexed(&store);
+    store.set_retention_floor(DROPPED_COUNT);
+    wait_until(|| store.scan(DROPPED_COUNT - 1, 1).unwrap().outcomes.is_empty());
+    let page = store.search(0, 1, &OutcomeFilter::default()).unwrap();
+    assert_eq!(page.outcomes, [(DROPPED_COUNT, create_outcome(DROPPED_COUNT))]);
+}
+
+#[test]
 fn preloaded_stores_share_full_segments_and_grow_separately() {
     const COUNT: u64 = 270_000;
     let root = tempfile::tempdir().unwrap();

@@ -31,12 +31,17 @@ impl OutcomeFilter {
 
 impl OutcomeStore {
     /// Returns up to `limit` synced outcomes that match `filter`, from `from_sequence` on, and may block on the disk.
-    /// A short or empty page is not the end: that is where `next_sequence` equals the synced count.
+    /// A short page, or with a filter an empty one, is not the end: that is where `next_sequence` equals the synced count.
     pub fn search(&self, from_sequence: u64, limit: usize, filter: &OutcomeFilter) -> Result<ScanPage> {
         let (layout, end_sequence) = (&self.shared.layout, self.get_synced_count());
         let mut page = ScanPage { outcomes: Vec::new(), next_sequence: from_sequence };
         let mut read_count = 0;
-        while page.next_sequence < end_sequence && page.outcomes.len() < limit && read_count < MAX_READ_COUNT {
+        // Outcomes that the retention has dropped cost no read, and a reader without a filter stops at an empty page.
+        let is_unfiltered = *filter == OutcomeFilter::default();
+        while page.next_sequence < end_sequence
+            && page.outcomes.len() < limit
+            && (read_count < MAX_READ_COUNT || is_unfiltered && page.outcomes.is_empty())
+        {
             let (segment_number, _) = layout.split_sequence(page.next_sequence);
             let segment_end = (segment_number + 1) * layout.segment_capacity;
             if segment_end <= end_sequence && self.can_skip_segment(segment_number, filter)? {
