@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use futures::channel::oneshot;
 
 use super::admission::QuorumPath;
-use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, ShardLoad, Ticket};
+use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
 use crate::wire::{Frame, LogRecord};
 use crate::{
     CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, FeePayerAddress, HealthInput,
@@ -219,24 +219,27 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
         if node.get_view() != self.coordinator.get_view() {
             node.view.store(Arc::new(self.coordinator.get_view()));
         }
-        node.quorum_path.store(self.find_quorum_path());
+        node.quorum_path.store(self.find_quorum_path(local.backlog_us));
         self.state = self.compute_state(local.newest_slot.unwrap_or(0));
     }
 
-    /// Returns the path over the peers that are not suspected or, if those are too few, over all active ones.
-    fn find_quorum_path(&self) -> Option<QuorumPath> {
-        let (cluster, view) = (&self.node.cluster, self.coordinator.get_view());
-        let get_delay_us = |peer| self.coordinator.get_peer_status(peer).round_trip_us.unwrap_or(0) / 2;
-        let get_queue_us = |peer| self.channel.get_send_queue_us(self.advanced_us, peer);
-        let find_path = |ignored| QuorumPath::find(cluster, cluster.peers - ignored, get_delay_us, get_queue_us);
-        find_path(view.suspected).or_else(|| find_path(view.inactive))
+    fn find_quorum_path(&self, own_backlog_us: u64) -> Option<QuorumPath> {
+        let (cluster, coordinator) = (&self.node.cluster, &self.coordinator);
+        let get_delay_us = |peer| coordinator.get_peer_status(peer).round_trip_us.unwrap_or(0) / 2;
+        let get_queue_us = |index| match cluster.peers.contains(index) {
+            true => {
+                self.channel.get_send_queue_us(self.advanced_us, index)
+                    + coordinator.get_peer_status(index).heartbeat.backlog_us
+            }
+            false => own_backlog_us,
+        };
+        QuorumPath::find(cluster, &coordinator.get_view(), get_delay_us, get_queue_us)
     }
 
     fn compute_state(&self, own_slot: Slot) -> NodeState {
         let (cluster, view) = (&self.node.cluster, self.coordinator.get_view());
         let peer_slots = cluster.peers.iter().map(|peer| self.coordinator.get_peer_status(peer).heartbeat.newest_slot);
         let unreached = cluster.peers.filter(|peer| view.silent_at[peer].contains(cluster.get_own_index()));
-        let queue_us = self.node.shard_loads.iter().map(ShardLoad::get_queue_us).max().unwrap_or(0);
         NodeState {
             pin_slot: self.coordinator.choose_pin_slot(),
             newest_slot: peer_slots.fold(own_slot, Slot::max),
@@ -248,7 +251,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                 .node
                 .quorum_path
                 .load()
-                .map_or(0, |path| path.ledger_us + queue_us.max(path.link_queue_us)),
+                .map_or(0, |path| path.ledger_us + path.reported_queue_us),
         }
     }
 

@@ -52,22 +52,26 @@ impl QueueEstimator {
         }
     }
 
-    /// Returns the time by which recent requests have exceeded `round_trip_us`.
-    pub fn get_measured_queue_us(&self, round_trip_us: u64) -> u64 {
-        self.mean_delay_us.saturating_sub(round_trip_us)
+    /// Returns the part of recent requests' delay that is due to the load.
+    pub fn get_variable_delay_us(&self) -> u64 {
+        self.mean_delay_us.saturating_sub(self.unloaded_delay_us)
     }
 
     /// Returns the time by which a new request exceeds `round_trip_us`, the time to a certificate with empty queues.
-    pub fn predict_queue_us(&mut self, now_us: u64, round_trip_us: u64) -> u64 {
+    /// `is_saturated` says that the bottleneck is known to be busy.
+    pub fn predict_queue_us(&mut self, now_us: u64, round_trip_us: u64, is_saturated: bool) -> u64 {
         while let Some((_, key)) = self.expiries.pop_front_if(|expiry| expiry.0 <= now_us) {
             self.end_flight(now_us, key);
         }
         while self.completion_times_us.pop_front_if(|time_us| now_us - *time_us > MAX_AGE_US).is_some() {}
+        if self.is_loaded() && is_saturated {
+            return self.compute_drain_us(now_us, self.mean_delay_us).saturating_sub(round_trip_us);
+        }
         if !self.is_loaded() || now_us - self.sampled_us > self.mean_delay_us {
             return 0;
         }
-        let measured_us = self.get_measured_queue_us(round_trip_us);
-        let variable_us = measured_us.min(self.mean_delay_us.saturating_sub(self.unloaded_delay_us));
+        let measured_us = self.mean_delay_us.saturating_sub(round_trip_us);
+        let variable_us = measured_us.min(self.get_variable_delay_us());
         // The bottleneck has been busy for as long as a request has waited there, so that period shows its throughput.
         // The end of the period shows it better after a stall.
         let delay_us = self.compute_drain_us(now_us, variable_us).min(self.compute_drain_us(now_us, variable_us / 4));

@@ -3,7 +3,7 @@ use std::collections::VecDeque;
 use super::*;
 use crate::ExecutorSet;
 
-const PATH: QuorumPath = QuorumPath { ledger_us: 41_000, round_trip_us: 80_000, link_queue_us: 0 };
+const PATH: QuorumPath = QuorumPath { ledger_us: 41_000, round_trip_us: 80_000, reported_queue_us: 0 };
 const WINDOW_US: u64 = 300_000;
 const CAPACITY_PER_MS: usize = 10;
 
@@ -115,7 +115,7 @@ fn minority_and_light_tokens_are_not_rejected() {
 fn only_a_standing_queue_at_the_ledger_causes_rejections() {
     let mut model = Model::new(0);
     for (duration_ms, expected_count) in [(300, 2_400), (300, 2_400), (100, 0)] {
-        model.admission.set_conditions(model.time_ms * 1000, Some(PATH), 60_000);
+        model.admission.set_conditions(model.time_ms * 1000, Some(PATH), 70_000);
         assert_eq!(model.offer_load(8, duration_ms) / 100, expected_count / 100, "time_ms={}", model.time_ms);
     }
 }

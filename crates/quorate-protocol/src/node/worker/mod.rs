@@ -27,7 +27,6 @@ const BUILD_COST_US: u64 = 50;
 #[repr(align(128))]
 pub struct ShardLoad {
     build_delay_us: AtomicU64,
-    queue_us: AtomicU64,
     unfinished_count: AtomicU64,
 }
 
@@ -35,11 +34,6 @@ impl ShardLoad {
     /// Returns how long a new request waits before it is built.
     pub fn get_build_delay_us(&self) -> u64 {
         self.build_delay_us.load(Ordering::Relaxed)
-    }
-
-    /// Returns how long a new request waits at all executors and on their links.
-    pub fn get_queue_us(&self) -> u64 {
-        self.queue_us.load(Ordering::Relaxed)
     }
 
     pub fn get_unfinished_count(&self) -> u64 {
@@ -253,7 +247,6 @@ impl<D: Driver> ShardWorker<D> {
         let load = &self.node.shard_loads[self.shard_index];
         let build_work_us = self.shard.get_build_queue_length() as u64 * BUILD_COST_US;
         load.build_delay_us.store(self.shard.get_build_delay_us().min(build_work_us), Ordering::Relaxed);
-        load.queue_us.store(self.admission.estimate_queue_us(self.now_us), Ordering::Relaxed);
         load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
         let slot = self.shard.get_followed_slot();
         if std::mem::replace(&mut self.reported_slot, slot) != slot {
