@@ -31,6 +31,17 @@ three runs, fastest batch, in microseconds per call:
 A call costs about 22 µs plus 4.6 µs per message, so three messages would take 36 µs, and the library is used from four
 on. A shard never waits to fill a batch, so an idle executor signs as before, and the gain comes when requests queue.
 
+On a whole cluster, one binary (commit `f53ed75`) ran `capacity.toml` for 6 s without and with the library, alternately,
+on an otherwise idle machine with 32 vCPUs:
+
+| offered | figure | without | with |
+| --- | --- | --- | --- |
+| 40,000/s | p99 in us-east, ms; no miss in any run | 44.2, 43.8, 43.7 | 43.6, 43.6, 43.4 |
+| 100,000/s, an overload | landed in time per second | 60,700, 58,600, 60,200 | 65,900, 61,900, 63,600 |
+
+The gain is 6%, far below the signer's own third. In a profile of saturated shards every batch did reach the library,
+but signing was then only about a fifth of their time.
+
 The library is loaded at run time, so the binary builds and runs without it. Intel's shared library needs four runtime
 libraries of Intel's compiler, so the script links the static archive into a shared one. We expected the linker to drop
 the archive's references to OpenSSL, but its dispatcher keeps them, so the result links `libcrypto.so.3`. The function

@@ -77,7 +77,8 @@ remains if the peer has not heard of the other process.
 Every fifth seed numbers blocks by height, with gaps of up to four intervals, abandoned blocks whose transactions land
 later or never, queues at the leaders, delayed finality, failures and no receipts. The chain has a generator of its own,
 so the other seeds' choices are unchanged. `TrueAnswers` now also compares the execution result, and rejects an answer
-before finality. The first 8,000 seeds, 1,600 of them on a chain, found no fault in the core.
+before finality. The first 8,000 seeds, 1,600 of them on a chain, found no fault in the core, and 600 pass in the tests after the shard's
+rewrite. All six mutations then showed by seed 46; the refusal one block early showed at seed 25, on a chain.
 
 To the core an abandoned block is only a lost or late copy, because the connection passes on final blocks alone, and the
 simulator does not run the Solana connection. The mutation "outcome from a block that is not final" is therefore a
