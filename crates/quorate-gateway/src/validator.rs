@@ -37,12 +37,13 @@ impl SlotClock {
     }
 
     /// After a pause the engine reports old slots first, so a report ends only as much lag as it advances. A ledger that
-    /// was slow or down never makes up the rest, which decays by half a slot per slot of steady reports.
+    /// was slow or down never makes up the rest, which halves with each slot of steady reports.
     fn record_slot(&self, slot: Slot, time: Instant) {
         let mut newest = self.newest.lock();
         let elapsed_slots = (time - newest.time).div_duration_f64(self.slot_duration);
-        let lag_slots = newest.lag_slots + elapsed_slots - slot.saturating_sub(newest.slot) as f64;
-        *newest = SlotReport { slot, time, lag_slots: (lag_slots - elapsed_slots.min(1.0) / 2.0).max(0.0) };
+        let lag_slots = newest.lag_slots * 0.5_f64.powf(elapsed_slots.min(1.0)) + elapsed_slots
+            - slot.saturating_sub(newest.slot) as f64;
+        *newest = SlotReport { slot, time, lag_slots: lag_slots.max(0.0) };
     }
 
     /// Returns the highest slot that the ledger can have reached at `time`.
@@ -167,9 +168,9 @@ mod tests {
         let resumed = start + 25 * SLOT_DURATION;
         for slot in 301..305 {
             clock.record_slot(slot, resumed);
-            assert_eq!(clock.estimate_ledger_slot(resumed), 324);
+            assert_eq!(clock.estimate_ledger_slot(resumed), 325);
         }
-        (1..=50).for_each(|count| clock.record_slot(304 + u64::from(count), resumed + count * SLOT_DURATION));
-        assert_eq!(clock.estimate_ledger_slot(resumed + 50 * SLOT_DURATION), 354);
+        (1..=5).for_each(|count| clock.record_slot(304 + u64::from(count), resumed + count * SLOT_DURATION));
+        assert_eq!(clock.estimate_ledger_slot(resumed + 5 * SLOT_DURATION), 309);
     }
 }

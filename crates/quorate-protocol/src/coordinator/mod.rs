@@ -113,6 +113,8 @@ pub struct Coordinator {
     next_heartbeat_us: u64,
     next_progress_us: u64,
     refusal_copies: RefusalCopies,
+    /// The newest slot on the state feed, and when it arrived.
+    newest_slot: (Slot, u64),
 }
 
 impl Coordinator {
@@ -125,6 +127,7 @@ impl Coordinator {
             phase: Phase::Starting,
             incarnation: None,
             effects: [Effect::MergeIncarnations(progress.incarnations)].into(),
+            newest_slot: (0, 0),
             refusal_copies: RefusalCopies::new(&progress),
             progress,
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
@@ -261,6 +264,9 @@ impl Coordinator {
         if local.is_activated {
             self.progress.followed_slot = self.progress.followed_slot.max(local.followed_slot);
         }
+        if let Some(slot) = local.newest_slot.filter(|&slot| slot != self.newest_slot.0) {
+            self.newest_slot = (slot, now_us);
+        }
         self.update_view(now_us);
         if self.phase != Phase::Active {
             self.advance_recovery(now_us);
@@ -315,11 +321,23 @@ impl Coordinator {
         self.silent = all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us));
         let inactive = self.silent | all_peers.filter(|peer| !peers[peer].is_active());
         let get_round_trip_us = |peer: ExecutorIndex| 2 * settings.peer_delays_us[settings.own_index][peer];
-        let is_slow = |peer: ExecutorIndex| {
+        let get_excess_us = |peer: ExecutorIndex| {
             let link_delay_us = peers[peer].clock.round_trip_us.unwrap_or(0).saturating_sub(get_round_trip_us(peer));
-            peers[peer].heartbeat.backlog_us.max(link_delay_us) > settings.suspicion_timeout_us
+            peers[peer].heartbeat.backlog_us.max(link_delay_us)
         };
-        let suspected = inactive | all_peers.filter(is_slow);
+        // Under a load that slows a whole quorum, suspicion would only move the work and spoil votes.
+        let mut excesses_us: SmallVec<[u64; MAX_EXECUTOR_COUNT]> =
+            (all_peers - inactive).iter().map(get_excess_us).collect();
+        excesses_us.sort_unstable();
+        let common_excess_us = excesses_us.get(self.cluster.get_quorum_size() - 2).copied().unwrap_or(0);
+        let find_slow =
+            |base_us: u64| all_peers.filter(|peer| get_excess_us(peer) > base_us + settings.suspicion_timeout_us);
+        let suspected = inactive | find_slow(common_excess_us);
+        let (newest_slot, slot_arrived_us) = self.newest_slot;
+        let is_lagging = |peer: ExecutorIndex| {
+            let due_us = slot_arrived_us + get_round_trip_us(peer) + settings.suspicion_timeout_us;
+            peers[peer].heartbeat.newest_slot + u64::from(peers[peer].heartbeat_us < due_us) < newest_slot
+        };
         let get_reply_time_us = |peer: ExecutorIndex| {
             peers[peer].clock.round_trip_us.unwrap_or(0).max(get_round_trip_us(peer)) + peers[peer].heartbeat.backlog_us
         };
@@ -338,7 +356,9 @@ impl Coordinator {
         self.clock_offset_us = bounded_offset_us.or(self.clock_offset_us);
         self.view = View {
             inactive,
+            slow: find_slow(0),
             suspected,
+            lagging: all_peers.filter(is_lagging),
             unable_to_submit: suspected | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),

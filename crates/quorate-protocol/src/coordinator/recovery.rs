@@ -75,7 +75,7 @@ impl Coordinator {
     }
 
     pub fn create_catch_up_reply(&self, requester: ExecutorIndex) -> Option<CatchUpReply> {
-        let (own_index, mut refusal_positions) = (self.cluster.get_own_index(), self.progress.copy_positions);
+        let (own_index, mut refusal_positions) = (self.cluster.get_own_index(), self.refusal_copies.get_positions());
         let incarnation = self.progress.incarnations.0[own_index];
         refusal_positions[own_index] = StorePosition { incarnation, outcome_count: self.local.outcome_count };
         matches!(self.phase, Phase::Recovering | Phase::Active).then_some(CatchUpReply {

@@ -2,23 +2,29 @@
 //!
 //! The blocks show every landing, but a refusal leaves no trace on the ledger, and its announcement can be lost. Each
 //! executor therefore compares the refusals in its peers' stores with its own, whenever a peer has stored new ones.
+//! A comparison also covers whatever that peer has compared, so one peer at a time suffices.
 
 use super::{CatchUpReply, CatchUpRequest, CatchUpScope, Coordinator, Effect, Progress, StorePosition};
 use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
-/// One peer's store is compared at most this often.
+/// A comparison starts at most this often.
 const COMPARISON_INTERVAL_US: u64 = 500_000;
 
 pub(super) struct RefusalCopies {
     /// This executor has every refusal before these positions.
     positions: [StorePosition; MAX_EXECUTOR_COUNT],
-    next_times_us: [u64; MAX_EXECUTOR_COUNT],
+    /// When each peer was last compared.
+    compared_times_us: [u64; MAX_EXECUTOR_COUNT],
     fetching: ExecutorSet,
 }
 
 impl RefusalCopies {
     pub fn new(progress: &Progress) -> Self {
-        Self { positions: progress.copy_positions, next_times_us: Default::default(), fetching: ExecutorSet::EMPTY }
+        Self { positions: progress.copy_positions, compared_times_us: Default::default(), fetching: ExecutorSet::EMPTY }
+    }
+
+    pub fn get_positions(&self) -> [StorePosition; MAX_EXECUTOR_COUNT] {
+        self.positions
     }
 
     pub fn covers_position(&self, peer: ExecutorIndex, position: &StorePosition) -> bool {
@@ -36,20 +42,27 @@ impl RefusalCopies {
 impl Coordinator {
     /// Passes over the part of each peer's store that has no refusal, and starts a comparison of any other part.
     pub(super) fn copy_refusals(&mut self, now_us: u64) {
-        let copies = &mut self.refusal_copies;
+        let (copies, mut behind) = (&mut self.refusal_copies, ExecutorSet::EMPTY);
         for peer in (self.cluster.peers - self.view.inactive - copies.fetching).iter() {
             let (heartbeat, position) = (&self.peers[peer].heartbeat, copies.positions[peer]);
             let incarnation = self.progress.incarnations.0[peer];
             let end = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
             if position >= (StorePosition { outcome_count: heartbeat.refusal_end, ..end }) {
                 copies.positions[peer] = position.max(end);
-            } else if position < end && now_us >= copies.next_times_us[peer] && self.local.is_activated {
-                copies.next_times_us[peer] = now_us + COMPARISON_INTERVAL_US;
-                copies.fetching.insert(peer);
-                let scope = CatchUpScope::Refusals { retention_floor: self.progress.retention_floor };
-                let request = CatchUpRequest { incarnations: self.progress.incarnations, position, scope };
-                self.effects.push_back(Effect::FetchState { peer, request });
+            } else if position < end {
+                behind.insert(peer);
             }
+        }
+        let is_due = copies.compared_times_us.iter().all(|time_us| now_us >= time_us + COMPARISON_INTERVAL_US);
+        let has_time = self.local.is_activated && self.local.backlog_us < self.cluster.settings.suspicion_timeout_us;
+        let next_peer = self.cluster.iter_nearest_peers(behind).min_by_key(|&peer| copies.compared_times_us[peer]);
+        if let Some(peer) = next_peer.filter(|_| is_due && has_time) {
+            copies.compared_times_us[peer] = now_us;
+            copies.fetching.insert(peer);
+            let scope = CatchUpScope::Refusals { retention_floor: self.progress.retention_floor };
+            let request =
+                CatchUpRequest { incarnations: self.progress.incarnations, position: copies.positions[peer], scope };
+            self.effects.push_back(Effect::FetchState { peer, request });
         }
     }
 }

@@ -12,8 +12,12 @@ const MAX_PIN_LAG_SLOTS: Slot = 2;
 pub struct View {
     /// Peers that are silent or in recovery.
     pub inactive: ExecutorSet,
-    /// `inactive`, and the peers that report themselves slow or whose round trip is far above the configured one.
+    /// Peers whose backlog or excess round trip is above the suspicion timeout.
+    pub slow: ExecutorSet,
+    /// `inactive`, and the peers that are slower than the fastest quorum by the suspicion timeout.
     pub suspected: ExecutorSet,
+    /// Peers whose state feed is overdue with a slot that this executor has.
+    pub lagging: ExecutorSet,
     /// `suspected`, and the peers without a ledger connection or a bounded clock.
     pub unable_to_submit: ExecutorSet,
     /// The executors that each peer does not hear.

@@ -213,7 +213,7 @@ fn observe_peer(cluster: &Cluster, coordinator: &Coordinator, peer: ExecutorInde
     let excess_delay_us = status.round_trip_us.unwrap_or(0).saturating_sub(2 * cluster.get_delay_us(own_index, peer));
     report.conditions.insert_if(!is_active, Condition::Recovering);
     report.conditions.insert_if(is_active && silent.contains(own_index), Condition::Unreachable);
-    report.conditions.insert_if(is_active && coordinator.get_view().suspected.contains(peer), Condition::Slow);
+    report.conditions.insert_if(is_active && coordinator.get_view().slow.contains(peer), Condition::Slow);
     report.conditions.insert_if(excess_delay_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
     MemberHealth { report, silent }
 }

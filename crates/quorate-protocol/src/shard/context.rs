@@ -181,10 +181,17 @@ impl<H: Host> Context<'_, H> {
     }
 
     /// Returns the time within which the nearest healthy quorum answers a message, at its present delays.
-    fn compute_reply_timeout_us(&self) -> u64 {
+    pub fn compute_reply_timeout_us(&self) -> u64 {
         let (cluster, view) = (&self.shared.cluster, &self.shared.view);
         let delay_us = cluster.find_quorum_delay_us(view.suspected).or(cluster.find_quorum_delay_us(view.inactive));
-        delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us) + view.quorum_excess_us + RETRY_MARGIN_US
+        delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us)
+            + self.compute_queue_margin_us()
+            + RETRY_MARGIN_US
+    }
+
+    /// Returns how much later a reply can be without any loss. Queues may still grow, so they count twice.
+    pub fn compute_queue_margin_us(&self) -> u64 {
+        2 * self.shared.view.quorum_excess_us.max(self.shared.build_queue.get_delay_us(self.now_us))
     }
 
     /// Converts a deadline in cluster time to the monotonic clock.

@@ -74,6 +74,9 @@ impl<H: Host> Shard<H> {
             Message::NoRecord { key, query_id } => self.update_by_key(key, |intent, context| {
                 intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
             }),
+            Message::AcknowledgementRequest { key } => {
+                self.load_and_update(key, |intent, _| intent.add_ingress_peer(sender))
+            }
             Message::OutcomeAcknowledgement { head } => {
                 for index in self.list_by_prefix(prefix) {
                     self.update_intent(index, |intent, context| {

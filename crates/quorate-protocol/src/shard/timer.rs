@@ -20,6 +20,8 @@ pub(super) enum Timer {
     Send,
     /// A vote on which another submitter's copy depends is overdue, and the send is planned again.
     SendReview,
+    /// No outcome has followed the deadline, and the ingress starts the settlement.
+    Settlement,
     /// The first waiting client gets `pending`.
     ClientWait,
     /// No further message is expected, and the intent leaves memory.

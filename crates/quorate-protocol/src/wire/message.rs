@@ -86,6 +86,8 @@ pub enum Message {
     /// The sender has closed the intent after `round_count` rounds. With `needs_reply` it asks for the receiver's close
     /// or outcome.
     Close { terms: IntentTerms, round_count: u8, close: Close, needs_reply: bool },
+    /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
+    AcknowledgementRequest { key: IntentKey },
 }
 
 impl Message {
@@ -95,7 +97,9 @@ impl Message {
             Self::Outcome { outcome, .. } => outcome.key.to_prefix(),
             Self::OutcomeAcknowledgement { head } => head.0,
             Self::Record { terms, .. } | Self::Close { terms, .. } => terms.key.to_prefix(),
-            Self::Query { key, .. } | Self::NoRecord { key, .. } => key.to_prefix(),
+            Self::AcknowledgementRequest { key } | Self::Query { key, .. } | Self::NoRecord { key, .. } => {
+                key.to_prefix()
+            }
             Self::CompactVote { prefix, .. } | Self::CompactOutcome { prefix, .. } | Self::PrefixQuery { prefix } => {
                 *prefix
             }

@@ -19,8 +19,10 @@ impl<D: Driver> Node<D> {
         let first_sequence = first_sequence.ok_or_else(create_error)?;
         if let CatchUpScope::Refusals { retention_floor } = scope {
             let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
-            let reply = reply.ok_or_else(create_error)?;
-            let end_sequence = reply.refusal_positions[self.cluster.get_own_index()].outcome_count;
+            let mut reply = reply.ok_or_else(create_error)?;
+            // The refusals that the reply's other positions cover can be anywhere before the present end.
+            let end_sequence = self.driver.get_store_status().outcome_count;
+            reply.refusal_positions[self.cluster.get_own_index()].outcome_count = end_sequence;
             self.serve_refusals(stream, first_sequence, end_sequence, retention_floor).await?;
             return stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await;
         }

@@ -155,7 +155,9 @@ impl<W> Intent<W> {
         }
         let receivers = context.get_reachable_peers() - self.synced_peers;
         let is_first = !receivers.is_empty() && !std::mem::replace(&mut self.is_announced, true);
-        if is_first || is_overdue && context.try_take_tokens(receivers.len(), Urgency::Low) {
+        if is_first && finished.outcome.get_signature().is_some() && !finished.outcome.voters.is_empty() {
+            context.send_message(receivers, Message::AcknowledgementRequest { key: context.header.key });
+        } else if is_first || is_overdue && context.try_take_tokens(receivers.len(), Urgency::Low) {
             context.send_message(receivers, finished.to_message(context, true));
         }
         if let Some(slot) = context.shared.coverage.find_expiry_slot(kind) {

@@ -206,6 +206,10 @@ impl<W> Intent<W> {
         }
     }
 
+    pub fn add_ingress_peer(&mut self, peer: ExecutorIndex) {
+        self.ingress_peers.insert(peer);
+    }
+
     pub fn handle_denial(&mut self, own_index: ExecutorIndex, sender: ExecutorIndex, query_id: u32) {
         if self.get_voting().is_some_and(|voting| voting.get_query_id(own_index) == query_id) {
             self.peers_without_record.insert(sender);

@@ -32,6 +32,7 @@ pub struct Candidate {
     pub action_hash: ActionHash,
     /// The executor from which the request came: this one, if a client sent it.
     pub sender: ExecutorIndex,
+    pub received_us: u64,
     /// False while only this executor knows the request.
     pub is_shared: bool,
     build: Build,
@@ -40,9 +41,18 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    pub fn new(request: Request, sender: ExecutorIndex) -> Self {
+    pub fn new(request: Request, sender: ExecutorIndex, received_us: u64) -> Self {
         let (request_hash, action_hash) = request.compute_hashes();
-        Self { request, request_hash, action_hash, sender, is_shared: true, build: Build::Missing, needs_build: true }
+        Self {
+            request,
+            request_hash,
+            action_hash,
+            sender,
+            received_us,
+            is_shared: true,
+            build: Build::Missing,
+            needs_build: true,
+        }
     }
 
     pub fn get_transaction(&self) -> Option<&BuiltTransaction> {
@@ -179,7 +189,7 @@ impl Candidates {
     fn choose_build_role<H: Host>(&self, context: &Context<H>) -> BuildRole {
         let (cluster, view) = (&context.shared.cluster, &context.shared.view);
         let [Candidate { sender: ingress, .. }] = self.list[..] else { return BuildRole::Needed };
-        let unavailable = if view.suspected.len() < cluster.get_quorum_size() { view.suspected } else { view.inactive };
+        let unavailable = view.suspected | view.lagging | context.get_divergent_peers();
         let get_order = |index| (cluster.get_delay_us(ingress, index), context.header.get_tie_order(index));
         let own_order = get_order(cluster.get_own_index());
         let nearer = (cluster.peers - unavailable).filter(|peer| get_order(peer) < own_order);

@@ -101,7 +101,11 @@ impl Voting {
         is_ingress: bool,
     ) {
         context.header.learn_deadline(request.deadline_ms);
-        let added = self.candidates.add_candidate(context, Candidate::new(request, sender), self.records.get_tally());
+        let added = self.candidates.add_candidate(
+            context,
+            Candidate::new(request, sender, context.now_us),
+            self.records.get_tally(),
+        );
         if let Some(candidate) = added.filter(|_| is_ingress) {
             exchange::relay_request(context, sender, &candidate.request);
         }
@@ -121,7 +125,7 @@ impl Voting {
     ) {
         self.records.count_close(context, author, round_count, close);
         if needs_reply {
-            self.settlement.add_initiator(author);
+            self.settlement.add_initiator(context, author);
         }
     }
 
@@ -311,8 +315,12 @@ impl Voting {
     /// Settles an expired intent once that falls to this executor. Returns false if it never will.
     fn settle<H: Host>(&mut self, context: &mut Context<H>, has_clients: bool, has_landed: bool) -> bool {
         let is_due = if (self.is_ingress || has_clients) && !has_landed {
-            // Certified bytes can land until they expire, so no earlier close could prove a refusal.
-            self.get_certificate().is_none_or(|certificate| context.await_block(certificate.version.expiry_slot))
+            match self.get_certificate() {
+                // Certified bytes can land until they expire, so no earlier close could prove a refusal.
+                Some(certificate) => context.await_block(certificate.version.expiry_slot),
+                None if self.arrival_reason.is_some() => true,
+                None => self.settlement.await_late_outcome(context),
+            }
         } else {
             let (lifetime_slots, own_index) =
                 (context.shared.coverage.lifetime_slots, context.shared.cluster.get_own_index());

@@ -1,9 +1,10 @@
 //! The collision policy: when to vote, for which request, and whom to exclude. Nothing here affects safety.
 //!
 //! Two requests can split a round two against two, and a fifth executor that is silent keeps both viable. Exclusions
-//! break that tie in advance. A first vote excludes the suspected peers, except the request's own ingress. If nobody is
-//! suspected, it leaves out the executor that the first certificate needs least, the most remote one. In a later round
-//! of a contested intent, every certificate contains the preferred set.
+//! prevent that: if all votes exclude the same executor, any two quorums of the other four share two members, so one
+//! more silent executor leaves one version viable. A first vote excludes the suspected peers or else the most remote
+//! executor, but never its request's ingress. In a later round of a contested intent the preferred set votes first, so
+//! that the regions cannot keep outbidding each other.
 
 use std::cmp::Reverse;
 
@@ -35,7 +36,7 @@ impl Policy {
             return None;
         }
         let tally = records.get_tally();
-        let round = self.choose_round(context, tally)?;
+        let round = self.choose_round(context, candidates, tally)?;
         let cluster = &context.shared.cluster;
         let viability = tally.compute_earlier_viability(&cluster.quorums, cluster.get_own_index(), round);
         let built = candidates.as_slice().iter().filter_map(|candidate| Some((candidate, candidate.get_version()?)));
@@ -68,7 +69,12 @@ impl Policy {
     }
 
     /// Joins the newest round that a peer has entered, or starts the next once a quorum has failed in the last.
-    fn choose_round<H: Host>(&mut self, context: &mut Context<H>, tally: &Tally) -> Option<usize> {
+    fn choose_round<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        tally: &Tally,
+    ) -> Option<usize> {
         let cluster = &context.shared.cluster;
         let known_round_count = tally.get_max_round_count();
         let round = tally.get_round_count(cluster.get_own_index()).max(known_round_count.saturating_sub(1));
@@ -87,9 +93,24 @@ impl Policy {
         let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
             == Viability::None
             && awaited.len() >= cluster.get_quorum_size();
-        let timeout_us = cluster.settings.vote_timeout_us;
+        let first_vote_us = if round == 1 { predict_next_vote_us(cluster, candidates, awaited - entered) } else { 0 };
+        let timeout_us = first_vote_us.saturating_sub(context.now_us)
+            + context.compute_queue_margin_us()
+            + cluster.settings.vote_timeout_us;
         (is_decided || context.await_timeout(Timer::NextRound, timeout_us)).then_some(round)
     }
+}
+
+/// Returns the earliest time at which a first vote of one of `voters` can arrive, by way of a request's ingress.
+fn predict_next_vote_us(cluster: &Cluster, candidates: &Candidates, voters: ExecutorSet) -> u64 {
+    let own_index = cluster.get_own_index();
+    let arrival_times_us = candidates.as_slice().iter().flat_map(|candidate| {
+        let sent_us = candidate.received_us.saturating_sub(cluster.get_delay_us(candidate.sender, own_index));
+        voters.iter().map(move |voter| {
+            sent_us + cluster.get_delay_us(candidate.sender, voter) + cluster.get_delay_us(voter, own_index)
+        })
+    });
+    arrival_times_us.min().unwrap_or(0)
 }
 
 /// Returns the executors that a vote in round 0 excludes.
@@ -100,8 +121,8 @@ fn choose_first_exclusions<H: Host>(
 ) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let spare = cluster.get_spare_executors(ingress);
-    // A certificate without a divergent executor may need the spare one.
-    if (view.suspected | mismatched | (context.get_divergent_peers() - spare)).is_empty() {
+    // A certificate without a lagging or divergent executor may need the spare one.
+    if (view.suspected | mismatched | ((view.lagging | context.get_divergent_peers()) - spare)).is_empty() {
         return spare;
     }
     // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.

@@ -9,6 +9,7 @@ use super::records::Records;
 use crate::shard::Host;
 use crate::shard::context::Context;
 use crate::shard::retry_budget::Urgency;
+use crate::shard::timer::Timer;
 use crate::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 
 /// The slots after the expiry that the ingress has for its settlement, before the next executor starts one.
@@ -41,14 +42,24 @@ impl Settlement {
         !self.asked.is_empty()
     }
 
-    pub fn add_initiator(&mut self, peer: ExecutorIndex) {
+    /// Notes that `peer` settles the intent, and leaves it time for that.
+    pub fn add_initiator<H: Host>(&mut self, context: &mut Context<H>, peer: ExecutorIndex) {
         self.initiators.insert(peer);
+        if self.step == Step::Passive {
+            let round_trips_us = 2 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
+            context.header.timers.set(Timer::Settlement, context.now_us + round_trips_us);
+        }
     }
 
     pub fn grant_turn(&mut self) {
         if self.step == Step::Queued {
             self.step = Step::Closing;
         }
+    }
+
+    /// Returns whether a landing just before the deadline, or another ingress's refusal, would have been announced.
+    pub fn await_late_outcome<H: Host>(&self, context: &mut Context<H>) -> bool {
+        context.await_timeout(Timer::Settlement, context.compute_reply_timeout_us())
     }
 
     /// Returns whether the others have had their time to settle an intent whose bytes expire in `expiry_slot`.
