@@ -205,7 +205,7 @@ impl<H: Host> Shard<H> {
 
     /// Starts or joins the intent. `waiter` gets one answer, at the latest after `timeout_us`.
     pub fn handle_client_request(&mut self, request: Request, waiter: H::Waiter, timeout_us: u64) {
-        let (key, candidate) = (request.key, Candidate::new(request, self.shared.cluster.get_own_index(), self.now_us));
+        let (key, candidate) = (request.key, Candidate::new(request, self.shared.cluster.get_own_index()));
         let client = Client { action_hash: Some(candidate.action_hash), ..self.create_client(key, waiter, timeout_us) };
         self.load_and_update(key, |intent, context| intent.handle_client_request(context, client, candidate));
     }

@@ -32,7 +32,6 @@ pub struct Candidate {
     pub action_hash: ActionHash,
     /// The executor from which the request came: this one, if a client sent it.
     pub sender: ExecutorIndex,
-    pub received_us: u64,
     /// False while only this executor knows the request.
     pub is_shared: bool,
     build: Build,
@@ -41,18 +40,9 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    pub fn new(request: Request, sender: ExecutorIndex, received_us: u64) -> Self {
+    pub fn new(request: Request, sender: ExecutorIndex) -> Self {
         let (request_hash, action_hash) = request.compute_hashes();
-        Self {
-            request,
-            request_hash,
-            action_hash,
-            sender,
-            received_us,
-            is_shared: true,
-            build: Build::Missing,
-            needs_build: true,
-        }
+        Self { request, request_hash, action_hash, sender, is_shared: true, build: Build::Missing, needs_build: true }
     }
 
     pub fn get_transaction(&self) -> Option<&BuiltTransaction> {

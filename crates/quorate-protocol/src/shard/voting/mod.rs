@@ -101,11 +101,7 @@ impl Voting {
         is_ingress: bool,
     ) {
         context.header.learn_deadline(request.deadline_ms);
-        let added = self.candidates.add_candidate(
-            context,
-            Candidate::new(request, sender, context.now_us),
-            self.records.get_tally(),
-        );
+        let added = self.candidates.add_candidate(context, Candidate::new(request, sender), self.records.get_tally());
         if let Some(candidate) = added.filter(|_| is_ingress) {
             exchange::relay_request(context, sender, &candidate.request);
         }

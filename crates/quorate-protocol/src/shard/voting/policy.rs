@@ -3,7 +3,8 @@
 //! Two requests can split a round two against two, and a fifth executor that is silent keeps both viable. Exclusions
 //! prevent that: if all votes exclude the same executor, any two quorums of the other four share two members, so one
 //! more silent executor leaves one version viable. A first vote excludes the suspected peers or else the most remote
-//! executor, but never its request's ingress. In a later round of a contested intent the preferred set votes first, so
+//! executor, but never its request's ingress or a peer whose matching vote has arrived.
+//! In a later round of a contested intent the preferred set votes first, so
 //! that the regions cannot keep outbidding each other.
 
 use std::cmp::Reverse;
@@ -36,7 +37,7 @@ impl Policy {
             return None;
         }
         let tally = records.get_tally();
-        let round = self.choose_round(context, candidates, tally)?;
+        let round = self.choose_round(context, candidates, records)?;
         let cluster = &context.shared.cluster;
         let viability = tally.compute_earlier_viability(&cluster.quorums, cluster.get_own_index(), round);
         let built = candidates.as_slice().iter().filter_map(|candidate| Some((candidate, candidate.get_version()?)));
@@ -56,9 +57,10 @@ impl Policy {
         };
         let mismatched = records.find_mismatched_voters(candidates);
         let excluded = match round {
-            0 => choose_first_exclusions(context, candidate.sender, mismatched),
+            0 => choose_first_exclusions(context, candidate.sender, mismatched) - tally.find_voters(0, &version),
             _ if candidates.is_contested() => choose_contested_exclusions(context, tally, round, &version, mismatched)?,
-            _ => context.shared.view.suspected | mismatched,
+            // Without a rival there is no tie to break, and any vote may be needed.
+            _ => mismatched,
         };
         // Excluding a quorum would leave no certificate at all.
         let cluster = &context.shared.cluster;
@@ -73,8 +75,9 @@ impl Policy {
         &mut self,
         context: &mut Context<H>,
         candidates: &Candidates,
-        tally: &Tally,
+        records: &Records,
     ) -> Option<usize> {
+        let tally = records.get_tally();
         let cluster = &context.shared.cluster;
         let known_round_count = tally.get_max_round_count();
         let round = tally.get_round_count(cluster.get_own_index()).max(known_round_count.saturating_sub(1));
@@ -93,7 +96,12 @@ impl Policy {
         let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
             == Viability::None
             && awaited.len() >= cluster.get_quorum_size();
-        let first_vote_us = if round == 1 { predict_next_vote_us(cluster, candidates, awaited - entered) } else { 0 };
+        // A tie does not wait for a distant vote, because the next round is sooner.
+        let first_vote_us = if candidates.is_contested() {
+            0
+        } else {
+            predict_next_vote_us(cluster, records, entered, awaited - entered)
+        };
         let timeout_us = first_vote_us.saturating_sub(context.now_us)
             + context.compute_queue_margin_us()
             + cluster.settings.vote_timeout_us;
@@ -101,14 +109,14 @@ impl Policy {
     }
 }
 
-/// Returns the earliest time at which a first vote of one of `voters` can arrive, by way of a request's ingress.
-fn predict_next_vote_us(cluster: &Cluster, candidates: &Candidates, voters: ExecutorSet) -> u64 {
+/// Returns the earliest time at which a vote of one of `awaited` can arrive. A request travels with the first votes.
+fn predict_next_vote_us(cluster: &Cluster, records: &Records, entered: ExecutorSet, awaited: ExecutorSet) -> u64 {
     let own_index = cluster.get_own_index();
-    let arrival_times_us = candidates.as_slice().iter().flat_map(|candidate| {
-        let sent_us = candidate.received_us.saturating_sub(cluster.get_delay_us(candidate.sender, own_index));
-        voters.iter().map(move |voter| {
-            sent_us + cluster.get_delay_us(candidate.sender, voter) + cluster.get_delay_us(voter, own_index)
-        })
+    let arrival_times_us = entered.iter().flat_map(|author| {
+        let sent_us = records.get_arrival_us(author).saturating_sub(cluster.get_delay_us(author, own_index));
+        awaited
+            .iter()
+            .map(move |voter| sent_us + cluster.get_delay_us(author, voter) + cluster.get_delay_us(voter, own_index))
     });
     arrival_times_us.min().unwrap_or(0)
 }
@@ -121,12 +129,11 @@ fn choose_first_exclusions<H: Host>(
 ) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let spare = cluster.get_spare_executors(ingress);
-    // A certificate without a lagging or divergent executor may need the spare one.
-    if (view.suspected | mismatched | ((view.lagging | context.get_divergent_peers()) - spare)).is_empty() {
-        return spare;
-    }
     // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.
-    (view.suspected - ExecutorSet::from_index(ingress)) | mismatched
+    let suspected = (view.suspected - ExecutorSet::from_index(ingress)) | mismatched;
+    // A certificate without a lagging or divergent executor may need the spare one.
+    let unreliable = (view.lagging | context.get_divergent_peers()) - spare;
+    if (suspected | unreliable).is_empty() { spare } else { suspected }
 }
 
 /// Returns the same for a later round of a contested intent.
