@@ -36,6 +36,8 @@ pub struct Heartbeat {
     pub newest_slot: Slot,
     /// How long work currently waits at the sender for a core or a sync.
     pub backlog_us: u64,
+    /// The part of `backlog_us` that is spent waiting for a sync.
+    pub disk_backlog_us: u64,
     pub can_submit: bool,
     pub health: HealthReport,
     /// The peers that the sender suspects.

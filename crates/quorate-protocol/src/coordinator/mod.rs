@@ -84,6 +84,8 @@ pub struct LocalStatus {
     pub is_ledger_reachable: bool,
     /// How long work currently waits for a core or a sync.
     pub backlog_us: u64,
+    /// The part of `backlog_us` that is spent waiting for a sync.
+    pub disk_backlog_us: u64,
     /// The number of outcomes that the store has synced.
     pub outcome_count: u64,
     /// At least the highest slot in which one of them landed.
@@ -303,6 +305,7 @@ impl Coordinator {
             },
             newest_slot: self.local.newest_slot.unwrap_or(0),
             backlog_us: self.local.backlog_us,
+            disk_backlog_us: self.local.disk_backlog_us,
             can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded,
             health: self.health,
             suspected: self.view.suspected,

@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering;
 
 use futures::channel::oneshot;
 
-use super::admission::QuorumPath;
-use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, Ticket};
+use super::admission::{MIN_QUEUE_US, OVERLOAD_HOLD_US, QuorumPath};
+use super::{ControlInput, Driver, Node, NodeState, PeerChannel, Replay, ShardBatches, ShardInput, ShardLoad, Ticket};
 use crate::wire::{Frame, LogRecord};
 use crate::{
     CatchUpRequest, Coordinator, Delivery, Effect, Event, ExecutorIndex, ExecutorSet, FeePayerAddress, HealthInput,
-    HealthMonitor, Incarnations, Judgement, LocalStatus, LogSequence, MAX_FEED_LAG_SLOTS, Slot,
+    HealthMonitor, Incarnations, Judgement, LocalStatus, LogSequence, MAX_EXECUTOR_COUNT, MAX_FEED_LAG_SLOTS, Slot,
 };
 
 /// Under load, the coordinator is advanced this often. An idle executor advances it for each heartbeat.
@@ -40,6 +40,8 @@ pub struct Control<D: Driver, C> {
     unsynced_records: VecDeque<(Ticket, LogSequence)>,
     tasks: VecDeque<Task>,
     state: NodeState,
+    /// The monotonic time until which each executor counts as having a queue.
+    congested_until_us: [u64; MAX_EXECUTOR_COUNT],
     advanced_us: u64,
     is_superseded: bool,
 }
@@ -57,6 +59,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             tasks: VecDeque::new(),
             state: NodeState::default(),
             advanced_us: node.driver.get_monotonic_us(),
+            congested_until_us: Default::default(),
             is_superseded: false,
             node,
         };
@@ -201,15 +204,16 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
             self.coordinator.handle_synced(sequence);
         }
         let (ledger, store) = (driver.get_ledger_status(), driver.get_store_status());
-        node.ledger_slot.fetch_max(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
-        let build_delay_us = node.get_max_build_delay_us();
+        node.feed_slot.store(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
+        let disk_backlog_us = driver.get_log_backlog_us();
         let local = LocalStatus {
             wall_offset_us: driver.measure_wall_offset_us(),
             newest_slot: ledger.newest_slot,
             followed_slot: self.get_followed_slot(),
             is_activated: node.is_ready(),
             is_ledger_reachable: ledger.is_reachable && !driver.is_stopped(),
-            backlog_us: build_delay_us + driver.get_log_backlog_us(),
+            backlog_us: node.get_max_build_delay_us() + disk_backlog_us,
+            disk_backlog_us,
             outcome_count: store.synced_count,
             highest_outcome_slot: store.highest_slot,
             refusal_end: node.refusal_end.load(Ordering::Relaxed),
@@ -219,27 +223,37 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
         if node.get_view() != self.coordinator.get_view() {
             node.view.store(Arc::new(self.coordinator.get_view()));
         }
-        node.quorum_path.store(self.find_quorum_path(local.backlog_us));
+        self.update_quorum_path(&local);
         self.state = self.compute_state(local.newest_slot.unwrap_or(0));
     }
 
-    fn find_quorum_path(&self, own_backlog_us: u64) -> Option<QuorumPath> {
-        let (cluster, coordinator) = (&self.node.cluster, &self.coordinator);
-        let get_delay_us = |peer| coordinator.get_peer_status(peer).round_trip_us.unwrap_or(0) / 2;
-        let get_queue_us = |index| match cluster.peers.contains(index) {
-            true => {
-                self.channel.get_send_queue_us(self.advanced_us, index)
-                    + coordinator.get_peer_status(index).heartbeat.backlog_us
+    fn update_quorum_path(&mut self, local: &LocalStatus) {
+        let (cluster, coordinator, now_us) = (&self.node.cluster, &self.coordinator, self.advanced_us);
+        let mut queues_us = [0; MAX_EXECUTOR_COUNT];
+        for index in cluster.members.iter() {
+            let (queue_us, disk_us) = if cluster.peers.contains(index) {
+                let heartbeat = coordinator.get_peer_status(index).heartbeat;
+                (heartbeat.backlog_us + self.channel.get_send_queue_us(now_us, index), heartbeat.disk_backlog_us)
+            } else {
+                (local.backlog_us, local.disk_backlog_us)
+            };
+            queues_us[index] = queue_us;
+            if queue_us > disk_us + MIN_QUEUE_US {
+                self.congested_until_us[index] = now_us + OVERLOAD_HOLD_US;
             }
-            false => own_backlog_us,
-        };
-        QuorumPath::find(cluster, &coordinator.get_view(), get_delay_us, get_queue_us)
+        }
+        let congested = cluster.members.filter(|index| now_us < self.congested_until_us[index]);
+        let get_delay_us = |peer| coordinator.get_peer_status(peer).round_trip_us.unwrap_or(0) / 2;
+        let path =
+            QuorumPath::find(cluster, &coordinator.get_view(), congested, get_delay_us, |index| queues_us[index]);
+        self.node.quorum_path.store(path);
     }
 
     fn compute_state(&self, own_slot: Slot) -> NodeState {
         let (cluster, view) = (&self.node.cluster, self.coordinator.get_view());
         let peer_slots = cluster.peers.iter().map(|peer| self.coordinator.get_peer_status(peer).heartbeat.newest_slot);
         let unreached = cluster.peers.filter(|peer| view.silent_at[peer].contains(cluster.get_own_index()));
+        let queue_us = self.node.shard_loads.iter().map(ShardLoad::get_rejecting_queue_us).max().unwrap_or(0);
         NodeState {
             pin_slot: self.coordinator.choose_pin_slot(),
             newest_slot: peer_slots.fold(own_slot, Slot::max),
@@ -251,7 +265,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                 .node
                 .quorum_path
                 .load()
-                .map_or(0, |path| path.ledger_us + path.reported_queue_us),
+                .map_or(0, |path| path.ledger_us + path.reported_queue_us.max(queue_us)),
         }
     }
 

@@ -64,6 +64,8 @@ pub struct Node<D> {
     is_ready: AtomicBool,
     /// The newest slot that the ledger has reported, which a lagging feed has not delivered yet.
     ledger_slot: AtomicU64,
+    /// The newest slot from which this executor can build.
+    feed_slot: AtomicU64,
     /// The default pin is too far behind `ledger_slot` for a new intent.
     is_pin_stale: AtomicBool,
     /// No stored outcome from this sequence number on is a refusal.
@@ -86,6 +88,7 @@ impl<D: Driver> Node<D> {
             quorum_path: SharedPath::default(),
             is_ready: AtomicBool::new(false),
             ledger_slot: AtomicU64::new(0),
+            feed_slot: AtomicU64::new(0),
             is_pin_stale: AtomicBool::new(false),
             refusal_end: AtomicU64::new(0),
             is_import_allowed: async_lock::RwLock::new(true),

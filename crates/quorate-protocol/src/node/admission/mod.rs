@@ -16,13 +16,15 @@ use self::queue_estimator::{MIN_IN_FLIGHT_COUNT, QueueEstimator};
 use crate::{Event, IntentKey};
 
 /// A shorter queue is no overload, even if a request's window has no room for it.
-const MIN_QUEUE_US: u64 = 20_000;
+pub(super) const MIN_QUEUE_US: u64 = 20_000;
+/// A stall looks like a bottleneck without throughput, so a prediction is at most this multiple of what was measured.
+const MAX_EXTRAPOLATION: u64 = 4;
 /// A burst may use a request's whole slack. Once a queue has outgrown that, and this length, it will not drain by
 /// itself, and a standing queue only causes hedges and repairs. The shard then admits at the pace of its
 /// certificates and keeps the queue at a part of the budget, until it has rejected nothing for `OVERLOAD_HOLD_US`.
 const MIN_OVERLOAD_QUEUE_US: u64 = 150_000;
 const OVERLOAD_DIVISOR: u64 = 3;
-const OVERLOAD_HOLD_US: u64 = 200_000;
+pub(super) const OVERLOAD_HOLD_US: u64 = 200_000;
 /// The ledger's link is behind the certificate, and drops copies before its queue exceeds a window. A queue there that
 /// stands for this long is therefore an overload.
 const MAX_LEDGER_BURST_US: u64 = 400_000;
@@ -69,24 +71,42 @@ impl Admission {
         }
     }
 
+    /// Returns how long this shard's requests wait if that can cause rejections, and otherwise zero.
+    pub fn get_rejecting_queue_us(&mut self, now_us: u64) -> u64 {
+        let measured_us = self.estimator.measure_queue_us(now_us, self.path.unwrap_or_default().round_trip_us);
+        if measured_us > MIN_OVERLOAD_QUEUE_US { measured_us } else { 0 }
+    }
+
     /// Returns whether to take a new intent whose deadline is `remaining_us` away. A minority takes every request,
     /// because its answer is `pending`, and a token with few intents under way is not the cause of an overload.
     pub fn admits_request(&mut self, now_us: u64, key: IntentKey, remaining_us: u64, counts: UnfinishedCounts) -> bool {
         let Some(path) = self.path else { return true };
+        let measured_us = self.estimator.measure_queue_us(now_us, path.round_trip_us);
+        let slack_us = remaining_us.saturating_sub(path.ledger_us);
+        let is_congested = path.is_congested || self.ledger_queue_us > MIN_QUEUE_US;
         let is_overloaded = now_us < self.overloaded_until_us;
-        let predicted_us = self.estimator.predict_queue_us(now_us, path.round_trip_us, is_overloaded);
-        let queue_us = predicted_us.max(path.reported_queue_us) + self.ledger_queue_us;
-        if queue_us <= MIN_QUEUE_US || counts.token_count <= MIN_IN_FLIGHT_COUNT {
+        if counts.token_count <= MIN_IN_FLIGHT_COUNT {
             return true;
         }
-        let slack_us = remaining_us.saturating_sub(path.ledger_us);
+        if !is_congested && !is_overloaded {
+            // The delay is not due to the load, so a rejection helps only a request that cannot land from here.
+            return measured_us.max(path.reported_queue_us) <= slack_us.max(MIN_QUEUE_US);
+        }
+        let predict_queue_us = |busy_us| self.estimator.predict_queue_us(now_us, path.round_trip_us, busy_us);
+        let predicted_us = match is_overloaded {
+            true => predict_queue_us(path.round_trip_us + measured_us),
+            // The bottleneck has been busy for as long as a request has waited there. The end of that period shows its
+            // throughput better after a stall.
+            false => predict_queue_us(measured_us)
+                .min(predict_queue_us(measured_us / 4))
+                .min(MAX_EXTRAPOLATION * measured_us),
+        };
+        let queue_us = predicted_us.max(path.reported_queue_us) + self.ledger_queue_us;
         let budget_us = compute_token_budget(slack_us, counts.token_count, counts.total_count);
-        let has_queue =
-            self.estimator.get_variable_delay_us().max(path.reported_queue_us).max(self.ledger_queue_us) > MIN_QUEUE_US;
-        let share_us = if is_overloaded && has_queue { budget_us / OVERLOAD_DIVISOR } else { budget_us };
+        let share_us = if is_overloaded && is_congested { budget_us / OVERLOAD_DIVISOR } else { budget_us };
         // The rejected share grows over the last quarter, so that ingresses with different paths all get a part of the
         // capacity. The key decides, so that a request that tries several is not admitted more often.
-        let is_admitted = queue_us <= share_us - share_us * u64::from(key.0[15]) / (4 * 256);
+        let is_admitted = queue_us <= MIN_QUEUE_US.max(share_us - share_us * u64::from(key.0[15]) / (4 * 256));
         if is_overloaded && !is_admitted || queue_us > budget_us.max(MIN_OVERLOAD_QUEUE_US) {
             self.overloaded_until_us = now_us + OVERLOAD_HOLD_US;
         }

@@ -14,6 +14,8 @@ pub struct QuorumPath {
     pub round_trip_us: u64,
     /// What the send queues of the links and the backlogs in the heartbeats add to `ledger_us`.
     pub reported_queue_us: u64,
+    /// Every quorum has a member whose CPU or link has lately had a queue. A slow disk is no such queue.
+    pub is_congested: bool,
 }
 
 impl QuorumPath {
@@ -22,6 +24,7 @@ impl QuorumPath {
     pub fn find(
         cluster: &Cluster,
         view: &View,
+        congested: ExecutorSet,
         get_delay_us: impl Fn(ExecutorIndex) -> u64,
         get_queue_us: impl Fn(ExecutorIndex) -> u64,
     ) -> Option<Self> {
@@ -55,24 +58,32 @@ impl QuorumPath {
             ledger_us,
             round_trip_us: 2 * find_last_vote_us(voters, &|voter| delays_us[voter])?,
             reported_queue_us: find_ledger_us(active, &vote_times_us)?.saturating_sub(ledger_us),
+            is_congested: (active - congested).len() < cluster.get_quorum_size(),
         })
     }
 }
 
 /// The control's newest path, for the shards. A reader may mix two successive values.
 #[derive(Default)]
-pub struct SharedPath([AtomicU64; 3]);
+pub struct SharedPath([AtomicU64; 4]);
 
 impl SharedPath {
     pub fn store(&self, path: Option<QuorumPath>) {
-        let values = path.map_or([0; 3], |path| [path.ledger_us.max(1), path.round_trip_us, path.reported_queue_us]);
+        let values = path.map_or([0; 4], |path| {
+            [path.ledger_us.max(1), path.round_trip_us, path.reported_queue_us, path.is_congested.into()]
+        });
         self.0.iter().zip(values).for_each(|(shared, value)| shared.store(value, Ordering::Relaxed));
     }
 
     /// Returns `None` while this executor has no quorum.
     pub fn load(&self) -> Option<QuorumPath> {
-        let [ledger_us, round_trip_us, reported_queue_us] =
+        let [ledger_us, round_trip_us, reported_queue_us, congestion] =
             self.0.each_ref().map(|shared| shared.load(Ordering::Relaxed));
-        (ledger_us > 0).then_some(QuorumPath { ledger_us, round_trip_us, reported_queue_us })
+        (ledger_us > 0).then_some(QuorumPath {
+            ledger_us,
+            round_trip_us,
+            reported_queue_us,
+            is_congested: congestion > 0,
+        })
     }
 }

@@ -11,8 +11,6 @@ use crate::IntentKey;
 
 /// A few requests that wait say nothing about load: they may have collided, or lost a message.
 pub const MIN_IN_FLIGHT_COUNT: u64 = 32;
-/// A stall looks like a bottleneck without throughput, so a queue is predicted to grow by at most this multiple.
-const MAX_EXTRAPOLATION: u64 = 3;
 /// Certificates come in batches, so a shorter period does not show the throughput.
 const MIN_PERIOD_US: u64 = 10_000;
 /// A request that is in flight for this long is in no queue, whatever its deadline.
@@ -30,8 +28,6 @@ pub struct QueueEstimator {
     /// How long recent requests were in flight, and when the last one ended.
     mean_delay_us: u64,
     sampled_us: u64,
-    /// The part of the delay that does not depend on the load, such as that of slow disks.
-    unloaded_delay_us: u64,
 }
 
 impl QueueEstimator {
@@ -52,30 +48,20 @@ impl QueueEstimator {
         }
     }
 
-    /// Returns the part of recent requests' delay that is due to the load.
-    pub fn get_variable_delay_us(&self) -> u64 {
-        self.mean_delay_us.saturating_sub(self.unloaded_delay_us)
-    }
-
-    /// Returns the time by which a new request exceeds `round_trip_us`, the time to a certificate with empty queues.
-    /// `is_saturated` says that the bottleneck is known to be busy.
-    pub fn predict_queue_us(&mut self, now_us: u64, round_trip_us: u64, is_saturated: bool) -> u64 {
+    /// Returns the time by which recent requests have exceeded `round_trip_us`, the time to a certificate with empty
+    /// queues.
+    pub fn measure_queue_us(&mut self, now_us: u64, round_trip_us: u64) -> u64 {
         while let Some((_, key)) = self.expiries.pop_front_if(|expiry| expiry.0 <= now_us) {
             self.end_flight(now_us, key);
         }
         while self.completion_times_us.pop_front_if(|time_us| now_us - *time_us > MAX_AGE_US).is_some() {}
-        if self.is_loaded() && is_saturated {
-            return self.compute_drain_us(now_us, self.mean_delay_us).saturating_sub(round_trip_us);
-        }
-        if !self.is_loaded() || now_us - self.sampled_us > self.mean_delay_us {
-            return 0;
-        }
-        let measured_us = self.mean_delay_us.saturating_sub(round_trip_us);
-        let variable_us = measured_us.min(self.get_variable_delay_us());
-        // The bottleneck has been busy for as long as a request has waited there, so that period shows its throughput.
-        // The end of the period shows it better after a stall.
-        let delay_us = self.compute_drain_us(now_us, variable_us).min(self.compute_drain_us(now_us, variable_us / 4));
-        delay_us.saturating_sub(round_trip_us).min(measured_us + MAX_EXTRAPOLATION * variable_us)
+        let is_current = self.is_loaded() && now_us - self.sampled_us <= self.mean_delay_us;
+        if is_current { self.mean_delay_us.saturating_sub(round_trip_us) } else { 0 }
+    }
+
+    /// Returns the same for a new request, given that the bottleneck has been busy for `busy_us`.
+    pub fn predict_queue_us(&self, now_us: u64, round_trip_us: u64, busy_us: u64) -> u64 {
+        if self.is_loaded() { self.compute_drain_us(now_us, busy_us).saturating_sub(round_trip_us) } else { 0 }
     }
 
     /// Returns how long the requests in flight take to complete at the throughput of the last `period_us`, or of a
@@ -94,11 +80,9 @@ impl QueueEstimator {
         let Some(admitted_us) = self.in_flight.remove(&key) else { return false };
         let delay_us = now_us - admitted_us;
         if now_us - std::mem::replace(&mut self.sampled_us, now_us) > self.mean_delay_us {
-            (self.mean_delay_us, self.unloaded_delay_us) = (delay_us, delay_us);
+            self.mean_delay_us = delay_us;
         }
         self.mean_delay_us = ((SAMPLE_COUNT - 1) * self.mean_delay_us + delay_us) / SAMPLE_COUNT;
-        self.unloaded_delay_us =
-            if self.is_loaded() { self.unloaded_delay_us.min(self.mean_delay_us) } else { self.mean_delay_us };
         true
     }
 }

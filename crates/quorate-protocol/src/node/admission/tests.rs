@@ -3,7 +3,8 @@ use std::collections::VecDeque;
 use super::*;
 use crate::ExecutorSet;
 
-const PATH: QuorumPath = QuorumPath { ledger_us: 41_000, round_trip_us: 80_000, reported_queue_us: 0 };
+const PATH: QuorumPath =
+    QuorumPath { ledger_us: 41_000, round_trip_us: 80_000, reported_queue_us: 0, is_congested: false };
 const WINDOW_US: u64 = 300_000;
 const CAPACITY_PER_MS: usize = 10;
 
@@ -17,13 +18,13 @@ struct Model {
     queue: VecDeque<IntentKey>,
     returning: VecDeque<(u64, IntentKey)>,
     max_queue_ms: usize,
+    ledger_queue_us: u64,
+    congested_until_ms: u64,
 }
 
 impl Model {
     fn new(fixed_delay_ms: u64) -> Self {
-        let mut model = Self { fixed_delay_ms, ..Self::default() };
-        model.admission.set_conditions(0, Some(PATH), 0);
-        model
+        Self { fixed_delay_ms, ..Self::default() }
     }
 
     fn admits_request(&mut self, key: IntentKey, window_us: u64) -> bool {
@@ -38,6 +39,11 @@ impl Model {
         self.max_queue_ms = 0;
         for _ in 0..duration_ms {
             self.time_ms += 1;
+            if self.queue.len() > 20 * CAPACITY_PER_MS {
+                self.congested_until_ms = self.time_ms + 200;
+            }
+            let path = QuorumPath { is_congested: self.time_ms < self.congested_until_ms, ..PATH };
+            self.admission.set_conditions(self.time_ms * 1000, Some(path), self.ledger_queue_us);
             for _ in 0..rate_per_ms {
                 self.offered_count += 1;
                 let key = IntentKey::from_intent_id(&self.offered_count.to_string());
@@ -84,7 +90,10 @@ fn sustained_overload_fills_the_capacity_inside_the_window_and_ends_with_its_loa
 
 #[test]
 fn fixed_delay_that_fits_the_window_causes_no_rejection() {
-    assert_eq!(Model::new(120).offer_load(8, 3_000), 24_000);
+    let mut model = Model::new(0);
+    model.offer_load(8, 500);
+    model.fixed_delay_ms = 200;
+    assert_eq!(model.offer_load(8, 3_000), 24_000);
 }
 
 #[test]
@@ -97,7 +106,7 @@ fn each_request_is_judged_by_its_own_deadline() {
 
 #[test]
 fn minority_and_light_tokens_are_not_rejected() {
-    let mut model = Model::new(1_000);
+    let mut model = Model::new(280);
     model.offer_load(8, 400);
     let (now_us, key) = (model.time_ms * 1000, IntentKey([0; 16]));
     assert!(!model.admits_request(key, WINDOW_US));
@@ -113,9 +122,7 @@ fn minority_and_light_tokens_are_not_rejected() {
 
 #[test]
 fn only_a_standing_queue_at_the_ledger_causes_rejections() {
-    let mut model = Model::new(0);
-    for (duration_ms, expected_count) in [(300, 2_400), (300, 2_400), (100, 0)] {
-        model.admission.set_conditions(model.time_ms * 1000, Some(PATH), 70_000);
-        assert_eq!(model.offer_load(8, duration_ms) / 100, expected_count / 100, "time_ms={}", model.time_ms);
-    }
+    let mut model = Model { ledger_queue_us: 70_000, ..Model::new(0) };
+    assert_eq!(model.offer_load(8, 400), 3_200);
+    assert!(model.offer_load(8, 400) < 400);
 }

@@ -27,6 +27,7 @@ const BUILD_COST_US: u64 = 50;
 #[repr(align(128))]
 pub struct ShardLoad {
     build_delay_us: AtomicU64,
+    rejecting_queue_us: AtomicU64,
     unfinished_count: AtomicU64,
 }
 
@@ -34,6 +35,11 @@ impl ShardLoad {
     /// Returns how long a new request waits before it is built.
     pub fn get_build_delay_us(&self) -> u64 {
         self.build_delay_us.load(Ordering::Relaxed)
+    }
+
+    /// Returns how long the shard's own requests wait anywhere, if that can cause rejections.
+    pub fn get_rejecting_queue_us(&self) -> u64 {
+        self.rejecting_queue_us.load(Ordering::Relaxed)
     }
 
     pub fn get_unfinished_count(&self) -> u64 {
@@ -147,8 +153,8 @@ impl<D: Driver> ShardWorker<D> {
             ShardInput::ClientRequest { request, waiter, timeout_us } => {
                 let (key, unfinished_count) = (request.key, self.shard.get_unfinished_count());
                 let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
-                // A wait for a future slot is no sign of a queue.
-                let has_slot = request.pinned_slot <= self.node.ledger_slot.load(Ordering::Relaxed);
+                // A wait for the pinned slot is no sign of a queue.
+                let has_slot = request.pinned_slot <= self.node.feed_slot.load(Ordering::Relaxed);
                 self.shard.handle_client_request(request, waiter, timeout_us);
                 if remaining_us > 0 && has_slot && self.shard.get_unfinished_count() > unfinished_count {
                     self.admission.record_admission(self.now_us, key, remaining_us);
@@ -247,6 +253,7 @@ impl<D: Driver> ShardWorker<D> {
         let load = &self.node.shard_loads[self.shard_index];
         let build_work_us = self.shard.get_build_queue_length() as u64 * BUILD_COST_US;
         load.build_delay_us.store(self.shard.get_build_delay_us().min(build_work_us), Ordering::Relaxed);
+        load.rejecting_queue_us.store(self.admission.get_rejecting_queue_us(self.now_us), Ordering::Relaxed);
         load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
         let slot = self.shard.get_followed_slot();
         if std::mem::replace(&mut self.reported_slot, slot) != slot {
