@@ -88,3 +88,22 @@ and the host's other tenants move every figure to between 400 and 1,000 us in a 
   32 KiB per pass, so beside the 4,500 connections of `examples/accuracy.rs` a catch-up stream reached 37 and 60 MB/s
   instead of 275 MB/s. That load saturates the four threads (4.1 cores, against 7.5 before), and the clients' error was
   0.6 ms at p50 instead of 0.1 ms. On two cores shared with the whole cluster, 500/s ran without a miss.
+
+## Accuracy under saturation, at commit fdfd5ff
+
+One run of the `accuracy` example on 32 cores saturated four unpinned relay threads and lost no packet. The error at p50 / p99 was
+30 / 1,975 us for 60,000 peer datagrams/s, 35 / 2,575 us for 200,000 ledger datagrams/s, and 587 / 5,727 us for 80,000 messages/s
+on 4,500 connections. A real-time thread that only slept had 91 / 247 us.
+
+## Local client links leave the emulator
+
+Nearly all of the bots' traffic goes to their own region. Through the emulator each message cost two more system calls and a
+wake-up, although no fault and no byte count applies to such a link. Three replacements were considered:
+
+- Shifting each trigger by the link's delay needs no code in the SDK, but the bot would see replies one round trip early.
+- A Unix socket to the emulator is cheaper than TCP, but has no receive timestamps.
+- **A stream wrapper on the bot's thread** delays both directions and never delivers early. It needs `ClientOptions::connector`.
+
+On `peak.toml`, with two CPUs for the emulator, the wrapper took its CPU time from 45 to 35 us per intent and the generator's from
+35 to 38. Sleeping threads at that rate are mostly fixed cost, so the gain is larger with many bots: on `bursts.toml` the two
+processes together now take 130 us per intent instead of 210.

@@ -99,3 +99,42 @@ Signing is a fixed amount of work, so the ratio of a shard's other samples to it
 whatever the CPU's speed. At 55,000/s, prefetching the intents of each batch of messages, syncs and timers lowered it
 from 0.98 to 0.78 (one run each), a tenth of the shard's time. What remains is flat: the digest and the account lookups
 take about 1.2 us each, and the allocator 1.1 us.
+
+## One pacing rule instead of polling
+
+The sections above describe commit fdfd5ff, which has the polling design. It had five mechanisms: a poll policy, three flush
+tiers, and pass intervals in the network thread, the emulator and the generator. Its best figures needed two flags that the
+shipped unit lacked.
+
+All runs below last 6 s on 32 virtual CPUs. Latencies are p50 / p99 in milliseconds above the floor of us-east, on `peak.toml`
+with three shards per executor. "Stolen" is the number of CPUs that the host withheld; it moves the p99 more than most variants
+do, so only rows with similar values compare. Each row is one run.
+
+| Waiting | Interval at utilization u | Stolen | Latency | Executor, us per intent |
+| --- | --- | --- | --- | --- |
+| Every thread spins | 600 us x u^3 | 0.0 | 2.1 / 3.5 | 117 |
+| Executors sleep | 600 us x u^3 | 0.1 | 2.5 / 3.4 | 80 |
+| Every thread spins | 600 us x u^3 | 2.6 | 4.2 / 10.5 | 112 |
+| Every thread sleeps, in the run before | 600 us x u^3 | 1.3 | 3.2 / 5.8 | 79 |
+| Sleeps | 800 us x u^5 | 0.1 | 2.6 / 3.9 | 85 |
+| Sleeps | 100 us x u^5 | 0.0 | 1.9 / 2.8 | 94 |
+| Sleeps | 800 us x u^12 | 0.5 | 2.2 / 4.3 | 91 |
+| Sleeps | none | 0.2 | 1.9 / 3.2 | 90 |
+
+- **Wrong guess: the wake-ups are the latency.** It was the intervals. A trigger passes about fourteen threads, and each adds half
+  of its interval. Without intervals, sleeping threads are as fast as spinning ones were with them.
+- **Spinning invites stealing.** A machine that spins on every CPU asked the host for twice as much and lost twice as many CPUs.
+- **Intervals still pay near saturation.** At 100,000/s, 800 us x u^12 and 800 us x u^5 missed nothing, and the run without
+  intervals missed 5.8%, with 1.4 copies per intent at the ledger instead of 1.1.
+- **Wrong guess: charge each sleep 40 us of utilization.** That kept the bots and the emulator above 0.9 at 40,000/s, where they
+  have time to spare. The runs above have this charge; the shipped rule does not.
+
+**Choice.** No thread polls. After a pass, a thread sleeps until 800 us x u^12 have passed since its start: nothing below 70%,
+and 430 us at 95%. The log writer follows the same rule in place of a fixed 600 us.
+
+**Packets.** A link sends one partial packet per 0.5% of its delay, and a frame on a quiet link leaves at once. That costs 610
+bytes per intent between regions. A quarter of the interval cost 92 bytes more and gained 0.1 ms at p50.
+
+**Short time slices.** Without pinning, a woken thread waited for milliseconds behind a verifier or a shard. Since Linux 6.12 a
+thread can ask for a shorter slice, which preempts longer ones and needs no privilege. With 200 us, `--no-pinning` went from
+2.5 / 31.3 to 2.3 / 7.9, with nothing stolen in either run. Pinned runs did not change.

@@ -3,6 +3,15 @@
 //! The crate is compiled twice. With `--cfg preload` it is the shared library, which exports the functions in `hooks`.
 //! Without, it is an ordinary dependency of the supervisor, which embeds that library and drives it through `Shim`.
 //!
+//! A power loss undoes every change that is not durable, also those of an earlier process:
+//!
+//! | change | durable after |
+//! | --- | --- |
+//! | A write, with or without O_DIRECT; a truncation | an `fsync` or `fdatasync` of the file that started after the write returned, and finished |
+//! | A write with O_DSYNC or O_SYNC | its return |
+//! | A creation, link, removal or new directory | an `fsync` of the directory; syncing the file is not enough |
+//! | A rename | an `fsync` of either directory |
+//!
 //! The two sides share a *state directory*:
 //!
 //! | entry | content |

@@ -1,4 +1,19 @@
-//! The fixed-size records of a history file.
+//! The fixed-size records of a history file. Integers are little-endian, and a record's last 4 bytes are the CRC-32 of the
+//! rest.
+//!
+//! | offset | bytes | field of a call |
+//! | --- | --- | --- |
+//! | 0 | 1 | purpose: 1 trigger, 2 retry, 3 re-pin, 4 redundant, 5 preloaded, 6 resend, 7 reread, 8 a further answer to a hedged call |
+//! | 1 | 3 | region index; action kind (0 liquidation, 1 rebalance, 2 instructions); answering executor, or 255 |
+//! | 4 | 2 | status: 1 submitted, 2 refused, 3 pending, 4 unknown, 5 rejected, 6 unanswered, 7 invalid; conflict flag or refusal reason |
+//! | 6 | 8 | intent number: the id is `load/RUN_ID/NUMBER` in hex, or `preloaded-NUMBER` |
+//! | 14 | 4, 6 | account index and pinned slot, which with the kind determine the action |
+//! | 24 | 6, 8 | deadline (Unix ms); scheduled time (Unix µs) |
+//! | 38 | 4, 4 | µs from the scheduled time to the call, and to the result |
+//! | 46 | 8, 6 | the signature's first bytes; landing slot |
+//!
+//! A record that starts with `0x80` is a clock sample: three `i64` in Unix µs (ping sent, ledger's time, pong received).
+//! `0x81` marks the end.
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
