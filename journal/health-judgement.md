@@ -32,6 +32,21 @@ and no recent mismatch. Counting healthy executors is not enough: two groups of 
 - `status` directly after `resume` saw the peers' old heartbeats. It asks again after 250 ms if the executors' own stop
   flags contradict the judgement.
 
+## Measurements
+
+One run on an idle `quorate dev` (`global` topology, optimized debug build, a shared 32-core machine), polling one executor's status.
+
+| fault | until `not_serving` | from `heal` until serving |
+| --- | --- | --- |
+| three executors killed | 0.11 s | 4.04 s |
+| all partitioned from the ledger | 0.59 s | 0.04 s |
+| submissions delayed by 1 s | 1.57 s | 0.08 s |
+| all feeds delayed by 2 s | 1.68 s | 0.87 s |
+| every submission dropped | 2.08 s | 0.07 s |
+
+Medians from a Python client on a new connection: `/readyz` 1.6 ms, `/v1/status` 7.0 ms, `/metrics` 7.1 ms, and
+`quorate status` 27 ms. A new authority key was in force on all five executors after 1.03 s.
+
 ## What remains
 
 A corrupt feed shows only when an intent reads the corrupt value, and for 15 s afterwards. A hash of each slot's state in
