@@ -320,14 +320,15 @@ impl Coordinator {
     }
 
     fn update_view(&mut self, now_us: u64) {
+        for peer in self.cluster.peers.iter() {
+            let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
+            self.peers[peer].update_excess(now_us, round_trip_us, self.cluster.settings.suspicion_timeout_us);
+        }
         let (settings, all_peers, peers) = (&self.cluster.settings, self.cluster.peers, &self.peers);
         self.silent = all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us));
         let inactive = self.silent | all_peers.filter(|peer| !peers[peer].is_active());
         let get_round_trip_us = |peer: ExecutorIndex| 2 * settings.peer_delays_us[settings.own_index][peer];
-        let get_excess_us = |peer: ExecutorIndex| {
-            let link_delay_us = peers[peer].clock.round_trip_us.unwrap_or(0).saturating_sub(get_round_trip_us(peer));
-            peers[peer].heartbeat.backlog_us.max(link_delay_us)
-        };
+        let get_excess_us = |peer: ExecutorIndex| peers[peer].excess_us;
         // Under a load that slows a whole quorum, suspicion would only move the work and spoil votes.
         let mut excesses_us: SmallVec<[u64; MAX_EXECUTOR_COUNT]> =
             (all_peers - inactive).iter().map(get_excess_us).collect();

@@ -6,6 +6,8 @@ use crate::{Cluster, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 
 /// A slot that a quorum has held for more than this many slots is pinned even if a near executor lacks it.
 const MAX_PIN_LAG_SLOTS: Slot = 2;
+/// A past delay of a peer counts as at most this many suspicion timeouts.
+const MAX_HELD_TIMEOUT_COUNT: u64 = 4;
 
 /// The state of the cluster as far as it affects policy and deadlines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +56,9 @@ pub(super) struct Peer {
     /// When `heartbeat` arrived. After a partition, other packets arrive before the first new heartbeat.
     pub heartbeat_us: u64,
     pub clock: PeerClock,
+    /// By how much a backlog or a queue has recently delayed the peer, and when that was updated.
+    pub excess_us: u64,
+    excess_updated_us: u64,
     /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
     pub fee_payer_report_us: Option<u64>,
     /// A position in the peer's outcome store that becomes the copy position once the follower passes the slot.
@@ -63,6 +68,14 @@ pub(super) struct Peer {
 impl Peer {
     pub fn is_heard_within(&self, now_us: u64, timeout_us: u64) -> bool {
         self.heard_us.is_some_and(|heard_us| now_us.saturating_sub(heard_us) <= timeout_us)
+    }
+
+    /// The backlog of a slow disk is a sawtooth, so a peak decays at half the speed of time, from a bounded height.
+    pub fn update_excess(&mut self, now_us: u64, round_trip_us: u64, suspicion_timeout_us: u64) {
+        let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.excess_updated_us, now_us));
+        let held_us = self.excess_us.min(MAX_HELD_TIMEOUT_COUNT * suspicion_timeout_us).saturating_sub(elapsed_us / 2);
+        let link_delay_us = self.clock.round_trip_us.unwrap_or(0).saturating_sub(round_trip_us);
+        self.excess_us = held_us.max(self.heartbeat.backlog_us).max(link_delay_us);
     }
 
     pub fn is_active(&self) -> bool {

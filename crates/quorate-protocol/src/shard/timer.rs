@@ -65,6 +65,7 @@ impl Timers {
 }
 
 const BUCKET_COUNT: u64 = 1024;
+const NO_BUCKET: u16 = u16::MAX;
 const BUCKET_US: u64 = 1000;
 
 /// The number of a bucket since the start of the monotonic clock.
@@ -73,8 +74,8 @@ type Tick = u64;
 /// One wake-up time per intent, in buckets of one millisecond.
 pub(super) struct TimerWheel {
     buckets: Vec<Vec<IntentIndex>>,
-    /// The tick of each intent's valid entry. It is apart from the intents, so a replaced entry costs no cache miss.
-    ticks: Vec<Option<Tick>>,
+    /// The bucket of each intent's valid entry. It is apart from the intents, so a replaced entry costs no cache miss.
+    scheduled_buckets: Vec<u16>,
     /// The first tick that has not expired.
     next_tick: Tick,
     entry_count: usize,
@@ -82,19 +83,24 @@ pub(super) struct TimerWheel {
 
 impl TimerWheel {
     pub fn new() -> Self {
-        Self { buckets: vec![Vec::new(); BUCKET_COUNT as usize], ticks: Vec::new(), next_tick: 0, entry_count: 0 }
+        Self {
+            buckets: vec![Vec::new(); BUCKET_COUNT as usize],
+            scheduled_buckets: Vec::new(),
+            next_tick: 0,
+            entry_count: 0,
+        }
     }
 
     /// Replaces the wake-up time of `index`. A time beyond the wheel's span gets the last tick.
     pub fn schedule_intent(&mut self, index: IntentIndex, time_us: Option<u64>) {
         let to_tick =
             |time_us: u64| time_us.div_ceil(BUCKET_US).clamp(self.next_tick, self.next_tick + BUCKET_COUNT - 1);
-        let tick = time_us.map(to_tick);
-        self.ticks.resize(self.ticks.len().max(index.to_usize() + 1), None);
-        if std::mem::replace(&mut self.ticks[index.to_usize()], tick) != tick
-            && let Some(tick) = tick
-        {
-            self.buckets[(tick % BUCKET_COUNT) as usize].push(index);
+        let bucket = time_us.map_or(NO_BUCKET, |time_us| (to_tick(time_us) % BUCKET_COUNT) as u16);
+        if index.to_usize() >= self.scheduled_buckets.len() {
+            self.scheduled_buckets.resize(index.to_usize() + 1, NO_BUCKET);
+        }
+        if std::mem::replace(&mut self.scheduled_buckets[index.to_usize()], bucket) != bucket && bucket != NO_BUCKET {
+            self.buckets[usize::from(bucket)].push(index);
             self.entry_count += 1;
         }
     }
@@ -108,10 +114,11 @@ impl TimerWheel {
     pub fn expire_entries(&mut self, now_us: u64, mut on_expiry: impl FnMut(IntentIndex)) {
         let end_tick = now_us / BUCKET_US + 1;
         while self.entry_count > 0 && self.next_tick < end_tick {
-            let bucket = &mut self.buckets[(self.next_tick % BUCKET_COUNT) as usize];
-            self.entry_count -= bucket.len();
-            for index in bucket.drain(..) {
-                if self.ticks[index.to_usize()].take_if(|tick| *tick == self.next_tick).is_some() {
+            let bucket = (self.next_tick % BUCKET_COUNT) as u16;
+            self.entry_count -= self.buckets[usize::from(bucket)].len();
+            for index in self.buckets[usize::from(bucket)].drain(..) {
+                if self.scheduled_buckets[index.to_usize()] == bucket {
+                    self.scheduled_buckets[index.to_usize()] = NO_BUCKET;
                     on_expiry(index);
                 }
             }

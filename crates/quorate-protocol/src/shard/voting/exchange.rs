@@ -65,6 +65,9 @@ impl Exchange {
         candidates: &Candidates,
         records: &mut Records,
     ) -> Option<Outcome> {
+        if self.unmatched.is_empty() {
+            return None;
+        }
         let mut outcome = None;
         // A vote can wait for its sender's earlier one, which may be later in the list.
         self.unmatched.sort_by_key(|message| match message.content {
@@ -168,8 +171,16 @@ impl Exchange {
         records: &Records,
         has_clients: bool,
     ) {
-        // Peers are not asked for what this executor has yet to do itself.
-        if !context.await_retry() || !records.has_own_record() {
+        // The timeout runs from this executor's own vote, and grows with the queues that have formed since.
+        if !records.has_own_record() || records.is_awaiting_sync() {
+            return;
+        }
+        if context.header.timers.has_expired(Timer::Retry, context.now_us) {
+            let due_us =
+                records.get_arrival_us(context.shared.cluster.get_own_index()) + context.compute_reply_timeout_us();
+            context.header.timers.set(Timer::Retry, due_us);
+        }
+        if !context.await_retry() {
             return;
         }
         let tally = records.get_tally();

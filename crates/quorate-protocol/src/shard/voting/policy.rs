@@ -145,7 +145,10 @@ fn choose_contested_exclusions<H: Host>(
     mismatched: ExecutorSet,
 ) -> Option<ExecutorSet> {
     let mut suspected = context.shared.view.suspected | mismatched;
-    if !context.shared.cluster.preferred_set.contains(context.shared.cluster.get_own_index()) {
+    let cluster = &context.shared.cluster;
+    // If only a quorum is left, its members have all seen the same ballots, and choose the same version.
+    let has_slack = (cluster.members - suspected).len() != cluster.get_quorum_size();
+    if has_slack && !cluster.preferred_set.contains(cluster.get_own_index()) {
         suspected |= await_preferred_set(context, tally, round, version, suspected, true)?;
     }
     let cluster = &context.shared.cluster;

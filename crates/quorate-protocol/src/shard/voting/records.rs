@@ -32,9 +32,13 @@ impl Records {
         self.log_epoch.is_some()
     }
 
+    pub fn is_awaiting_sync(&self) -> bool {
+        self.unsynced.get_record().is_some()
+    }
+
     /// Returns whether this executor has not closed, and no record of its own awaits the sync.
     pub fn can_write(&self, own_index: ExecutorIndex) -> bool {
-        self.unsynced.get_record().is_none() && !self.tally.get_closed().contains(own_index)
+        !self.is_awaiting_sync() && !self.tally.get_closed().contains(own_index)
     }
 
     /// Returns whether the votes name different requests.
