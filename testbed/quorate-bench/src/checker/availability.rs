@@ -9,7 +9,7 @@ use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 use crate::checker::timeline::{FaultIndex, Interval, ResolvedFault};
 use crate::load::clock::convert_ms_to_us;
-use crate::load::schedule::compute_burst_rate;
+use crate::load::schedule::compute_burst_rate_between;
 use crate::load::workload::Workload;
 
 /// The time that a restarted executor has to become ready, once it can reach enough peers. It is twice the target for a
@@ -25,7 +25,9 @@ pub(crate) struct Availability<'a> {
     workload: &'a Workload,
     effects: Vec<(Interval, ResolvedFault)>,
     recoveries: Vec<(ExecutorSet, Interval)>,
-    required_mbit_s: f64,
+    /// The end of the warm-up.
+    origin_us: i64,
+    slot_us: i64,
 }
 
 /// What the faults of one interval add to the steps of a trigger, in milliseconds.
@@ -39,7 +41,7 @@ struct ExtraDelays {
 }
 
 impl<'a> Availability<'a> {
-    pub fn new(workload: &'a Workload, index: &FaultIndex, slot_us: i64) -> Self {
+    pub fn new(workload: &'a Workload, index: &FaultIndex, origin_us: i64, slot_us: i64) -> Self {
         let extend_to_true_end = |fault: &ResolvedFault| {
             let extension_us = match fault.kind {
                 // What entered the delay just before its end blocks everything behind it.
@@ -49,21 +51,29 @@ impl<'a> Availability<'a> {
             };
             (Interval { end_us: fault.possible.end_us + extension_us, ..fault.possible }, fault.clone())
         };
-        let required_bits_s = compute_burst_rate(workload, slot_us) * INTER_REGION_BYTES_PER_INTENT * 8.0;
         let mut availability = Self {
             workload,
             effects: index.faults.iter().map(extend_to_true_end).collect(),
             recoveries: Vec::new(),
-            required_mbit_s: required_bits_s / 1e6 / workload.topology.get_executor_count() as f64,
+            origin_us,
+            slot_us,
         };
         let limit_restart = |&(executor, restart)| (executor, availability.limit_recovery(executor, restart));
         availability.recoveries = index.restarts.iter().map(limit_restart).collect();
         availability
     }
 
-    fn is_disabling(&self, kind: &FaultKind) -> bool {
-        match *kind {
-            FaultKind::Bandwidth { mbit_s } => mbit_s < self.required_mbit_s,
+    /// Returns an executor's even share of the bytes between regions, at the highest rate during `interval`.
+    fn compute_required_mbit_s(&self, interval: Interval) -> f64 {
+        let [start_s, end_s] =
+            [interval.start_us, interval.end_us].map(|time_us| (time_us - self.origin_us) as f64 / 1e6);
+        let rate = compute_burst_rate_between(self.workload, self.slot_us, start_s..=end_s);
+        rate * INTER_REGION_BYTES_PER_INTENT * 8.0 / 1e6 / self.workload.topology.get_executor_count() as f64
+    }
+
+    fn is_disabling(&self, fault: &ResolvedFault) -> bool {
+        match fault.kind {
+            FaultKind::Bandwidth { mbit_s } => mbit_s < self.compute_required_mbit_s(fault.possible),
             FaultKind::Delay { .. }
             | FaultKind::FeedLag { .. }
             | FaultKind::SlowDisk { .. }
@@ -84,7 +94,7 @@ impl<'a> Availability<'a> {
         let topology = &self.workload.topology;
         let prevents_recovery = |time_us: i64| {
             let faults = self.find_effects(Interval { start_us: time_us, end_us: time_us });
-            let disabling = faults.filter(|fault| self.is_disabling(&fault.kind));
+            let disabling = faults.filter(|fault| self.is_disabling(fault));
             let live = disabling.fold(topology.get_all_executors(), |live, fault| live - fault.targets);
             (live & executor).is_empty() || (live - executor).len() < topology.get_quorum_size()
         };
@@ -117,7 +127,7 @@ impl<'a> Availability<'a> {
                     targets.iter().for_each(|index| extra.disk_ms[index] += 2.0 * delay_ms);
                 }
                 FaultKind::LedgerDelay { delay_ms } => extra.ledger_ms += delay_ms,
-                _ if self.is_disabling(&fault.kind) => live = live - targets,
+                _ if self.is_disabling(fault) => live = live - targets,
                 _ => {}
             }
         }

@@ -153,7 +153,7 @@ pub fn check_arrivals(
     let run = RunContext {
         header: &header,
         delays,
-        availability: Availability::new(&header.workload, &faults, expected.get_slot_us()),
+        availability: Availability::new(&header.workload, &faults, origin_us, expected.get_slot_us()),
         faults,
         expected,
         has_all_requests: options.has_all_requests && incomplete_history_count == 0,

@@ -4,6 +4,8 @@
 //! Every stream covers all regions, so a generator that runs one region's share also knows the other regions' triggers
 //! that it must fire redundantly.
 
+use std::ops::RangeInclusive;
+
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
@@ -58,7 +60,14 @@ pub fn compute_stream_count(workload: &Workload, slot_us: i64) -> usize {
 
 /// Returns the highest rate per second in any part of a slot.
 pub fn compute_burst_rate(workload: &Workload, slot_us: i64) -> f64 {
-    workload.phases.iter().map(|phase| compute_rates(phase, slot_us).0).fold(1.0, f64::max)
+    compute_burst_rate_between(workload, slot_us, f64::MIN..=f64::MAX)
+}
+
+/// As [`compute_burst_rate`], for the phases that overlap `times_s`.
+pub fn compute_burst_rate_between(workload: &Workload, slot_us: i64, times_s: RangeInclusive<f64>) -> f64 {
+    let find_index = |time_s: &f64| workload.phases.partition_point(|phase| phase.start_s <= *time_s).saturating_sub(1);
+    let phases = &workload.phases[find_index(times_s.start())..=find_index(times_s.end())];
+    phases.iter().map(|phase| compute_rates(phase, slot_us).0).fold(1.0, f64::max)
 }
 
 /// Returns the rates per second inside and after a slot's burst. A burst is never less dense than the rest of the slot.

@@ -73,6 +73,19 @@ fn slowing_fault_excuses_a_miss_only_if_the_window_no_longer_fits() {
 }
 
 #[test]
+fn cap_is_judged_by_the_rate_while_it_lasts() {
+    for (end_ms, expected) in [(4000.0, true), (6000.0, false)] {
+        let is_counted = is_miss_counted(1000.0, |scenario| {
+            let phases = &mut scenario.header.workload.phases;
+            phases.push(phases[0]);
+            (phases[0].rate, phases[1].start_s) = (100.0, 5.0);
+            scenario.add_fault(FaultKind::Bandwidth { mbit_s: 10.0 }, &ALL_REGIONS, 0.0, end_ms);
+        });
+        assert_eq!(is_counted, expected, "end_ms={end_ms}");
+    }
+}
+
+#[test]
 fn executors_that_never_become_ready_are_excused_only_for_the_recovery_time() {
     let add_restarts = |scenario: &mut Scenario| {
         scenario.timeline.restarts.extend(["us-east-1", "us-east-2", "eu-central-1"].map(|name| Restart {
