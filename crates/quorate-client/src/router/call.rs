@@ -5,6 +5,7 @@ use quorate_api::{ApiError, Call, Operation};
 use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 
 use super::NEVER;
+use super::link::Link;
 
 const FIRST_BACKOFF_US: u64 = 100_000;
 const MAX_BACKOFF_DOUBLING_COUNT: u32 = 4;
@@ -54,8 +55,9 @@ pub(super) struct OpenCall<C> {
     pub resend_at_us: u64,
     /// By endpoint index.
     pub sent_at_us: [u64; MAX_EXECUTOR_COUNT],
-    /// The score of the newest copy's executor at that time.
+    /// The score and the answer time of the newest copy's executor at that time. A growing queue must not raise them.
     pub sent_score_us: u64,
+    pub answer_time_us: u64,
     /// The endpoints that have a copy and have not replied. A finished call stays until they have, for the observer.
     pub waiting: ExecutorSet,
     pub acknowledged: ExecutorSet,
@@ -82,6 +84,7 @@ impl<C> OpenCall<C> {
             resend_at_us: 0,
             sent_at_us: [0; MAX_EXECUTOR_COUNT],
             sent_score_us: 0,
+            answer_time_us: 0,
             waiting: ExecutorSet::EMPTY,
             acknowledged: ExecutorSet::EMPTY,
             tried: ExecutorSet::EMPTY,
@@ -118,11 +121,12 @@ impl<C> OpenCall<C> {
         self.waiting.iter().max_by_key(|&index| self.sent_at_us[index])
     }
 
-    pub fn record_copy(&mut self, index: usize, score_us: u64, now_us: u64) {
+    pub fn record_copy(&mut self, index: usize, link: &Link, now_us: u64) {
         self.waiting.insert(index);
         self.tried.insert(index);
         self.acknowledged.remove(index);
-        (self.sent_at_us[index], self.sent_score_us, self.is_backlogged) = (now_us, score_us, false);
+        (self.sent_at_us[index], self.is_backlogged) = (now_us, false);
+        (self.sent_score_us, self.answer_time_us) = (link.get_score_us(now_us), link.get_answer_time_us());
     }
 
     pub fn start_backoff(&mut self, now_us: u64) {

@@ -14,6 +14,8 @@ const MAX_STALL_US: u64 = 100_000;
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 /// Longer delays come from outages, and say nothing about the next call.
 const MAX_DELAY_SAMPLE_US: u64 = 300_000;
+/// An acknowledgement delay that lasts this long is a standing queue, not a burst.
+const STANDING_PERIOD_US: u64 = 250_000;
 const HALF_LIFE_US: u64 = 1_000_000;
 
 /// How suitable a ready executor is for a call. Lower is better.
@@ -56,10 +58,12 @@ pub(super) struct Link {
     /// Tags of the calls to send.
     pub outbox: VecDeque<u64>,
     pub round_trip_us: u64,
-    /// How much later a hedge started and still answered first.
+    /// The standing delay of acknowledgements, or how much later a hedge started and still answered first.
     pub penalty: PeakDelay,
     /// The time to an acknowledgement, less the round trip.
     acknowledgement_delay: PeakDelay,
+    /// The start of the present [`STANDING_PERIOD_US`], and its shortest such delay.
+    shortest_delay: (u64, u64),
     /// The moving average of the time to a `submitted` answer.
     answer_time_us: Option<u64>,
     round_trips_us: VecDeque<u64>,
@@ -77,6 +81,7 @@ impl Link {
             round_trip_us,
             penalty: PeakDelay::default(),
             acknowledgement_delay: PeakDelay::default(),
+            shortest_delay: (0, 0),
             answer_time_us: None,
             round_trips_us: [round_trip_us].into(),
             replied_at_us: 0,
@@ -126,7 +131,14 @@ impl Link {
     }
 
     pub fn record_acknowledgement(&mut self, sent_at_us: u64, now_us: u64) {
-        self.acknowledgement_delay.record_delay((now_us - sent_at_us).saturating_sub(self.round_trip_us), now_us);
+        let delay_us = (now_us - sent_at_us).saturating_sub(self.round_trip_us);
+        self.acknowledgement_delay.record_delay(delay_us, now_us);
+        let (started_at_us, shortest_us) = (self.shortest_delay.0, self.shortest_delay.1.min(delay_us));
+        self.shortest_delay = (started_at_us, shortest_us);
+        if now_us >= started_at_us + STANDING_PERIOD_US {
+            self.penalty.record_delay(shortest_us, now_us);
+            self.shortest_delay = (now_us, delay_us);
+        }
     }
 
     /// An executor that still responds to other calls is slow, not stalled.

@@ -143,7 +143,7 @@ impl<C> Router<C> {
         self.unfinished_count += 1;
         self.live_count += usize::from(call.is_live);
         self.statistics.call_count += 1;
-        self.budget.record_call();
+        self.budget.record_call(now_us);
         let tag = self.last_tag;
         self.calls.insert(tag, Box::new(call));
         let is_healthy = |&index: &usize| self.get_health(index, now_us) == Some(Health::Healthy);
@@ -296,9 +296,9 @@ impl<C> Router<C> {
     }
 
     fn queue_copy(&mut self, tag: u64, index: usize, now_us: u64) {
-        let score_us = self.get_link(index).get_score_us(now_us);
-        self.get_call_mut(tag).record_copy(index, score_us, now_us);
-        self.links[index].as_mut().expect("only connected endpoints are selected").outbox.push_back(tag);
+        let link = self.links[index].as_mut().expect("only connected endpoints are selected");
+        self.calls.get_mut(&tag).expect("the caller has just seen the call").record_copy(index, link, now_us);
+        link.outbox.push_back(tag);
         self.endpoints_with_output.insert(index);
         self.schedule_review(tag, self.get_hedge_time(&self.calls[&tag], index, now_us));
     }

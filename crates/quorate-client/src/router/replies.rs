@@ -4,6 +4,7 @@ use quorate_api::limits::MAX_PIN_LEAD_SLOTS;
 use quorate_api::proto::{ProvisionalReply, Reply, ReplyBatch, reply};
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
 
+use super::budget::Purpose;
 use super::{Event, PING_TAG, Router};
 use crate::results::FinalAnswer;
 
@@ -132,10 +133,13 @@ impl<C> Router<C> {
         if call.charged.contains(index) {
             self.budget.refund_copy();
         }
-        for slow_index in (call.waiting & call.acknowledged).iter() {
+        for slow_index in call.waiting.iter() {
             let head_start_us = call.sent_at_us[index].saturating_sub(call.sent_at_us[slow_index]);
             let slow_link = self.links[slow_index].as_mut().expect("only connected endpoints hold copies");
-            slow_link.penalty.record_delay(head_start_us, now_us);
+            // A stall has its own effect on the score, which ends with it.
+            if !slow_link.is_stalled() {
+                slow_link.penalty.record_delay(head_start_us, now_us);
+            }
         }
     }
 
@@ -175,7 +179,7 @@ impl<C> Router<C> {
             let alternatives = self.list_alternatives(call.tried, now_us);
             let score_us = self.find_best_score_us(alternatives, now_us);
             return score_us.is_some_and(|score_us| now_us + score_us <= call.call.deadline_us)
-                && self.try_send_extra_copy(tag, alternatives, self.get_budget_capacity(), now_us);
+                && self.try_send_extra_copy(tag, alternatives, Purpose::Retry, now_us);
         }
         let index = self.select_endpoint(self.list_endpoints() - call.tried, now_us);
         index.inspect(|&index| self.queue_copy(tag, index, now_us)).is_some()

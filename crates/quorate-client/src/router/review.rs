@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use quorate_api::ErrorCode;
 use quorate_types::ExecutorSet;
 
+use super::budget::Purpose;
 use super::call::OpenCall;
 use super::link::Health;
 use super::selection::SCORE_TOLERANCE_US;
@@ -15,12 +16,6 @@ use crate::results::ClientError;
 const REVIEW_INTERVAL_US: u64 = 500_000;
 
 impl<C> Router<C> {
-    /// Returns how many copies the retry budget holds: one for each live call, since an executor can fail with all of
-    /// them, and enough for a single call to get past two failures.
-    pub(super) fn get_budget_capacity(&self) -> usize {
-        self.live_count + 2
-    }
-
     /// Returns when to consider a hedge for the copy at `index`.
     pub(super) fn get_hedge_time(&self, call: &OpenCall<C>, index: usize, now_us: u64) -> u64 {
         if !call.is_live {
@@ -40,7 +35,7 @@ impl<C> Router<C> {
 
     fn get_expected_time(&self, call: &OpenCall<C>, index: usize) -> u64 {
         let link = self.get_link(index);
-        let time_us = if call.awaits_acknowledgement(index) { link.round_trip_us } else { link.get_answer_time_us() };
+        let time_us = if call.awaits_acknowledgement(index) { link.round_trip_us } else { call.answer_time_us };
         call.sent_at_us[index] + time_us
     }
 
@@ -110,15 +105,12 @@ impl<C> Router<C> {
             self.get_link(index).get_score_us(now_us) > score_us.max(call.sent_score_us) + SCORE_TOLERANCE_US;
         let is_suspect = is_worse || now_us > self.get_expected_time(call, index);
         let can_land = now_us + score_us <= call.call.deadline_us;
-        let capacity = if has_failed || (can_land && is_suspect && now_us >= last_chance_us) {
-            self.get_budget_capacity()
-        } else if can_land && now_us >= acknowledgement_due_us {
-            // This hedge only saves time, so it leaves most of the budget to those that prevent a miss.
-            self.live_count.div_ceil(3)
+        let purpose = if has_failed || (can_land && is_suspect && now_us >= last_chance_us) {
+            Some(Purpose::Hedge)
         } else {
-            0
+            (can_land && now_us >= acknowledgement_due_us).then_some(Purpose::EarlyHedge)
         };
-        if capacity > 0 && self.try_send_extra_copy(tag, alternatives, capacity, now_us) {
+        if purpose.is_some_and(|purpose| self.try_send_extra_copy(tag, alternatives, purpose, now_us)) {
             self.statistics.hedge_count += 1;
         } else {
             let future_times = [acknowledgement_due_us, last_chance_us].into_iter().filter(|&time| time > now_us);
@@ -126,15 +118,15 @@ impl<C> Router<C> {
         }
     }
 
-    /// Sends a copy to the best of `candidates`, which are ready, if a retry budget of `capacity` copies has one.
+    /// Sends a copy to the best of `candidates`, which are ready, if the retry budget has one.
     pub(super) fn try_send_extra_copy(
         &mut self,
         tag: u64,
         candidates: ExecutorSet,
-        capacity: usize,
+        purpose: Purpose,
         now_us: u64,
     ) -> bool {
-        let is_allowed = self.budget.try_spend(capacity, now_us);
+        let is_allowed = self.budget.try_spend(purpose, self.live_count, now_us);
         if is_allowed {
             let index = self.select_endpoint(candidates, now_us).expect("a candidate is ready");
             self.get_call_mut(tag).charged.insert(index);
@@ -150,7 +142,7 @@ impl<C> Router<C> {
         let (is_slot_bound, is_resend) = (call.call.is_slot_bound, !call.tried.is_empty() || call.backoff_count > 0);
         let index = self.select_endpoint(self.list_endpoints() - call.waiting, now_us)?;
         if self.get_health(index, now_us) == Some(Health::Failed) && !is_slot_bound {
-            self.budget.try_spend(self.get_budget_capacity(), now_us).then_some(())?;
+            self.budget.try_spend(Purpose::Outage, self.live_count, now_us).then_some(())?;
             self.get_call_mut(tag).charged.insert(index);
         }
         self.statistics.resend_count += u64::from(is_resend);

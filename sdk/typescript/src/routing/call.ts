@@ -13,10 +13,11 @@ export type Kind = "submit" | "settle" | "read";
 export interface Copy {
   readonly index: number;
   sentAt: number;
-  /** The executor's score at that time. */
+  /** The executor's score and answer time at that time. A growing queue must not raise them. */
   readonly scoreMs: number;
+  readonly answerTimeMs: number;
   isAcknowledged: boolean;
-  /** The retry budget paid for it. */
+  /** It was charged to the retry budget. */
   readonly isCharged: boolean;
 }
 

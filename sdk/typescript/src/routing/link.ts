@@ -11,6 +11,8 @@ const MAX_STALL_MS = 100;
 const ROUND_TRIP_SAMPLE_COUNT = 4;
 /** Longer delays come from outages, and say nothing about the next call. */
 const MAX_DELAY_SAMPLE_MS = 300;
+/** An acknowledgement delay that lasts this long is a standing queue, not a burst. */
+const STANDING_PERIOD_MS = 250;
 const HALF_LIFE_MS = 1_000;
 
 /** How suitable an executor is for a call. Lower is better. */
@@ -45,10 +47,13 @@ export class Link {
   hasQuorum = false;
   isStopped = false;
   outbox: Call[] = [];
-  /** How much later a hedge started and still answered first. */
+  /** The standing delay of acknowledgements, or how much later a hedge started and still answered first. */
   readonly penalty = new PeakDelay();
   /** The time to an acknowledgement, less the round trip. */
-  readonly acknowledgementDelay = new PeakDelay();
+  readonly #acknowledgementDelay = new PeakDelay();
+  /** The start of the present `STANDING_PERIOD_MS`, and its shortest such delay. */
+  #periodStartedAt = 0;
+  #shortestDelayMs = 0;
   /** When an acknowledgement was due, if the executor has not responded since. */
   stalledSince: number | undefined;
   /** Infinite while a ping is queued or under way. */
@@ -90,7 +95,7 @@ export class Link {
   }
 
   getAcknowledgementTimeoutMs(now: number): number {
-    return this.roundTripMs + Math.max(2 * this.acknowledgementDelay.getDelayMs(now), MIN_ACKNOWLEDGEMENT_MARGIN_MS);
+    return this.roundTripMs + Math.max(2 * this.#acknowledgementDelay.getDelayMs(now), MIN_ACKNOWLEDGEMENT_MARGIN_MS);
   }
 
   /** Without samples: the outcome takes as long to return as the request takes to reach a quorum. */
@@ -101,6 +106,16 @@ export class Link {
   recordResponse(now: number): void {
     this.#respondedAt = now;
     this.stalledSince = undefined;
+  }
+
+  recordAcknowledgement(sentAt: number, now: number): void {
+    const delayMs = now - sentAt - this.roundTripMs;
+    this.#acknowledgementDelay.recordDelay(delayMs, now);
+    this.#shortestDelayMs = Math.min(this.#shortestDelayMs, delayMs);
+    if (now < this.#periodStartedAt + STANDING_PERIOD_MS) return;
+    this.penalty.recordDelay(this.#shortestDelayMs, now);
+    this.#periodStartedAt = now;
+    this.#shortestDelayMs = delayMs;
   }
 
   /** An executor that still responds to other calls is slow, not stalled. */

@@ -134,7 +134,7 @@ export class Router {
     const copy = call?.findCopy(link.index);
     if (!call || !copy) return;
     copy.isAcknowledged = true;
-    link.acknowledgementDelay.recordDelay(now - copy.sentAt - link.roundTripMs, now);
+    link.recordAcknowledgement(copy.sentAt, now);
     if (copy === call.waiting.at(-1)) this.scheduler.scheduleHedge(call, copy, link, now);
   }
 
@@ -173,8 +173,9 @@ export class Router {
     if (wasUnderWay) return;
     if (isCharged) this.scheduler.budget.refundCopy();
     for (const slowCopy of call.waiting) {
-      if (slowCopy.isAcknowledged)
-        this.table.findLink(slowCopy.index)!.penalty.recordDelay(sentAt - slowCopy.sentAt, now);
+      const { stalledSince, penalty } = this.table.findLink(slowCopy.index)!;
+      // A stall has its own effect on the score, which ends with it.
+      if (stalledSince === undefined) penalty.recordDelay(sentAt - slowCopy.sentAt, now);
     }
   }
 
@@ -200,7 +201,7 @@ export class Router {
     if (code !== "recovering" && code !== "stopped") {
       const links = this.table.listAlternatives(call.tried);
       const canLand = links.length > 0 && now + findBestScoreMs(links, now) <= call.deadline;
-      return canLand && this.scheduler.trySendExtraCopy(call, links, now);
+      return canLand && this.scheduler.trySendExtraCopy(call, links, "retry", now);
     }
     const links = this.table.listReady(call.tried);
     if (links.length > 0) this.scheduler.queueCopy(call, this.table.selectLink(links, now), false, now);

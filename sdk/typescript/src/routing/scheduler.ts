@@ -4,7 +4,7 @@ import FlatQueue from "flatqueue";
 
 import type { Answer } from "../answers.js";
 import { createUnreachableError, InDoubtError, type QuorateError, type RejectedError } from "../errors.js";
-import { Backlog, RetryBudget } from "./budget.js";
+import { Backlog, type Purpose, RetryBudget } from "./budget.js";
 import type { Call, Copy } from "./call.js";
 import { Health, type Link } from "./link.js";
 import { type LinkTable, SCORE_TOLERANCE_MS } from "./link-table.js";
@@ -35,9 +35,8 @@ function getLastChanceTime(call: Call, expectedAt: number, alternativeScoreMs: n
 }
 
 /** Returns when the next response to `copy` is expected, and when its acknowledgement is overdue. */
-function getResponseTimes(call: Call, { sentAt, isAcknowledged }: Copy, link: Link, now: number) {
-  if (call.kind !== "submit" || isAcknowledged)
-    return { expectedAt: sentAt + link.getAnswerTimeMs(), overdueAt: Infinity };
+function getResponseTimes(call: Call, { sentAt, isAcknowledged, answerTimeMs }: Copy, link: Link, now: number) {
+  if (call.kind !== "submit" || isAcknowledged) return { expectedAt: sentAt + answerTimeMs, overdueAt: Infinity };
   return { expectedAt: sentAt + link.roundTripMs, overdueAt: sentAt + link.getAcknowledgementTimeoutMs(now) };
 }
 
@@ -66,7 +65,7 @@ export class Scheduler {
     call.isLive = now < call.deadline;
     this.#liveCount += Number(call.isLive);
     this.statistics.callCount += 1;
-    this.budget.recordCall();
+    this.budget.recordCall(now);
     if (fixedLink) this.queueCopy(call, fixedLink, false, now);
     else if (!this.#sendToBestLink(call, now)) this.#holdCall(call);
   }
@@ -117,7 +116,14 @@ export class Scheduler {
   }
 
   queueCopy(call: Call, link: Link, isCharged: boolean, now: number): void {
-    const copy = { index: link.index, sentAt: now, scoreMs: link.getScoreMs(now), isAcknowledged: false, isCharged };
+    const copy = {
+      index: link.index,
+      sentAt: now,
+      scoreMs: link.getScoreMs(now),
+      answerTimeMs: link.getAnswerTimeMs(),
+      isAcknowledged: false,
+      isCharged,
+    };
     call.waiting.push(copy);
     call.tried |= 1 << link.index;
     call.isBacklogged = false;
@@ -126,12 +132,9 @@ export class Scheduler {
     this.scheduleHedge(call, copy, link, now);
   }
 
-  /**
-   * Sends a copy to the best of `links` if the retry budget has one. By default the budget holds one copy for each live
-   * call, since an executor can fail with all of them, and enough for a single call to get past two failures.
-   */
-  trySendExtraCopy(call: Call, links: readonly Link[], now: number, capacity = this.#liveCount + 2): boolean {
-    if (!this.budget.trySpend(capacity, now)) return false;
+  /** Sends a copy to the best of `links` if the retry budget has one. */
+  trySendExtraCopy(call: Call, links: readonly Link[], purpose: Purpose, now: number): boolean {
+    if (!this.budget.trySpend(purpose, this.#liveCount, now)) return false;
     this.queueCopy(call, this.table.selectLink(links, now), true, now);
     return true;
   }
@@ -182,10 +185,9 @@ export class Scheduler {
     const canLand = now + scoreMs <= call.deadline;
     let isSent = false;
     if (hasFailed || (canLand && (isWorse || now > expectedAt) && now >= lastChanceAt)) {
-      isSent = this.trySendExtraCopy(call, alternatives, now);
+      isSent = this.trySendExtraCopy(call, alternatives, "hedge", now);
     } else if (canLand && now >= overdueAt) {
-      // This hedge only saves time, so it leaves most of the budget to those that prevent a miss.
-      isSent = this.trySendExtraCopy(call, alternatives, now, Math.ceil(this.#liveCount / 3));
+      isSent = this.trySendExtraCopy(call, alternatives, "earlyHedge", now);
     }
     if (isSent) this.statistics.hedgeCount += 1;
     else this.#scheduleReview(call, Math.min(...[overdueAt, lastChanceAt].filter((time) => time > now)));
@@ -200,7 +202,7 @@ export class Scheduler {
     if (candidates.length === 0) return false;
     const link = this.table.selectLink(candidates, now);
     const isCharged = link.getHealth(now) === Health.Failed && !call.isSlotBound;
-    if (isCharged && !this.budget.trySpend(this.#liveCount + 2, now)) return false;
+    if (isCharged && !this.budget.trySpend("outage", this.#liveCount, now)) return false;
     this.statistics.resendCount += Number(call.tried !== 0 || call.backoffCount > 0);
     this.queueCopy(call, link, isCharged, now);
     return true;

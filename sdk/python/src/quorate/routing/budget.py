@@ -1,7 +1,8 @@
 """The limits on extra copies, which keep an overload or an outage from multiplying the traffic."""
 
 from collections import deque
-from math import inf
+from math import ceil, inf
+from typing import Literal
 
 from .call import Call
 
@@ -9,11 +10,18 @@ from .call import Call
 CALLS_PER_COPY = 10
 # The budget is full again after this time without a copy.
 RESET_PERIOD_MS = 2_000
+# The default window, so that the calls of one period are about as many as can be live.
+RATE_PERIOD_MS = 300
 # The largest backlog since it was last empty is resent within this time, so the rate follows the client's own.
 BACKLOG_PERIOD_MS = 10_000
 MAX_BACKLOG_INTERVAL_MS = 100
 # How far a late timer may catch up.
 MAX_BACKLOG_BURST_MS = 20
+
+# Why a copy is sent. The more certain a miss is without it, the more of the budget it may use. An early hedge only
+# saves time. An executor can fail with one window of calls, and gets as many again before a hedge has shown that.
+Purpose = Literal["early_hedge", "outage", "hedge", "retry"]
+COPIES_PER_CALL = {"outage": 1, "hedge": 2, "retry": 3}
 
 
 class RetryBudget:
@@ -23,16 +31,25 @@ class RetryBudget:
         # In units of one call.
         self._used_token_count = 0
         self._spent_at = -inf
+        # The index of the present `RATE_PERIOD_MS`, and the calls in that period and in the one before it.
+        self._period_index = 0.0
+        self._call_count = self._previous_call_count = 0
 
-    def record_call(self) -> None:
+    def record_call(self, now: float) -> None:
+        if (period_index := now // RATE_PERIOD_MS) != self._period_index:
+            self._previous_call_count = self._call_count if period_index == self._period_index + 1 else 0
+            self._period_index, self._call_count = period_index, 0
+        self._call_count += 1
         if self._used_token_count:
             self._used_token_count -= 1
 
     def refund_copy(self) -> None:
         self._used_token_count = max(0, self._used_token_count - CALLS_PER_COPY)
 
-    def try_spend(self, capacity: int, now: float) -> bool:
-        """Takes one copy from a bucket that holds `capacity` copies."""
+    def try_spend(self, purpose: Purpose, live_count: int, now: float) -> bool:
+        """The bucket's size follows the client's traffic, and lets a single call get past two failures."""
+        call_count = max(live_count, self._call_count, self._previous_call_count)
+        capacity = ceil(live_count / 3) if purpose == "early_hedge" else COPIES_PER_CALL[purpose] * call_count + 1
         if now >= self._spent_at + RESET_PERIOD_MS:
             self._used_token_count = 0
         if self._used_token_count + CALLS_PER_COPY > capacity * CALLS_PER_COPY:

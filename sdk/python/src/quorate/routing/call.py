@@ -35,7 +35,8 @@ class Call:
     waiting: dict[int, float] = field(default_factory=dict)
     """By endpoint index, oldest first: the send times of the copies without a reply."""
     sent_score_ms: float = 0
-    """The score of the newest copy's executor at that time."""
+    answer_time_ms: float = 0
+    """The score and the answer time of the newest copy's executor at that time."""
     acknowledged: int = 0
     tried: int = 0
     """The endpoints that got a copy since the last backoff."""

@@ -15,6 +15,8 @@ MAX_STALL_MS = 100
 ROUND_TRIP_SAMPLE_COUNT = 4
 # Longer delays come from outages, and say nothing about the next call.
 MAX_DELAY_SAMPLE_MS = 300
+# An acknowledgement delay that lasts this long is a standing queue, not a burst.
+STANDING_PERIOD_MS = 250
 HALF_LIFE_MS = 1_000
 
 
@@ -48,10 +50,12 @@ class Link:
         self.update_state(state)
         self.outbox: deque[Call] = deque()
         self.round_trip_ms = round_trip_ms
-        # How much later a hedge started and still answered first.
+        # The standing delay of acknowledgements, or how much later a hedge started and still answered first.
         self.penalty = PeakDelay()
         # The time to an acknowledgement, less the round trip.
-        self.acknowledgement_delay = PeakDelay()
+        self._acknowledgement_delay = PeakDelay()
+        # The start of the present `STANDING_PERIOD_MS`, and its shortest such delay.
+        self._period_started_at = self._shortest_delay_ms = 0.0
         # When an acknowledgement was due, if the executor has not responded since.
         self.stalled_since: float | None = None
         # Infinite while a ping is queued or under way.
@@ -88,7 +92,9 @@ class Link:
         return self.round_trip_ms / 2 + self.certificate_delay_ms + observed_delay_ms
 
     def get_acknowledgement_timeout_ms(self, now: float) -> float:
-        return self.round_trip_ms + max(2 * self.acknowledgement_delay.get_delay_ms(now), MIN_ACKNOWLEDGEMENT_MARGIN_MS)
+        return self.round_trip_ms + max(
+            2 * self._acknowledgement_delay.get_delay_ms(now), MIN_ACKNOWLEDGEMENT_MARGIN_MS
+        )
 
     def get_answer_time_ms(self) -> float:
         """Without samples: the outcome takes as long to return as the request takes to reach a quorum."""
@@ -96,6 +102,14 @@ class Link:
 
     def record_response(self, now: float) -> None:
         self._responded_at, self.stalled_since = now, None
+
+    def record_acknowledgements(self, send_times: list[float], now: float) -> None:
+        delay_ms = now - max(send_times) - self.round_trip_ms
+        self._acknowledgement_delay.record_delay(now - min(send_times) - self.round_trip_ms, now)
+        self._shortest_delay_ms = min(self._shortest_delay_ms, delay_ms)
+        if now >= self._period_started_at + STANDING_PERIOD_MS:
+            self.penalty.record_delay(self._shortest_delay_ms, now)
+            self._period_started_at, self._shortest_delay_ms = now, delay_ms
 
     def record_overdue_acknowledgement(self, sent_at: float) -> None:
         """An executor that still responds to other calls is slow, not stalled."""

@@ -114,7 +114,7 @@ class Router:
             self.clock_offset.record_sample(batch.time_ms, sent_at, now)
 
     def _handle_acknowledgements(self, link: Link, batch: ReplyBatch, now: float) -> None:
-        index, calls, oldest_sent_at = link.index, self.scheduler.calls, now
+        index, calls, send_times = link.index, self.scheduler.calls, []
         alternative_score_ms = find_best_score_ms(self.table.list_alternatives(1 << index), now)
         for tag in batch.acknowledged_tags:
             if tag == PING_TAG:
@@ -122,13 +122,14 @@ class Router:
                 self._record_cluster_time(link, batch, link.ping_sent_at, now)
             elif (call := calls.get(tag)) is not None and index in call.waiting:
                 call.acknowledged |= 1 << index
-                oldest_sent_at = min(oldest_sent_at, call.waiting[index])
+                send_times.append(call.waiting[index])
                 if call.tried == 1 << index:
                     self.scheduler.schedule_hedge(call, link, alternative_score_ms, now)
                 elif next(reversed(call.waiting)) == index:
                     score_ms = find_best_score_ms(self.table.list_alternatives(call.tried), now)
                     self.scheduler.schedule_hedge(call, link, score_ms, now)
-        link.acknowledgement_delay.record_delay(now - oldest_sent_at - link.round_trip_ms, now)
+        if send_times:
+            link.record_acknowledgements(send_times, now)
 
     def _handle_reply(self, call: Call, link: Link, reply: Answer | RejectedError, now: float) -> None:
         sent_at = call.waiting.pop(link.index)
@@ -162,7 +163,8 @@ class Router:
             if is_charged:
                 self.scheduler.budget.refund_copy()
             for index, slow_sent_at in call.waiting.items():
-                if call.acknowledged >> index & 1:
+                # A stall has its own effect on the score, which ends with it.
+                if self.table.links[index].stalled_since is None:
                     self.table.links[index].penalty.record_delay(sent_at - slow_sent_at, now)
         if not is_charged:
             link.record_answer_time(now - sent_at)
@@ -193,7 +195,7 @@ class Router:
         if error.code not in ("recovering", "stopped"):
             links = self.table.list_alternatives(call.tried)
             can_land = bool(links) and now + find_best_score_ms(links, now) <= call.deadline
-            return can_land and self.scheduler.try_send_extra_copy(call, links, now)
+            return can_land and self.scheduler.try_send_extra_copy(call, links, "retry", now)
         if links := self.table.list_ready(call.tried):
             self.scheduler.queue_copy(call, self.table.select_link(links, now), now)
         return bool(links)

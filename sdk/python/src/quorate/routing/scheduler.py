@@ -3,11 +3,11 @@
 import heapq
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from math import ceil, inf
+from math import inf
 
 from ..answers import Answer
 from ..errors import InDoubtError, QuorateError, RejectedError, create_unreachable_error
-from .budget import Backlog, RetryBudget
+from .budget import Backlog, Purpose, RetryBudget
 from .call import Call
 from .link import Health, Link
 from .link_table import MAX_TURN_LENGTH, SCORE_TOLERANCE_MS, LinkTable
@@ -45,7 +45,7 @@ def get_response_times(call: Call, link: Link, now: float) -> tuple[float, float
     sent_at = call.waiting[link.index]
     if call.awaits_acknowledgement(link.index):
         return sent_at + link.round_trip_ms, sent_at + link.get_acknowledgement_timeout_ms(now)
-    return sent_at + link.get_answer_time_ms(), inf
+    return sent_at + call.answer_time_ms, inf
 
 
 @dataclass(slots=True)
@@ -83,7 +83,7 @@ class Scheduler:
         call.is_live = now < call.deadline
         self._live_count += call.is_live
         self.statistics.call_count += 1
-        self.budget.record_call()
+        self.budget.record_call(now)
         if call.fixed_index is not None:
             self.queue_copy(call, self.table.links[call.fixed_index], now)
         elif call.kind == "submit" and call.is_live and (route := self._find_route(now)) is not None:
@@ -134,13 +134,9 @@ class Scheduler:
         self._add_copy(call, link, link.get_score_ms(now), now)
         self.schedule_hedge(call, link, find_best_score_ms(self.table.list_alternatives(call.tried), now), now)
 
-    def try_send_extra_copy(self, call: Call, links: Sequence[Link], now: float, capacity: int | None = None) -> bool:
-        """Sends a copy to the best of `links` if the retry budget has one.
-
-        By default the budget holds one copy for each live call, since an executor can fail with all of them, and enough
-        for a single call to get past two failures.
-        """
-        if not self.budget.try_spend(capacity or self._live_count + 2, now):
+    def try_send_extra_copy(self, call: Call, links: Sequence[Link], purpose: Purpose, now: float) -> bool:
+        """Sends a copy to the best of `links` if the retry budget has one."""
+        if not self.budget.try_spend(purpose, self._live_count, now):
             return False
         link = self.table.select_link(links, now)
         call.charged |= 1 << link.index
@@ -197,7 +193,7 @@ class Scheduler:
         call.waiting[link.index] = now
         call.tried |= 1 << link.index
         call.acknowledged &= ~(1 << link.index)
-        call.sent_score_ms, call.is_backlogged = score_ms, False
+        call.sent_score_ms, call.answer_time_ms, call.is_backlogged = score_ms, link.get_answer_time_ms(), False
         if not link.outbox:
             self.on_output(link.index)
         link.outbox.append(call)
@@ -224,10 +220,9 @@ class Scheduler:
         is_worse = link.get_score_ms(now) > max(score_ms, call.sent_score_ms) + SCORE_TOLERANCE_MS
         can_land = now + score_ms <= call.deadline
         if has_failed or (can_land and (is_worse or now > expected_at) and now >= last_chance_at):
-            is_sent = self.try_send_extra_copy(call, alternatives, now)
+            is_sent = self.try_send_extra_copy(call, alternatives, "hedge", now)
         elif can_land and now >= overdue_at:
-            # This hedge only saves time, so it leaves most of the budget to those that prevent a miss.
-            is_sent = self.try_send_extra_copy(call, alternatives, now, ceil(self._live_count / 3))
+            is_sent = self.try_send_extra_copy(call, alternatives, "early_hedge", now)
         else:
             is_sent = False
         if is_sent:
@@ -245,7 +240,7 @@ class Scheduler:
             return False
         link = self.table.select_link(candidates, now)
         if link.get_health(now) == Health.FAILED and not call.is_slot_bound:
-            if not self.budget.try_spend(self._live_count + 2, now):
+            if not self.budget.try_spend("outage", self._live_count, now):
                 return False
             call.charged |= 1 << link.index
         self.statistics.resend_count += bool(call.tried or call.backoff_count)
