@@ -32,3 +32,43 @@ ledger / bots, and latencies are for us-east (floor 41.25 ms). No run had a viol
 
 **Choice.** 4/4/4/3 up to 44,000/s, 5/2/3/2 with spare verifiers up to 81,000/s, and no pinning above. 120,000/s does not
 fit: without pinning, one intent at 90,000/s cost about 300 us in all processes, which would be 36 cores.
+
+## A cost model instead of two plans
+
+The two plans above (commit fdfd5ff) needed 32 CPUs and ended at 81,000/s, where pinning matters most. `CpuCounts::choose` now
+takes any CPU count, executor count, rate and number of bots. It reserves what the generator needs for the offered rate, and
+then searches all divisions for the one whose busiest role is least busy.
+
+The costs come from each thread's run time at 90,000 and 100,000/s without crypto_mb, in microseconds per intent:
+
+| Role | Cost | Note |
+| --- | --- | --- |
+| Shards | 36 | A signature takes 13.4 us alone and 16.7 on the loaded machine. |
+| An executor's network thread, gateway and log | 9.5 at 100,000/s | They fill most of one CPU at any high rate, so the model has a fixed part. |
+| Ledger | 25 to 30 | 18 to 22 is verification. A faster zstd level left the bodies at 2.4. |
+| Emulator | 9 | It is mostly a fixed cost per packet. |
+| Bots | 17 with 12 bots, 77 with 900 | The profile with 900 is flat: three messages per trigger, on connections that have left the cache. |
+
+The sum is 290 us, so 32 CPUs end near 108,000/s. 120,000/s would need shards at about 30 us.
+
+A plan is written as shards per executor / I/O CPUs of all executors / emulator / bots / ledger. Each row is one run of 6 s
+(`bursts.toml`: 9 or 12 s) with less than one CPU stolen. Latency is p99 above the floor of us-east.
+
+| Workload | Plan | Result |
+| --- | --- | --- |
+| 40,000/s | **3/10/2/2/3** | 3.2 to 4.3 ms |
+| | 4/5/2/2/3 | 4.8 and 5.9 ms: the network thread waits for the gateway |
+| | 2/15/2/2/3 | 3.7 ms: a CPU for the log alone gains nothing |
+| 90,000/s | 3/10/2/2/3, spinning | 13% missed; three shards end near 80,000/s |
+| | 4/5/1/2/4 | 0 missed, 9.7 ms |
+| 100,000/s | 4/5/1/2/4 | 0 missed, 9.4 and 9.0 ms |
+| `bursts.toml` | 3/10/1/4/2 | 7% missed: one CPU is too few for the emulator |
+| | 3/5/2/7/3 | 2% missed: the gateway fills the one I/O CPU |
+| | 2/10/2/7/3 | 0 missed, 62 ms: two shards queue in each burst |
+| | **3/10/2/3/2** | 0 missed, 40 ms, of which the generator's lag is 14 |
+
+Background work at idle priority starved on saturated ledger CPUs: the store's threads ran for 5% of the time and waited for
+227%. Under a heavy plan they may therefore use the bots' CPUs too.
+
+**Pinning by default.** An executor pins itself if no peer has its address or a loopback address and no CPU quota applies. Five
+executors on one machine would otherwise all put their first shard on the same CPU.
