@@ -47,6 +47,7 @@ Only the chosen option of each row was built.
 | --- | --- | --- | --- | --- | --- | --- |
 | Tower | 189 | 29 | 13 | 1,550 | 150 | 0 |
 | Alpenglow | 233 | 40 | 0 | 1,624 | 65 | 0 |
+| Tower, with health gating only the first height | 169 | 30 | 12 | 1,446 | 222 | 0 |
 
 The refusals were not traced one by one. Each executor sends once, to two leaders, so a copy is lost when the first is cut off and
 the second does not take it. Sending to more leaders would trade the senders' quota for fewer refusals, and was not tried.
