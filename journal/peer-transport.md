@@ -171,3 +171,10 @@ over a fixed period takes a longer route for a queue during that whole period.
 Weaknesses: the constants were set by calculation and checked on these paths only. Cross traffic that holds a constant queue
 counts as distance after 0.6 s. Under a lasting overload the delivered live packets are about 125 ms late, so the link
 alone does not keep intents inside their window; admission has to lower the load.
+
+## CPU of the network thread
+
+A profile of one executor at 60,000/s on separate machines, at cef592e, gave 6.7 µs per intent. The kernel had 64% of that, and more than
+half of its share was in wake-ups, which the pacing of 47f4dea addresses. No function of ours had more than 2.5%: the dictionary
+2.4%, AES-GCM 3.5% in two functions, decoding 3.7% in two, allocation 3.1% and copies 3.1%. A shared buffer for request bodies and a smaller
+`Frame` could each save about 0.2 µs of an executor's 55, so neither was built.

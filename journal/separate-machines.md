@@ -283,3 +283,61 @@ from us-east in the second of the loss, and none during the catch-up; fdfd5ff ha
 late landing. The executor was ready after 7.7 s, because every burst formed a queue and slowed the streams. By calculation a queue
 for more than 9% of the time would have lowered their rate without end, so between queues a stream now gets at least half of the
 links' own rate.
+
+## With admission and pacing
+
+From here on the executors run as the deployment guide says, without options, so they pin their threads themselves. They sign
+with crypto_mb. *Rejected* counts the triggers that an executor turned away. No run had a violation other than `late_send`, and no
+intent was left pending.
+
+Runs 121 to 129 used a noisy set of machines, with up to 8 ms of jitter on an idle local link. Their commit is 033575f with the pacing
+of 47f4dea, so they have the first admission, that of 77561ca.
+
+| run | load | intents | missed | rejected | p99 in ms, or landed per second in the overload | late sends | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 121 | peak | 801,599 | 0 | 0 | 64 / 62 / 111 | 0 | 0 |
+| 122 | surge 80,000 | 1,399,569 | 28,141 | 16,870 | 77,000/s | 3,953 | 297 |
+| 123 | surge 160,000 | 2,198,359 | 1,121,414 | 823,674 | 49,000/s | 21,213 | 5,577 |
+| 124 | 110,000 | 1,099,800 | 463,673 | 385,954 | 64,000/s | 12,452 | 1,741 |
+| 125 | 110,000; `--cpus 1-7` | 1,099,800 | 404,234 | 343,057 | 70,000/s | 16,528 | 1,237 |
+| 126 | peak; two caps, a partition, 1% loss | 1,803,058 | 186,144 | 64,977 | ∞ | 2,681 | 59 |
+| 127 | bursts; a power loss | 801,168 | 196,623 | 166,420 | ∞ | 3,286 | 249 |
+| 128 | bursts, on fdfd5ff | 363,321 | 1,972 | 0 | 275 / 275 / 255 | 947 | |
+| 129 | bursts | 357,333 | 18,206 | 17,234 | ∞ / 147 / ∞ | 22 | 0 |
+
+That admission rejected bursts that fdfd5ff landed. Runs 130 to 133 varied its extrapolation, its divisor and its threshold on new
+machines, at 07cef23, and found nothing but noise: of about 280,000 triggers of `bursts.toml`, the defaults missed 7 and the variants
+11,969, 0 and 18, with 0, 99, 0 and 209 late sends and 0, 86, 0 and 0 late landings. The next runs are 07cef23 on those machines.
+
+| run | load | intents | missed | rejected | p99 in ms, or landed per second in the overload | late sends | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 134 | peak; two caps, a partition | 1,443,229 | 79,530 | 15,402 | ∞ | 0 | 0 |
+| 135 | bursts; a power loss | 801,168 | 29,338 | 29,054 | ∞ | 206 | 0 |
+| 136 | peak | 801,599 | 0 | 0 | 69 / 64 / 103 | 0 | 0 |
+| 137 | surge 80,000 | 1,399,569 | 20,021 | 17,548 | 78,000/s | 235 | 37 |
+| 138 | surge 160,000 | 2,198,359 | 841,135 | 802,662 | 76,000/s | 5,321 | 683 |
+| 139 | 70,000 | 699,654 | 259 | 154 | 138 / 103 / 181 | 1 | 0 |
+| 140 | 90,000 | 899,447 | 150,234 | 135,798 | 75,000/s | 5,265 | 170 |
+| 141 | 120,000 | 1,200,087 | 440,824 | 432,237 | 76,000/s | 7,241 | 109 |
+| 142 | 200,000 | 2,001,512 | 1,258,707 | 1,229,681 | 74,000/s | 5,650 | 522 |
+
+The collapse is gone. Twice the capacity lands 76,000/s, where runs 101 and 102 landed almost nothing, and everything lands again
+from the second second after it.
+
+**Capacity is about 78,000/s, and the tunnel sets it.** In runs 124 and 125 its one thread used 82 to 91% of a core on the executors
+and the ledger that were sampled, while the shards used 58 to 70% of theirs (73 to 81% with four). The five executors used 2.8 to 2.9 cores
+at 40,000/s, 3.6 to 3.8 at 70,000/s, and 4.0 to 4.3 while they landed 74,000/s of 200,000. 200,000/s needs 2 Gbit/s into the ledger, which
+this network cannot carry, so the target is neither met nor refuted here.
+
+Run 134 capped ap-northeast-1 at 8 Mbit/s and then us-east-1 at 30 Mbit/s, both ways and including the ledger's feed, and then
+partitioned eu-central with its bots, each for 4 s. Apart from eu-central's own 51,570, it missed:
+
+| when | missed | cause |
+| --- | --- | --- |
+| the first second of the first cap | 2,572 in ap-northeast | Refused. Its bots took that long to move to us-east. |
+| the second cap, and 1.4 s after it | 8,400 in ap-northeast | Mostly rejected, although the way through eu-central fits the window. Admission probably still counted us-east-1, whose feed was stale, as a voter. |
+| the first second of the partition | 14,950 in us-east | Its bots moved to ap-northeast-1, and most requests arrived there after their deadline. Slow start on the unused TCP connection would explain that, and the simulator, which has no TCP, shows only a p99 of 232 ms. |
+| 0.4 s after the heal | 2,045 in ap-northeast | Rejected. |
+
+Where a copy arrived late, no capture was taken this time. Some executors logged sends that stalled in their own kernel, by 11 ms in
+one case, so not all late sends can be blamed on the network.
