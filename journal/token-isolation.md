@@ -31,3 +31,16 @@ On `quorate dev`, one run each:
 A client that sends on intent streams and never reads could park HTTP/2's window of 16 MiB on each connection. The window is
 announced before the token is known, and a small one would limit a distant bot to a few hundred requests per round trip. So the
 socket is metered instead: past 64 KiB of undecoded input, a connection is read only with one of 16 shared permits.
+
+## A quarter of the budget was too small a margin
+
+The queue model was right about memory and wrong about time. On real processes confined to 10 CPUs, one token offered 60,000/s and
+another 100/s at the same ingress. Admission cuts its budget during an overload, to drain the queue, and that cut hit both. A token
+with less than half of an equal share now keeps its whole slack. Runs of 8 s on a shared machine, whose capacity varied:
+
+| | Rejected: the heavy token | The light token |
+| --- | --- | --- |
+| Before | 34%; 24% | 13%; 13% |
+| After | 33%; 45%; 54% | 4%; 13%; 5% |
+
+The light token is still rejected whenever the predicted queue exceeds its window: all tokens share one build queue.

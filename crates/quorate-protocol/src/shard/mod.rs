@@ -424,6 +424,11 @@ impl<H: Host> Shard<H> {
         self.shared.unfinished.get_token_count(token)
     }
 
+    /// Returns how many tokens have an unfinished intent.
+    pub fn count_active_tokens(&self) -> usize {
+        self.shared.unfinished.count_active_tokens()
+    }
+
     /// Returns the time at which [`Shard::advance`] has work without new input.
     pub fn find_next_timeout_us(&self) -> Option<u64> {
         let settlement_us = (!self.shared.settlement_queue.is_empty()).then_some(self.next_settlement_us);

@@ -34,6 +34,14 @@ const MAX_LEDGER_BURST_US: u64 = 400_000;
 pub(super) struct UnfinishedCounts {
     pub token_count: u64,
     pub total_count: u64,
+    pub active_token_count: u64,
+}
+
+impl UnfinishedCounts {
+    /// Returns whether the token has less than half of an equal share.
+    fn is_light_token(&self) -> bool {
+        2 * self.token_count * self.active_token_count < self.total_count
+    }
 }
 
 #[derive(Default)]
@@ -88,8 +96,8 @@ impl Admission {
         if counts.token_count <= MIN_IN_FLIGHT_COUNT {
             return true;
         }
-        if !is_congested && !is_overloaded {
-            // The delay is not due to the load, so a rejection helps only a request that cannot land from here.
+        if counts.is_light_token() || !is_congested && !is_overloaded {
+            // The delay is not due to this token's load, so a rejection helps only a request that cannot land from here.
             return measured_us.max(path.reported_queue_us) <= slack_us.max(MIN_QUEUE_US);
         }
         let predict_queue_us = |busy_us| self.estimator.predict_queue_us(now_us, path.round_trip_us, busy_us);

@@ -29,7 +29,7 @@ impl Model {
 
     fn admits_request(&mut self, key: IntentKey, window_us: u64) -> bool {
         let count = (self.queue.len() + self.returning.len()) as u64;
-        let counts = UnfinishedCounts { token_count: count, total_count: count };
+        let counts = UnfinishedCounts { token_count: count, total_count: count, active_token_count: 1 };
         self.admission.admits_request(self.time_ms * 1000, key, window_us, counts)
     }
 
@@ -114,7 +114,7 @@ fn minority_and_light_tokens_are_not_rejected() {
         now_us,
         key,
         WINDOW_US,
-        UnfinishedCounts { token_count: 5, total_count: 5_000 }
+        UnfinishedCounts { token_count: 5, total_count: 5_000, active_token_count: 2 }
     ));
     model.admission.set_conditions(0, None, 0);
     assert!(model.admits_request(key, WINDOW_US));
@@ -125,4 +125,21 @@ fn only_a_standing_queue_at_the_ledger_causes_rejections() {
     let mut model = Model { ledger_queue_us: 70_000, ..Model::new(0) };
     assert_eq!(model.offer_load(8, 400), 3_200);
     assert!(model.offer_load(8, 400) < 400);
+}
+
+#[test]
+fn light_token_keeps_its_whole_slack_during_an_overload() {
+    let mut model = Model::new(0);
+    model.offer_load(100, 3_000);
+    let mut count_admitted_keys = |token_count, active_token_count, window_us| {
+        let counts = UnfinishedCounts { token_count, total_count: 2_000, active_token_count };
+        let now_us = model.time_ms * 1000;
+        (0..=255)
+            .filter(|&byte| model.admission.admits_request(now_us, IntentKey([byte; 16]), window_us, counts))
+            .count()
+    };
+    assert_eq!(count_admitted_keys(100, 2, 200_000), 256);
+    // One of twenty equal tokens is not light, and a request that cannot land is rejected whoever sends it.
+    assert_eq!(count_admitted_keys(100, 20, 200_000), 0);
+    assert_eq!(count_admitted_keys(100, 2, 50_000), 0);
 }

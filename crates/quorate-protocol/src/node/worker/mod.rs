@@ -202,6 +202,7 @@ impl<D: Driver> ShardWorker<D> {
         let counts = UnfinishedCounts {
             token_count: self.shard.get_token_unfinished_count(request.token) as u64,
             total_count: self.shard.get_unfinished_count() as u64,
+            active_token_count: self.shard.count_active_tokens() as u64,
         };
         let has_memory = counts.total_count
             <= compute_token_budget(
