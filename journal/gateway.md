@@ -108,3 +108,16 @@ the shard's state: a known id must get its answer under overload.
 
 With 1,000 clients a request is three messages (call, acknowledgement, answer). The kernel takes 54% and the rest is cache misses
 spread over `h2`, hyper and tonic. Only fewer messages would help much, and the SDKs need the acknowledgement to fail over.
+
+## Later pins for distant bots
+
+With 900 bots, each executor writes 900 pins just when the bots fire. Commit 40c6435 let a bot mark the executors outside its
+region, which then waited a third of a slot. Three alternating runs of `bursts.toml` (15 s) on a machine with no other work:
+
+| | p99 in us-east, ms | Median answer, ms | Mean pin age, slots | vCPU wait, s |
+| --- | --- | --- | --- | --- |
+| All pins at once | 85.6; 90.3; 89.2 | 128; 145; 147 | 0.46 to 0.47 | 40; 18; 9 |
+| Distant pins later | 90.4; 82.5; 88.5 | 157; 168; 158 | 0.43 | 9; 4; 5 |
+
+The p99 did not move and the answers got slower, probably because the writes now met the burst's answers. It was reverted. In these
+runs the load generator's own lag was 17 to 27 ms at p99, about half of the excess over the floor.

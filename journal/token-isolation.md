@@ -41,6 +41,8 @@ with less than half of an equal share now keeps its whole slack. Runs of 8 s on 
 | | Rejected: the heavy token | The light token |
 | --- | --- | --- |
 | Before | 34%; 24% | 13%; 13% |
-| After | 33%; 45%; 54% | 4%; 13%; 5% |
+| Its whole slack against the predicted queue | 33%; 45%; 54% | 4%; 13%; 5% |
+| Against the measured queue (chosen; admission changed too) | 55%; 18% | 1.3%; 1.0% |
 
-The light token is still rejected whenever the predicted queue exceeds its window: all tokens share one build queue.
+The light token is still rejected whenever the queue exceeds its window, and 1 to 2% of its intents miss, because all tokens
+share one build queue.

@@ -18,9 +18,6 @@ pub use intent_id::parse_intent_id;
 pub use intent_json::{format_intent_json, parse_action_json, parse_instruction_json, parse_intent_json};
 pub use intent_status::{IntentStatus, format_signature, list_names};
 
-/// The gRPC metadata with which a client says that it has a nearer executor than this one.
-pub const DISTANT_CLIENT_METADATA: &str = "quorate-distant-client";
-
 /// The messages and the service that `proto/quorate/v1` defines.
 pub mod proto {
     tonic::include_proto!("quorate.v1");

@@ -57,8 +57,6 @@ pub(crate) struct Driver {
     /// The origin of the router's clock.
     started_at: Instant,
     senders: Vec<Sender>,
-    /// By endpoint index: whether the endpoint is outside the bot's region, and another is inside.
-    distant_flags: Vec<bool>,
     /// A copy of the router's, for reading without its lock.
     pin_slot: AtomicU64,
     pub observer: Option<Arc<dyn Observer>>,
@@ -69,8 +67,6 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn new(options: &ClientOptions) -> Self {
-        let home_flags = options.endpoints.iter().map(|endpoint| Some(&endpoint.region) == options.region.as_ref());
-        let has_home = home_flags.clone().any(|is_home| is_home);
         let settings = RouterSettings {
             regions: options.endpoints.iter().map(|endpoint| endpoint.region.clone()).collect(),
             home_region: options.region.clone(),
@@ -85,7 +81,6 @@ impl Driver {
             }),
             started_at: Instant::now(),
             senders: options.endpoints.iter().map(|_| Sender::default()).collect(),
-            distant_flags: home_flags.map(|is_home| has_home && !is_home).collect(),
             pin_slot: AtomicU64::new(0),
             observer: options.observer.clone(),
             connections_changed: watch::Sender::new(()),
@@ -177,11 +172,7 @@ impl Driver {
         let _guard = StreamGuard(&self.senders[index]);
         *self.senders[index].connection.lock() = Some(grpc_client.clone());
         let opened_at_us = self.get_time_us();
-        let mut request = tonic::Request::new(self.clone().create_call_stream(index));
-        if self.distant_flags[index] {
-            request.metadata_mut().insert(quorate_api::DISTANT_CLIENT_METADATA, 1.into());
-        }
-        let mut replies = grpc_client.stream_intents(request).await?.into_inner();
+        let mut replies = grpc_client.stream_intents(self.clone().create_call_stream(index)).await?.into_inner();
         let report_end = || ErrorCode::Unreachable.with_message("the executor ended the stream");
         let first_batch = replies.message().await?.ok_or_else(report_end)?;
         self.executor_names.get_or_init(|| first_batch.hello.clone().unwrap_or_default().executor_names);

@@ -74,8 +74,7 @@ impl Executor for GrpcService {
         request: Request<Streaming<CallBatch>>,
     ) -> Result<Response<Self::StreamIntentsStream>, Status> {
         let caller = self.get_caller(&request)?;
-        let is_distant = request.metadata().contains_key(quorate_api::DISTANT_CLIENT_METADATA);
-        Ok(Response::new(IntentStream::new(self.service.clone(), &caller, is_distant, request.into_inner())))
+        Ok(Response::new(IntentStream::new(self.service.clone(), &caller, request.into_inner())))
     }
 
     async fn submit_intent(&self, request: Request<SubmitIntentRequest>) -> Result<Response<IntentAnswer>, Status> {

@@ -19,8 +19,6 @@ const MIN_DELAY_RISE_US: u64 = 10_000;
 pub(crate) struct StatePublisher {
     groups: [watch::Sender<ServerState>; GROUP_COUNT],
     subscription_count: AtomicUsize,
-    /// How long a new pin waits if there are more streams than one step serves.
-    pin_delay: Duration,
 }
 
 pub fn convert_state(state: &EngineState) -> ServerState {
@@ -42,31 +40,17 @@ pub fn must_publish_state(state: ServerState, previous: ServerState) -> bool {
 }
 
 impl StatePublisher {
-    pub fn new(state: &EngineState, pin_delay: Duration) -> Self {
+    pub fn new(state: &EngineState) -> Self {
         let groups = std::array::from_fn(|_| watch::Sender::new(convert_state(state)));
-        Self { groups, subscription_count: AtomicUsize::new(0), pin_delay }
+        Self { groups, subscription_count: AtomicUsize::new(0) }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<ServerState> {
         self.groups[self.subscription_count.fetch_add(1, Relaxed) % GROUP_COUNT].subscribe()
     }
 
-    /// Waits for `pin_delay` if only the pin has changed. Any more urgent change ends the wait.
-    async fn delay_pin(&self, engine_state: &mut watch::Receiver<EngineState>) {
-        let previous = *self.groups[GROUP_COUNT - 1].borrow();
-        let stream_count: usize = self.groups.iter().map(watch::Sender::receiver_count).sum();
-        if !self.pin_delay.is_zero()
-            && stream_count > STREAMS_PER_STEP
-            && engine_state.borrow().pin_slot != previous.pin_slot
-        {
-            let is_urgent = |state: &EngineState| !has_equal_health(convert_state(state), previous);
-            _ = tokio::time::timeout(self.pin_delay, engine_state.wait_for(is_urgent)).await;
-        }
-    }
-
     pub async fn publish_continuously(&self, mut engine_state: watch::Receiver<EngineState>) {
         loop {
-            self.delay_pin(&mut engine_state).await;
             engine_state.mark_unchanged();
             let mut stream_count = 0;
             for group in &self.groups {

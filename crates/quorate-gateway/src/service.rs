@@ -3,7 +3,6 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
@@ -33,9 +32,6 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     pub history: History,
     pub server_state: StatePublisher,
-    /// For bots in other regions, which get each pin from their own region first. Bots fire at the start of a slot, so
-    /// these writes wait until a third of it has passed.
-    pub distant_server_state: StatePublisher,
     slot_clock: SlotClock,
     pub builder: Arc<ActiveBuilder>,
     pub names: Mutex<Arc<Names>>,
@@ -51,8 +47,7 @@ impl Service {
         tokens: TokenTable,
     ) -> Self {
         let engine_state = engine.watch_state();
-        let server_state = StatePublisher::new(&engine_state.borrow(), Duration::ZERO);
-        let distant_server_state = StatePublisher::new(&engine_state.borrow(), settings.slot_duration / 3);
+        let server_state = StatePublisher::new(&engine_state.borrow());
         Self {
             slot_clock: SlotClock::new(settings.slot_duration),
             settings,
@@ -62,7 +57,6 @@ impl Service {
             metrics: Metrics::new(),
             history: History::default(),
             server_state,
-            distant_server_state,
             builder,
             names: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_CALL_COUNT)),
@@ -72,7 +66,6 @@ impl Service {
     pub async fn follow_engine_state(self: Arc<Self>) {
         tokio::join!(
             self.server_state.publish_continuously(self.engine_state.clone()),
-            self.distant_server_state.publish_continuously(self.engine_state.clone()),
             self.slot_clock.follow_continuously(self.engine_state.clone())
         );
     }

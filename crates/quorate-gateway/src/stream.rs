@@ -37,12 +37,12 @@ pub(crate) struct IntentStream {
 }
 
 impl IntentStream {
-    pub fn new(service: Arc<Service>, caller: &Caller, is_distant: bool, inbound: Streaming<CallBatch>) -> Self {
+    pub fn new(service: Arc<Service>, caller: &Caller, inbound: Streaming<CallBatch>) -> Self {
         let hello = Hello {
             executor_index: service.settings.executor_index as u32,
             executor_names: service.settings.executor_names.clone(),
         };
-        let states = if is_distant { &service.distant_server_state } else { &service.server_state }.subscribe();
+        let states = service.server_state.subscribe();
         let (state, time_ms) = (convert_state(&service.get_engine_state()), Some(service.engine.get_time_ms()));
         service.metrics.stream_count.inc();
         Self {

@@ -79,14 +79,11 @@ export class Transport {
   readonly #channelOptions = { ...CHANNEL_OPTIONS };
   readonly #metadata = new grpc.Metadata();
 
-  constructor({ url, region }: Endpoint, { token, caPem = "", endpoints, region: homeRegion }: ClientOptions) {
+  constructor({ url }: Endpoint, { token, caPem = "" }: ClientOptions) {
     const { address, isSecure } = parseUrl(url);
     this.#url = url;
     this.#address = address;
     this.#metadata.set("authorization", `Bearer ${token}`);
-    if (region !== homeRegion && endpoints.some((other) => other.region === homeRegion)) {
-      this.#metadata.set("quorate-distant-client", "1");
-    }
     if (!isSecure) return;
     const host = new URL(url).hostname.replace(/^\[|\]$/g, "");
     this.#credentials = grpc.credentials.createSsl(Buffer.from(caPem), null, null, {

@@ -135,29 +135,6 @@ async fn default_pin_is_replaced_if_it_is_stale_and_never_overrides_a_named_slot
 }
 
 #[tokio::test]
-async fn many_distant_clients_get_a_pin_late_and_a_change_of_health_at_once() {
-    // The fixture's slots never end.
-    let fixture = Fixture::start();
-    let (mut client, mut distant_streams) = (fixture.connect_grpc().await, Vec::new());
-    for _ in 0..30 {
-        let mut request = add_token(&fixture.token, futures::stream::pending());
-        request.metadata_mut().insert(quorate_api::DISTANT_CLIENT_METADATA, 1.into());
-        distant_streams.push(client.stream_intents(request).await.unwrap().into_inner());
-    }
-    let mut near_stream = OpenStream::open(&fixture, &fixture.token).await;
-    for (pin_slot, is_stopped) in [(1_001, false), (1_002, false), (1_002, true)] {
-        fixture.engine.state.send_replace(EngineState { pin_slot, is_stopped, ..READY });
-        assert_eq!(near_stream.replies.message().await.unwrap().unwrap().state.unwrap().pin_slot, pin_slot);
-    }
-    for stream in &mut distant_streams {
-        for expected in [(1_000, false), (1_002, true)] {
-            let state = stream.message().await.unwrap().unwrap().state.unwrap();
-            assert_eq!((state.pin_slot, state.is_stopped), expected);
-        }
-    }
-}
-
-#[tokio::test]
 async fn stream_checks_the_scope_of_each_call_and_ends_on_revocation() {
     let mut fixture = Fixture::start();
     let token = fixture.issue_token("reader", &[Scope::Read], 1_000);

@@ -69,8 +69,6 @@ class Transport:
         self._url = endpoint.url
         self._host, self._port, is_secure = parse_url(endpoint.url)
         self._metadata = {"authorization": f"Bearer {options.token}"}
-        if endpoint.region != options.region and any(other.region == options.region for other in options.endpoints):
-            self._metadata["quorate-distant-client"] = "1"
         self._tls_context = create_tls_context(options.ca_pem) if is_secure else None
 
     def create_channel(self) -> contextlib.closing[Channel]:

@@ -514,8 +514,7 @@ export const SetStoppedRequestSchema: GenMessage<SetStoppedRequest> = /*@__PURE_
 export const Executor: GenService<{
   /**
    * Carries any number of concurrent calls. The first response has `hello` and `state`. If the stream ends with an
-   * error code, the calls that have no reply had no effect. A client that has a nearer executor sends the metadata
-   * "quorate-distant-client", and may then get a new pin a third of a slot later.
+   * error code, the calls that have no reply had no effect.
    *
    * @generated from rpc quorate.v1.Executor.StreamIntents
    */
