@@ -12,6 +12,8 @@ pub(super) enum Timer {
     PreferredVote,
     /// An executor that waits for the whole preferred set reads the failure detector again.
     Suspicion,
+    /// The votes that make this executor's own unnecessary are overdue, and it is sent after all.
+    HeldVote,
     /// A request that a peer's message refers to is overdue.
     MissingInput,
     /// The peers' votes, closes or acknowledgements are overdue.

@@ -51,7 +51,8 @@ impl QuorumPath {
             voters.iter().filter_map(find_arrival_us).min()
         };
         // A way around a slow peer is a longer path, not a queue.
-        let unsuspected = Some(cluster.members - view.suspected).filter(|set| set.len() >= cluster.get_quorum_size());
+        let unsuspected =
+            Some(cluster.members - view.suspected - view.lagging).filter(|set| set.len() >= cluster.get_quorum_size());
         let voters = unsuspected.unwrap_or(active);
         let ledger_us = find_ledger_us(voters, &delays_us)?;
         Some(Self {

@@ -2,7 +2,7 @@
 //!
 //! Each ballot is sent once, in compact form. Everything beyond that takes tokens from the shard's retry budget.
 
-use super::candidates::Candidates;
+use super::candidates::{Candidate, Candidates};
 use super::records::Records;
 use crate::shard::Host;
 use crate::shard::compact::{CompactContent, CompactMessage, CompactMessages};
@@ -18,6 +18,8 @@ pub struct Exchange {
     unmatched: CompactMessages,
     /// The peers that were asked about a message that this executor could not use.
     queried: ExecutorSet,
+    /// This executor's first vote is synced but not sent, because no certificate is expected to need it.
+    holds_first_vote: bool,
     /// The id of each executor's newest query. A denial counts only for the query that it names, because the intent
     /// may have finished since an earlier one.
     query_ids: [u32; MAX_EXECUTOR_COUNT],
@@ -163,6 +165,47 @@ impl Exchange {
         }
     }
 
+    /// Sends the newest ballot of this executor's `record`, which had `previous_round_count` ballots before.
+    pub fn publish_ballot<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        records: &Records,
+        record: &Record,
+        previous_round_count: usize,
+    ) {
+        let cluster = &context.shared.cluster;
+        let is_spare =
+            |candidate: &Candidate| cluster.get_spare_executors(candidate.sender).contains(cluster.get_own_index());
+        let sent_round_count = if self.holds_first_vote { 0 } else { previous_round_count };
+        self.holds_first_vote = matches!(record.ballots[..], [Some(_)]) && candidates.as_slice().iter().all(is_spare);
+        if !self.holds_first_vote {
+            broadcast_ballot(context, records, record, sent_round_count);
+        }
+    }
+
+    /// Sends a held vote as soon as the peers' votes suggest a fault or a collision, in which it may be needed.
+    pub fn review_held_vote<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, records: &Records) {
+        if !self.holds_first_vote {
+            return;
+        }
+        let (tally, cluster) = (records.get_tally(), &context.shared.cluster);
+        let own_index = cluster.get_own_index();
+        let voters = tally.get_authors() & cluster.peers;
+        let excluding =
+            voters.filter(|voter| tally.get_vote(voter, 0).is_some_and(|vote| vote.excluded.contains(own_index)));
+        let has_slack = excluding.len() + 1 >= cluster.get_quorum_size();
+        let overdue_us = if has_slack {
+            u64::MAX
+        } else {
+            records.get_arrival_us(own_index) + context.shared.get_request_grace_us()
+        };
+        if excluding != voters || candidates.is_contested() || context.await_time(Timer::HeldVote, overdue_us) {
+            self.holds_first_vote = false;
+            broadcast_ballot(context, records, &tally.get_record(own_index), 0);
+        }
+    }
+
     /// Repeats the exchange with the reachable peers whose ballot in the newest round is overdue.
     pub fn retry_round<H: Host>(
         &self,
@@ -200,7 +243,7 @@ impl Exchange {
 }
 
 /// Sends the newest ballot of `record`, which had `previous_round_count` ballots when it was last sent.
-pub fn broadcast_ballot<H: Host>(
+fn broadcast_ballot<H: Host>(
     context: &mut Context<H>,
     records: &Records,
     record: &Record,

@@ -228,7 +228,7 @@ impl Voting {
     pub fn release_synced_record<H: Host>(&mut self, context: &mut Context<H>) {
         let Some((record, previous_round_count)) = self.records.take_synced_record(context) else { return };
         if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers, false) {
-            exchange::broadcast_ballot(context, &self.records, &record, previous_round_count);
+            self.exchange.publish_ballot(context, &self.candidates, &self.records, &record, previous_round_count);
         }
     }
 
@@ -273,6 +273,7 @@ impl Voting {
             }
             return;
         }
+        self.exchange.review_held_vote(context, &self.candidates, &self.records);
         self.exchange.retry_round(context, &self.candidates, &self.records, has_clients);
         if !self.records.can_write(context.shared.cluster.get_own_index()) {
             return;
