@@ -69,3 +69,5 @@ The writer used a sixth of a core at any rate, because it synced back to back. T
 
 600 us was chosen. It saves less CPU than syncs, since the sleep costs a wake-up of its own, but every sync also wakes the
 shards. The p99 at 1,000 us was not explained.
+
+The fixed interval (commit de11ba3) has since given way to the pacing rule that all threads share; see `scheduling.md`.

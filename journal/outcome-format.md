@@ -36,3 +36,15 @@ It read the first ready executor, and an isolated one is ready. It now prefers o
 ledger. And an executor that was cut off from its peers stores their landings from blocks, without a token, so a token filter
 dropped them for good. Records are immutable, and a second record per key would repeat keys in the stream. Such outcomes
 therefore pass the filter, and the command completes them from the peers.
+
+## Speed of the export
+
+`quorate dev` with 600,020 outcomes, on a busy machine, one run each. Most of the first version's time went into the general base58
+encoder, which `five8` replaced.
+
+| `quorate outcomes` | With `bs58`, s | With `five8`, s |
+| --- | --- | --- |
+| All, as JSON lines; as CSV | 5.7; 6.1 | 1.4; 1.5 |
+| `--token`, 20 matches | 0.14 | 0.18 |
+| `--since`, the last 12,000 or so | 0.15 | 0.11 |
+| `--ids` with 100,000 ids; with one | 1.7; 0.07 | 1.0; 0.03 |

@@ -15,7 +15,7 @@ disk, of which the outcome is 104. Peers also need the outcomes in insertion ord
    `docs/storage.md`.
 
 ```sh
-cargo build --release -p quorate-storage --examples --features compare-fjall
+cargo build --release -p quorate-storage --examples --features compare-fjall   # at commit fdfd5ff
 target/release/examples/store_load --directory DIR --count 6000000 insert   # or insert-fjall
 ```
 
