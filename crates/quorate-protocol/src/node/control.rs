@@ -231,14 +231,15 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
         let (cluster, coordinator, now_us) = (&self.node.cluster, &self.coordinator, self.advanced_us);
         let mut queues_us = [0; MAX_EXECUTOR_COUNT];
         for index in cluster.members.iter() {
-            let (queue_us, disk_us) = if cluster.peers.contains(index) {
-                let heartbeat = coordinator.get_peer_status(index).heartbeat;
-                (heartbeat.backlog_us + self.channel.get_send_queue_us(now_us, index), heartbeat.disk_backlog_us)
+            let (queue_us, disk_us, network_us) = if cluster.peers.contains(index) {
+                let (heartbeat, link) =
+                    (coordinator.get_peer_status(index).heartbeat, self.channel.get_link_queues(now_us, index));
+                (heartbeat.backlog_us + link.sender_us, heartbeat.disk_backlog_us, link.network_us)
             } else {
-                (local.backlog_us, local.disk_backlog_us)
+                (local.backlog_us, local.disk_backlog_us, 0)
             };
             queues_us[index] = queue_us;
-            if queue_us > disk_us + MIN_QUEUE_US {
+            if queue_us + network_us > disk_us + MIN_QUEUE_US {
                 self.congested_until_us[index] = now_us + OVERLOAD_HOLD_US;
             }
         }

@@ -114,6 +114,13 @@ pub trait Driver {
     fn get_slot_age_us(&self, slot: Slot) -> u64;
 }
 
+/// How long a live frame to one peer waits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkQueues {
+    pub sender_us: u64,
+    pub network_us: u64,
+}
+
 /// The control's connection to the peers.
 pub trait PeerChannel<W> {
     /// Puts `incarnations` on every frame from now on.
@@ -121,8 +128,7 @@ pub trait PeerChannel<W> {
 
     fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery);
 
-    /// Returns how long a live frame to `peer` would wait before it is sent.
-    fn get_send_queue_us(&self, now_us: u64, peer: ExecutorIndex) -> u64;
+    fn get_link_queues(&self, now_us: u64, peer: ExecutorIndex) -> LinkQueues;
 
     /// Passes `reply` to the client after the frames so far have left.
     fn send_reply(&mut self, now_us: u64, waiter: W, reply: Reply);

@@ -28,13 +28,14 @@ use arc_swap::ArcSwap;
 pub use catch_up::{CatchUpStream, CopyCounts};
 pub use client::{NodeState, Rejection, Reply};
 pub use control::{Control, Task};
-pub use driver::{Driver, LedgerStatus, PeerChannel, StoreStatus, Ticket};
+use crossbeam_utils::atomic::AtomicCell;
+pub use driver::{Driver, LedgerStatus, LinkQueues, PeerChannel, StoreStatus, Ticket};
 use futures::channel::oneshot;
 pub use input::{ControlInput, ShardBatches, ShardInput};
 pub use replay::{Replay, replay_log};
 pub use worker::{ShardLoad, ShardWorker};
 
-use self::admission::SharedPath;
+use self::admission::QuorumPath;
 use crate::{Cluster, FeePayerLists, UnfinishedIntent, View};
 
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +60,8 @@ pub struct Node<D> {
     view: ArcSwap<View>,
     fee_payers: ArcSwap<FeePayerLists>,
     shard_loads: Vec<ShardLoad>,
-    quorum_path: SharedPath,
+    /// `None` while this executor has no quorum.
+    quorum_path: AtomicCell<Option<QuorumPath>>,
     /// Recovery is complete, and the process is not shutting down.
     is_ready: AtomicBool,
     /// The newest slot that the ledger has reported, which a lagging feed has not delivered yet.
@@ -85,7 +87,7 @@ impl<D: Driver> Node<D> {
             view: ArcSwap::from_pointee(view),
             fee_payers: ArcSwap::default(),
             shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
-            quorum_path: SharedPath::default(),
+            quorum_path: AtomicCell::new(None),
             is_ready: AtomicBool::new(false),
             ledger_slot: AtomicU64::new(0),
             feed_slot: AtomicU64::new(0),

@@ -4,6 +4,7 @@ mod answers;
 mod chain;
 mod checkers;
 mod fixture;
+mod load;
 mod lost_skip;
 mod operator_failures;
 mod recovery_schedules;

@@ -1,7 +1,8 @@
-//! Admission control: a shard takes a new intent if its predicted way to the ledger fits its deadline.
+//! Admission control: which new intents a shard rejects.
 //!
-//! The prediction is a closed loop over the shard's own recent requests, so it covers every executor's CPU, disk and
-//! links without knowing which of them is the bottleneck.
+//! The shard measures how long its own requests take to a certificate, which covers every executor's CPU, disk and
+//! links. Normally it rejects only a request that would miss its deadline by that measure, so a burst may use the whole
+//! window. In an overload it admits at the pace of its certificates, and keeps the queue short.
 
 mod fair_share;
 mod path;
@@ -11,17 +12,14 @@ mod queue_estimator;
 mod tests;
 
 pub(super) use self::fair_share::compute_token_budget;
-pub(super) use self::path::{QuorumPath, SharedPath};
+pub(super) use self::path::QuorumPath;
 use self::queue_estimator::{MIN_IN_FLIGHT_COUNT, QueueEstimator};
 use crate::{Event, IntentKey};
 
 /// A shorter queue is no overload, even if a request's window has no room for it.
 pub(super) const MIN_QUEUE_US: u64 = 20_000;
-/// A stall looks like a bottleneck without throughput, so a prediction is at most this multiple of what was measured.
-const MAX_EXTRAPOLATION: u64 = 4;
-/// A burst may use a request's whole slack. Once a queue has outgrown that, and this length, it will not drain by
-/// itself, and a standing queue only causes hedges and repairs. The shard then admits at the pace of its
-/// certificates and keeps the queue at a part of the budget, until it has rejected nothing for `OVERLOAD_HOLD_US`.
+/// An overload begins when a queue has outgrown a request's budget and this length. A standing queue only causes hedges
+/// and repairs, so the budget is then divided, until nothing has been rejected or queued for `OVERLOAD_HOLD_US`.
 const MIN_OVERLOAD_QUEUE_US: u64 = 150_000;
 const OVERLOAD_DIVISOR: u64 = 3;
 pub(super) const OVERLOAD_HOLD_US: u64 = 200_000;
@@ -51,17 +49,27 @@ pub(super) struct Admission {
     path: Option<QuorumPath>,
     ledger_queue_us: u64,
     ledger_drained_us: u64,
+    is_overloaded: bool,
+    /// The overload lasts at least until then.
     overloaded_until_us: u64,
 }
 
 impl Admission {
     pub fn set_conditions(&mut self, now_us: u64, path: Option<QuorumPath>, ledger_queue_us: u64) {
         (self.path, self.ledger_queue_us) = (path, ledger_queue_us);
+        // Bots that have left this ingress for a moment cause no rejection, and come back.
+        if self.is_overloaded && now_us >= self.overloaded_until_us {
+            self.is_overloaded = path.is_some_and(|path| path.is_congested);
+        }
         if ledger_queue_us <= MIN_QUEUE_US {
             self.ledger_drained_us = now_us;
         } else if now_us > self.ledger_drained_us + MAX_LEDGER_BURST_US {
-            self.overloaded_until_us = now_us + OVERLOAD_HOLD_US;
+            self.extend_overload(now_us);
         }
+    }
+
+    fn extend_overload(&mut self, now_us: u64) {
+        (self.is_overloaded, self.overloaded_until_us) = (true, now_us + OVERLOAD_HOLD_US);
     }
 
     /// Reports a new intent whose deadline is `remaining_us` away.
@@ -79,44 +87,39 @@ impl Admission {
         }
     }
 
-    /// Returns how long this shard's requests wait if that can cause rejections, and otherwise zero.
+    /// Returns how long this shard's requests wait if that can cause rejections, and otherwise zero. In an overload it
+    /// is zero too: every executor shares the work, so bots that moved would only crowd another gateway.
     pub fn get_rejecting_queue_us(&mut self, now_us: u64) -> u64 {
         let measured_us = self.estimator.measure_queue_us(now_us, self.path.unwrap_or_default().round_trip_us);
-        if measured_us > MIN_OVERLOAD_QUEUE_US { measured_us } else { 0 }
+        if measured_us > MIN_OVERLOAD_QUEUE_US && !self.is_overloaded { measured_us } else { 0 }
     }
 
     /// Returns whether to take a new intent whose deadline is `remaining_us` away. A minority takes every request,
     /// because its answer is `pending`, and a token with few intents under way is not the cause of an overload.
     pub fn admits_request(&mut self, now_us: u64, key: IntentKey, remaining_us: u64, counts: UnfinishedCounts) -> bool {
-        let Some(path) = self.path else { return true };
+        let Some(path) = self.path.filter(|_| counts.token_count > MIN_IN_FLIGHT_COUNT) else { return true };
         let measured_us = self.estimator.measure_queue_us(now_us, path.round_trip_us);
+        let queue_us = measured_us.max(path.reported_queue_us) + self.ledger_queue_us;
         let slack_us = remaining_us.saturating_sub(path.ledger_us);
-        let is_congested = path.is_congested || self.ledger_queue_us > MIN_QUEUE_US;
-        let is_overloaded = now_us < self.overloaded_until_us;
-        if counts.token_count <= MIN_IN_FLIGHT_COUNT {
-            return true;
-        }
-        if counts.is_light_token() || !is_congested && !is_overloaded {
-            // The delay is not due to this token's load, so a rejection helps only a request that cannot land from here.
-            return measured_us.max(path.reported_queue_us) <= slack_us.max(MIN_QUEUE_US);
-        }
-        let predict_queue_us = |busy_us| self.estimator.predict_queue_us(now_us, path.round_trip_us, busy_us);
-        let predicted_us = match is_overloaded {
-            true => predict_queue_us(path.round_trip_us + measured_us),
-            // The bottleneck has been busy for as long as a request has waited there. The end of that period shows its
-            // throughput better after a stall.
-            false => predict_queue_us(measured_us)
-                .min(predict_queue_us(measured_us / 4))
-                .min(MAX_EXTRAPOLATION * measured_us),
-        };
-        let queue_us = predicted_us.max(path.reported_queue_us) + self.ledger_queue_us;
         let budget_us = compute_token_budget(slack_us, counts.token_count, counts.total_count);
-        let share_us = if is_overloaded && is_congested { budget_us / OVERLOAD_DIVISOR } else { budget_us };
+        let is_congested = path.is_congested || self.ledger_queue_us > MIN_QUEUE_US;
+        // A queue inside the network shows as a longer path.
+        let excess_us = queue_us + path.added_delay_us;
+        if is_congested && queue_us >= budget_us && excess_us > MIN_OVERLOAD_QUEUE_US {
+            self.extend_overload(now_us);
+        }
+        if !self.is_overloaded || counts.is_light_token() {
+            return queue_us < slack_us || excess_us <= MIN_QUEUE_US;
+        }
+        let predicted_us = self.estimator.predict_queue_us(now_us, path.round_trip_us);
+        let queue_us = predicted_us.max(path.reported_queue_us) + self.ledger_queue_us;
+        let share_us = if is_congested { budget_us / OVERLOAD_DIVISOR } else { budget_us };
         // The rejected share grows over the last quarter, so that ingresses with different paths all get a part of the
         // capacity. The key decides, so that a request that tries several is not admitted more often.
-        let is_admitted = queue_us <= MIN_QUEUE_US.max(share_us - share_us * u64::from(key.0[15]) / (4 * 256));
-        if is_overloaded && !is_admitted || queue_us > budget_us.max(MIN_OVERLOAD_QUEUE_US) {
-            self.overloaded_until_us = now_us + OVERLOAD_HOLD_US;
+        let limit_us = share_us - share_us * u64::from(key.0[15]) / (4 * 256);
+        let is_admitted = queue_us < limit_us || queue_us + path.added_delay_us <= MIN_QUEUE_US;
+        if !is_admitted {
+            self.extend_overload(now_us);
         }
         is_admitted
     }

@@ -1,7 +1,5 @@
 //! How long a request of this executor travels when no work waits ahead of it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use smallvec::SmallVec;
 
 use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, View};
@@ -10,6 +8,8 @@ use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, View};
 pub struct QuorumPath {
     /// From here to the ledger, over the fastest quorum.
     pub ledger_us: u64,
+    /// The part of `ledger_us` by which the links are slower than the topology says.
+    pub added_delay_us: u64,
     /// From here to this executor's own certificate.
     pub round_trip_us: u64,
     /// What the send queues of the links and the backlogs in the heartbeats add to `ledger_us`.
@@ -30,9 +30,12 @@ impl QuorumPath {
     ) -> Option<Self> {
         let (own_index, active) = (cluster.get_own_index(), cluster.members - view.inactive);
         let (mut delays_us, mut vote_times_us) = ([0; MAX_EXECUTOR_COUNT], [0; MAX_EXECUTOR_COUNT]);
+        let mut configured_delays_us = delays_us;
+        for index in (active & cluster.peers).iter() {
+            configured_delays_us[index] = cluster.get_delay_us(own_index, index);
+            delays_us[index] = get_delay_us(index).max(configured_delays_us[index]);
+        }
         for index in active.iter() {
-            delays_us[index] =
-                if index == own_index { 0 } else { get_delay_us(index).max(cluster.get_delay_us(own_index, index)) };
             vote_times_us[index] = delays_us[index] + get_queue_us(index);
         }
         let find_last_vote_us = |voters: ExecutorSet, get_time_us: &dyn Fn(ExecutorIndex) -> u64| {
@@ -57,34 +60,10 @@ impl QuorumPath {
         let ledger_us = find_ledger_us(voters, &delays_us)?;
         Some(Self {
             ledger_us,
+            added_delay_us: ledger_us.saturating_sub(find_ledger_us(voters, &configured_delays_us)?),
             round_trip_us: 2 * find_last_vote_us(voters, &|voter| delays_us[voter])?,
             reported_queue_us: find_ledger_us(active, &vote_times_us)?.saturating_sub(ledger_us),
             is_congested: (active - congested).len() < cluster.get_quorum_size(),
-        })
-    }
-}
-
-/// The control's newest path, for the shards. A reader may mix two successive values.
-#[derive(Default)]
-pub struct SharedPath([AtomicU64; 4]);
-
-impl SharedPath {
-    pub fn store(&self, path: Option<QuorumPath>) {
-        let values = path.map_or([0; 4], |path| {
-            [path.ledger_us.max(1), path.round_trip_us, path.reported_queue_us, path.is_congested.into()]
-        });
-        self.0.iter().zip(values).for_each(|(shared, value)| shared.store(value, Ordering::Relaxed));
-    }
-
-    /// Returns `None` while this executor has no quorum.
-    pub fn load(&self) -> Option<QuorumPath> {
-        let [ledger_us, round_trip_us, reported_queue_us, congestion] =
-            self.0.each_ref().map(|shared| shared.load(Ordering::Relaxed));
-        (ledger_us > 0).then_some(QuorumPath {
-            ledger_us,
-            round_trip_us,
-            reported_queue_us,
-            is_congested: congestion > 0,
         })
     }
 }

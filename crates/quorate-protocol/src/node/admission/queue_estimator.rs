@@ -59,20 +59,13 @@ impl QueueEstimator {
         if is_current { self.mean_delay_us.saturating_sub(round_trip_us) } else { 0 }
     }
 
-    /// Returns the same for a new request, given that the bottleneck has been busy for `busy_us`.
-    pub fn predict_queue_us(&self, now_us: u64, round_trip_us: u64, busy_us: u64) -> u64 {
-        if self.is_loaded() { self.compute_drain_us(now_us, busy_us).saturating_sub(round_trip_us) } else { 0 }
-    }
-
-    /// Returns how long the requests in flight take to complete at the throughput of the last `period_us`, or of a
-    /// longer period if that has too few samples.
-    fn compute_drain_us(&self, now_us: u64, period_us: u64) -> u64 {
-        let sample_start_index = self.completion_times_us.len().saturating_sub(MIN_IN_FLIGHT_COUNT as usize);
-        let sample_period_us = self.completion_times_us.get(sample_start_index).map_or(0, |time_us| now_us - time_us);
-        let period_us = period_us.max(sample_period_us).max(MIN_PERIOD_US);
+    /// Returns the same for a new request. It assumes that the recent throughput is all that the cluster can give.
+    pub fn predict_queue_us(&self, now_us: u64, round_trip_us: u64) -> u64 {
+        let period_us = self.mean_delay_us.max(round_trip_us).max(MIN_PERIOD_US);
         let start_index = self.completion_times_us.partition_point(|&time_us| now_us - time_us >= period_us);
         let completion_count = (self.completion_times_us.len() - start_index) as u64;
-        (self.in_flight.len() as u64 * period_us).checked_div(completion_count).unwrap_or(u64::MAX)
+        let delay_us = (self.in_flight.len() as u64 * period_us).checked_div(completion_count).unwrap_or(MAX_AGE_US);
+        if self.is_loaded() { delay_us.saturating_sub(round_trip_us) } else { 0 }
     }
 
     /// Returns whether the request was in flight.

@@ -3,8 +3,13 @@ use std::collections::VecDeque;
 use super::*;
 use crate::ExecutorSet;
 
-const PATH: QuorumPath =
-    QuorumPath { ledger_us: 41_000, round_trip_us: 80_000, reported_queue_us: 0, is_congested: false };
+const PATH: QuorumPath = QuorumPath {
+    ledger_us: 41_000,
+    round_trip_us: 80_000,
+    added_delay_us: 0,
+    reported_queue_us: 0,
+    is_congested: false,
+};
 const WINDOW_US: u64 = 300_000;
 const CAPACITY_PER_MS: usize = 10;
 
@@ -15,7 +20,8 @@ struct Model {
     fixed_delay_ms: u64,
     time_ms: u64,
     offered_count: u64,
-    queue: VecDeque<IntentKey>,
+    /// Keys and their times of admission. As in a shard, a request past its deadline is dropped without work.
+    queue: VecDeque<(u64, IntentKey)>,
     returning: VecDeque<(u64, IntentKey)>,
     max_queue_ms: usize,
     ledger_queue_us: u64,
@@ -49,13 +55,14 @@ impl Model {
                 let key = IntentKey::from_intent_id(&self.offered_count.to_string());
                 if self.admits_request(key, WINDOW_US) {
                     self.admission.record_admission(self.time_ms * 1000, key, WINDOW_US);
-                    self.queue.push_back(key);
+                    self.queue.push_back((self.time_ms, key));
                     admitted_count += 1;
                 }
             }
+            while self.queue.pop_front_if(|entry| (self.time_ms - entry.0) * 1000 > WINDOW_US).is_some() {}
             let return_ms = self.time_ms + PATH.round_trip_us / 1000 + self.fixed_delay_ms;
             self.returning
-                .extend(self.queue.drain(..self.queue.len().min(CAPACITY_PER_MS)).map(|key| (return_ms, key)));
+                .extend(self.queue.drain(..self.queue.len().min(CAPACITY_PER_MS)).map(|(_, key)| (return_ms, key)));
             while let Some((_, key)) = self.returning.pop_front_if(|entry| entry.0 <= self.time_ms) {
                 let event = Event::Certified { round: 0, voters: ExecutorSet::EMPTY };
                 self.admission.record_events(self.time_ms * 1000, &[(key, event)]);

@@ -1,0 +1,65 @@
+//! Workloads with costs. Time is simulated, so the figures do not depend on the machine.
+
+use std::path::Path;
+
+use quorate_bench::load::workload::Workload;
+use quorate_simulator::MS;
+use quorate_simulator::load::{Figures, LoadReport, LoadSettings, run_workload};
+
+const SETTINGS: LoadSettings = LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3 };
+
+fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
+    let text = format!(
+        "name = 'test'\nseed = 41\nwarmup_s = 1\nduration_s = {duration_s}\ntopology = '{topology}'\n\
+         [load]\nclients_per_region = 8\nretry_fraction = 0.02\n{timeline}"
+    );
+    let report = run_workload(&Workload::parse(&text, Path::new(".")).unwrap(), SETTINGS);
+    assert_eq!(report.violations, [], "{report}");
+    report
+}
+
+#[test]
+fn overload_lands_most_of_the_capacity_rejects_the_rest_and_ends_with_its_load() {
+    let phases = "[[phase]]\nrate = 40000\n[[phase]]\nstart_s = 1\nrate = 200000\n[[phase]]\nstart_s = 5\nrate = 40000";
+    let report = run_timeline("global", 7, phases);
+    let steady = Figures::sum(report.seconds[2..5].iter().flatten());
+    // These costs hold about 100,000 intents/s of even traffic.
+    assert!(steady.get_landed_count() as f64 > 3.0 * 80_000.0 * SETTINGS.scale, "{report}");
+    assert!(steady.rejected_count * 100 > steady.get_missed_count() * 98, "{report}");
+    assert_eq!(Figures::sum(&report.seconds[6]).get_missed_count(), 0, "{report}");
+    assert!(report.inter_region_bytes_per_intent < 1_000, "{report}");
+}
+
+#[test]
+fn bursts_above_the_capacity_all_land() {
+    for topology in ["global", "atlantic", "global-single-ledger"] {
+        let report =
+            run_timeline(topology, 3, "[[phase]]\nrate = 50000\nslot_burst_fraction = 0.7\nslot_burst_ms = 60");
+        assert_eq!(report.sum_figures().get_missed_count(), 0, "topology={topology}\n{report}");
+    }
+}
+
+#[test]
+fn slow_executors_cause_no_miss() {
+    for fault in [
+        "kind = 'bandwidth'\nmbit_s = 15\ntargets = ['us-east-1']",
+        "kind = 'feed_lag'\ndelay_ms = 900\ntargets = ['ap-northeast-1']",
+        "kind = 'packet_loss'\nloss_percent = 35\ntargets = ['eu-central-2']",
+        "kind = 'slow_disk'\ndelay_ms = 120\ntargets = ['us-east-2', 'eu-central-1']",
+        "kind = 'wipe'\ntargets = ['us-east-1']",
+    ] {
+        let report = run_timeline(
+            "global",
+            4,
+            &format!("[[phase]]\nrate = 40000\n[[fault]]\nat_s = 0.7\nduration_s = 2\n{fault}"),
+        );
+        assert_eq!(report.sum_figures().get_missed_count(), 0, "{fault}\n{report}");
+    }
+}
+
+#[test]
+fn run_is_deterministic_and_near_the_floor() {
+    let [first, second] = [(); 2].map(|()| run_timeline("global", 1, "[[phase]]\nrate = 40000"));
+    assert_eq!(first.to_string(), second.to_string());
+    assert!((76 * MS..100 * MS).contains(&first.find_worst_p99_us()), "{first}");
+}
