@@ -46,5 +46,11 @@ every 100 ms, and a build waits for the disk only if more than 1/16 of a cap is 
 each cap.
 
 **Not covered.** Calls that an allowed program makes with the fee payer's signature. Seeing them needs a simulation of
-the transaction, which takes about 100 µs in LiteSVM and needs all of the ledger's state. Amounts of tokens are not
-capped either: most leave through such calls.
+the transaction, which takes about 100 µs in LiteSVM and needs all of the ledger's state.
+
+**Token amounts.** At first only lamports counted, so an allowed `Transfer` of the whole inventory passed. Limits are now
+set by mint. A limit by source account would cover the plain `Transfer`, but it misses every token account that the
+operator did not list or that a bot creates later. Reading the source's mint from the ledger needs that account in the
+pinned state of every executor. The checked instructions name the mint and the token programs verify it, so the bytes
+suffice, and the two instructions without a mint are forbidden once any mint has limits. Each cap now has a counter of
+its own, which is version 2 of the stored counters. Without such a limit, a build tests one map for emptiness.

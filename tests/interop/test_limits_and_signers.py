@@ -195,3 +195,26 @@ def test_cap_of_a_token_holds_across_the_cluster_and_a_crash_of_all_executors(tm
         assert submit_transfer("d", 10, 0) == "submitted"
         # A full cap does not change the answer for an intent that has landed.
         assert submit_transfer("a/0", 30, 1) == "submitted"
+
+
+def test_limits_of_a_mint_apply_after_a_reload(tmp_path: Path) -> None:
+    with run_cluster(get_binary_path(), tmp_path) as cluster:
+        settings = f"period_s = {PERIOD_S}\nmint.{NATIVE_MINT} = {{ max_amount = 50, max_amount_per_period = 70 }}\n"
+        edit_configs(
+            cluster,
+            lambda text: text.replace("allowed_programs = [", f'{settings}allowed_programs = ["{TOKEN_PROGRAM}",'),
+        )
+        fee_payer, source = Pubkey.from_string(cluster.description["fee_payer"]), Pubkey(bytes([8] * 32))
+
+        def submit_transfer(intent_id: str, amount: int) -> Any:
+            data = bytes([12]) + amount.to_bytes(8, "little") + bytes([9])
+            instruction = create_token_call(data, [source, NATIVE_MINT, STRANGER], fee_payer)
+            answer = submit_instructions(cluster, intent_id, [instruction])
+            return answer.get("reason", answer["status"])
+
+        unchecked = create_token_call(bytes([3, 1, *[0] * 7]), [source, STRANGER], fee_payer)
+        error = submit_instructions(cluster, "a", [unchecked])
+        assert error["status"] == 403 and "use TransferChecked" in error["message"], error
+        actual = [submit_transfer(*case) for case in [("a", 51), ("a", 50), ("b", 21), ("c", 20)]]
+        assert actual == [403, "submitted", "period_limit_exceeded", "submitted"]
+        assert f"mint.{NATIVE_MINT}.max_amount_per_period=70" in run_command("explain", "--data-dir", tmp_path, "b")

@@ -88,7 +88,7 @@ impl ActiveBuilder {
         let caps = &builder.get_message_builder().get_policy(request.token).period_caps;
         if !caps.is_empty() {
             let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            self.meter.charge_request(request, prepared.unsigned.spending, caps, now_s)?;
+            self.meter.charge_request(request, &prepared.unsigned.spending, caps, now_s)?;
         }
         Ok(prepared)
     }

@@ -26,7 +26,7 @@ mod wire;
 pub use active_builder::{ActiveBuilder, Batch, MAX_BATCH_SIZE};
 pub use body::{decode_body, encode_body};
 pub use error::{ErrorClass, SettingsError, ValidationError};
-pub use limits::{DataPrefix, InstructionPrefixes, Limits, SpendingStore, TokenLimits};
+pub use limits::{DataPrefix, InstructionPrefixes, Limits, MintLimits, SpendingStore, TokenLimits};
 pub use message::{
     ComputeBudget, MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES,
     MessageBuilder, MessageVersion, ParseError, ParsedInstruction, ParsedLookup, ParsedTransaction,

@@ -48,7 +48,7 @@ define_refusal_reasons! {
     UnknownStrategy = 16, "unknown_strategy", "No quorum has the requested strategy version.";
     InvalidAction = 17, "invalid_action", "The action or its options are malformed.";
     InvalidAccount = 18, "invalid_account", "An account that the action reads has the wrong owner, layout or value.";
-    TransferLimitExceeded = 19, "transfer_limit_exceeded", "The transaction's transfers of lamports exceed the limit.";
+    TransferLimitExceeded = 19, "transfer_limit_exceeded", "The transaction's transfers of lamports or tokens exceed a limit, or do not name their mint.";
     UnknownSigner = 20, "unknown_signer", "The transaction needs a signature of a key other than its fee payer, a configured authority or its temporary signer.";
     ReservedMemo = 21, "reserved_memo", "Only in outcomes of release 0.1.0: a memo contained text in the form of an intent key.";
     PortfolioBalanced = 22, "portfolio_balanced", "The portfolio already has its target weights at the pinned slot.";

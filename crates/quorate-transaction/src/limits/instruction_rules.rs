@@ -1,4 +1,5 @@
-//! What the instructions of the System, Token and Token-2022 programs do to the control of accounts and to lamports.
+//! What the instructions of the System, Token and Token-2022 programs do to the control of accounts, to lamports
+//! and to tokens.
 //!
 //! The rules list what is known to keep control. Any other instruction counts as a handover, so a later addition to
 //! one of these programs is forbidden until an operator names it.
@@ -24,7 +25,15 @@ mod system_tag {
 
 mod token_tag {
     pub const INITIALIZE_ACCOUNT: u8 = 1;
+    pub const TRANSFER: u8 = 3;
+    pub const APPROVE: u8 = 4;
+    pub const MINT_TO: u8 = 7;
+    pub const BURN: u8 = 8;
     pub const CLOSE_ACCOUNT: u8 = 9;
+    pub const TRANSFER_CHECKED: u8 = 12;
+    pub const APPROVE_CHECKED: u8 = 13;
+    pub const MINT_TO_CHECKED: u8 = 14;
+    pub const BURN_CHECKED: u8 = 15;
     pub const INITIALIZE_ACCOUNT_2: u8 = 16;
     pub const INITIALIZE_ACCOUNT_3: u8 = 18;
     /// Transfer, Revoke, MintTo, Burn, FreezeAccount, ThawAccount, TransferChecked, MintToChecked, BurnChecked,
@@ -77,6 +86,25 @@ pub(super) fn count_lamports(instruction: &Instruction, is_own_key: &dyn Fn(&Add
     } else {
         0
     }
+}
+
+/// Returns the mint and the amount if `instruction` transfers, approves, burns or mints tokens, and an error if it does
+/// so without naming both. The token programs fail an instruction whose token account belongs to another mint.
+pub(super) fn find_token_amount(instruction: &Instruction) -> Result<Option<(Address, u64)>, &'static str> {
+    use token_tag::*;
+    if !TOKEN_PROGRAMS.contains(&instruction.program_id) {
+        return Ok(None);
+    }
+    let (mint_index, arguments) = match &instruction.data[..] {
+        [TRANSFER, ..] => return Err("Transfer does not name its mint; use TransferChecked"),
+        [APPROVE, ..] => return Err("Approve does not name its mint; use ApproveChecked"),
+        [MINT_TO | MINT_TO_CHECKED, arguments @ ..] => (0, arguments),
+        [TRANSFER_CHECKED | APPROVE_CHECKED | BURN | BURN_CHECKED, arguments @ ..] => (1, arguments),
+        data if data.starts_with(&TRANSFER_CHECKED_WITH_FEE) => (1, &data[TRANSFER_CHECKED_WITH_FEE.len()..]),
+        _ => return Ok(None),
+    };
+    let token_amount = get_account(instruction, mint_index).zip(Reader(arguments).read_u64());
+    token_amount.map(Some).ok_or("its mint or its amount is missing")
 }
 
 /// Returns how `instruction` can give the control of an account to a key or program other than the cluster's own.

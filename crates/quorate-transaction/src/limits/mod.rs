@@ -4,14 +4,17 @@ mod instruction_rules;
 mod settings;
 mod spending;
 
+use std::collections::BTreeMap;
+
 use quorate_types::{RefusalReason, TokenId};
-pub use settings::{DataPrefix, InstructionPrefixes, Limits, TokenLimits};
+pub use settings::{DataPrefix, InstructionPrefixes, Limits, MintLimits, TokenLimits};
 use solana_address::Address;
 use solana_instruction::Instruction;
 pub use spending::SpendingStore;
 pub(crate) use spending::{PeriodCap, Spending, SpendingMeter};
 
-use self::instruction_rules::{count_lamports, find_handover};
+use self::instruction_rules::{count_lamports, find_handover, find_token_amount};
+use self::spending::Resource;
 use crate::programs::COMPUTE_BUDGET_PROGRAM;
 use crate::{ComputeBudget, SettingsError, ValidationError};
 
@@ -37,25 +40,33 @@ impl PolicyTable {
             return Err(SettingsError("limits.period_s is 0; expected at least 1".into()));
         }
         let tokens = std::mem::take(&mut limits.tokens);
-        let create_cap =
-            |token_name: Option<&String>, max_fee_lamports: Option<u64>, max_transfer_lamports: Option<u64>| {
-                max_fee_lamports.or(max_transfer_lamports).map(|_| PeriodCap {
-                    token: token_name.map(|name| TokenId::from_name(name)),
+        let list_caps = |token_name: Option<&str>, fee_cap, transfer_cap, mints: &BTreeMap<Address, MintLimits>| {
+            let mint_caps = mints.iter().map(|(mint, own)| (Resource::Mint(*mint), own.max_amount_per_period));
+            let caps = [(Resource::Fee, fee_cap), (Resource::Transfer, transfer_cap)].into_iter().chain(mint_caps);
+            Vec::from_iter(caps.filter_map(|(resource, maximum)| {
+                Some(PeriodCap {
+                    token: token_name.map(TokenId::from_name),
                     table_name: token_name.map_or("limits".into(), |name| format!("limits.token.{name}")),
                     period_s: limits.period_s,
-                    max_fee_lamports,
-                    max_transfer_lamports,
+                    resource,
+                    maximum: maximum?,
                 })
-            };
-        let cluster_cap = create_cap(None, limits.max_fee_lamports_per_period, limits.max_transfer_lamports_per_period);
+            }))
+        };
+        let cluster_caps =
+            list_caps(None, limits.max_fee_lamports_per_period, limits.max_transfer_lamports_per_period, &limits.mints);
         let token_policies = tokens.into_iter().map(|(name, own)| {
-            let own_cap =
-                create_cap(Some(&name), own.max_fee_lamports_per_period, own.max_transfer_lamports_per_period);
-            let period_caps = cluster_cap.iter().cloned().chain(own_cap).collect();
+            let own_caps = list_caps(
+                Some(&name),
+                own.max_fee_lamports_per_period,
+                own.max_transfer_lamports_per_period,
+                &own.mints,
+            );
+            let period_caps = cluster_caps.iter().cloned().chain(own_caps).collect();
             (TokenId::from_name(&name), Policy { limits: own.apply_to(limits.clone()), period_caps })
         });
         let token_policies = token_policies.collect();
-        Ok(Self { default_policy: Policy { limits, period_caps: Vec::from_iter(cluster_cap) }, token_policies })
+        Ok(Self { default_policy: Policy { limits, period_caps: cluster_caps }, token_policies })
     }
 
     pub fn get_policy(&self, token: Option<TokenId>) -> &Policy {
@@ -108,7 +119,31 @@ impl Policy {
             );
             return Err(ValidationError::new(RefusalReason::FeeLimitExceeded, message));
         }
-        Ok(Spending { fee_lamports, transfer_lamports: transfer_lamports as u64 })
+        let mint_amounts = if self.limits.mints.is_empty() { BTreeMap::new() } else { self.check_mints(instructions)? };
+        Ok(Spending { fee_lamports, transfer_lamports: transfer_lamports as u64, mint_amounts })
+    }
+
+    /// Returns the sum of `instructions` for each mint that has limits, unless one exceeds its `max_amount`.
+    fn check_mints(&self, instructions: &[Instruction]) -> Result<BTreeMap<Address, u64>, ValidationError> {
+        let create_error = |message| ValidationError::new(RefusalReason::TransferLimitExceeded, message);
+        let mut sums = BTreeMap::<Address, u64>::new();
+        for (index, instruction) in instructions.iter().enumerate() {
+            let token_amount = find_token_amount(instruction).map_err(|cause| {
+                create_error(format!("instructions[{index}] cannot be checked against limits.mint: {cause}"))
+            })?;
+            if let Some((mint, amount)) = token_amount
+                && let Some(MintLimits { max_amount, .. }) = self.limits.mints.get(&mint)
+            {
+                let (sum, max_amount) = (sums.entry(mint).or_default(), max_amount.unwrap_or(u64::MAX));
+                *sum = sum.checked_add(amount).filter(|sum| *sum <= max_amount).ok_or_else(|| {
+                    let sum = u128::from(*sum) + u128::from(amount);
+                    create_error(format!(
+                        "the amounts of the mint {mint} sum to {sum} at instructions[{index}]; max_amount is {max_amount}"
+                    ))
+                })?;
+            }
+        }
+        Ok(sums)
     }
 
     fn check_instruction(

@@ -35,7 +35,7 @@ pub struct Limits {
     pub max_fee_lamports: u64,
     /// The maximum sum of one transaction's transfers of lamports.
     pub max_transfer_lamports: u64,
-    /// The length of the period of the next two caps. Periods start at multiples of it in Unix time.
+    /// The length of the period of all caps. Periods start at multiples of it in Unix time.
     #[serde(skip_serializing_if = "is_default_period")]
     pub period_s: u64,
     pub max_fee_lamports_per_period: Option<u64>,
@@ -48,6 +48,10 @@ pub struct Limits {
     #[serde_as(as = "BTreeMap<Base58, Vec<DisplayFromStr>>")]
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub allowed_control_instructions: InstructionPrefixes,
+    /// By the address of a mint. With any entry, a Token instruction that moves an amount must name its mint.
+    #[serde_as(as = "BTreeMap<Base58, _>")]
+    #[serde(rename = "mint", skip_serializing_if = "BTreeMap::is_empty")]
+    pub mints: BTreeMap<Address, MintLimits>,
     /// By the name of an API token.
     #[serde(rename = "token", skip_serializing_if = "BTreeMap::is_empty")]
     pub tokens: BTreeMap<String, TokenLimits>,
@@ -73,6 +77,18 @@ pub struct TokenLimits {
     #[serde_as(as = "BTreeMap<Base58, Vec<DisplayFromStr>>")]
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub allowed_control_instructions: InstructionPrefixes,
+    #[serde_as(as = "BTreeMap<Base58, _>")]
+    #[serde(rename = "mint", skip_serializing_if = "BTreeMap::is_empty")]
+    pub mints: BTreeMap<Address, MintLimits>,
+}
+
+/// They bound the base units of one mint that instructions transfer, approve, burn or mint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MintLimits {
+    /// The maximum sum in one transaction.
+    pub max_amount: Option<u64>,
+    pub max_amount_per_period: Option<u64>,
 }
 
 impl Default for Limits {
@@ -89,6 +105,7 @@ impl Default for Limits {
             max_transfer_lamports_per_period: None,
             allowed_instructions: BTreeMap::new(),
             allowed_control_instructions: BTreeMap::new(),
+            mints: BTreeMap::new(),
             tokens: BTreeMap::new(),
         }
     }
@@ -102,6 +119,10 @@ impl TokenLimits {
     pub(super) fn apply_to(self, mut limits: Limits) -> Limits {
         limits.allowed_instructions.extend(self.allowed_instructions);
         limits.allowed_control_instructions.extend(self.allowed_control_instructions);
+        for (mint, own) in self.mints {
+            let mint_limits = limits.mints.entry(mint).or_default();
+            mint_limits.max_amount = own.max_amount.or(mint_limits.max_amount);
+        }
         Limits {
             allowed_programs: self.allowed_programs.unwrap_or(limits.allowed_programs),
             allowed_authorities: self.allowed_authorities.or(limits.allowed_authorities),

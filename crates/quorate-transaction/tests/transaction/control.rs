@@ -1,9 +1,12 @@
-//! Instructions that hand over the control of an account are forbidden, and the lamports of new accounts count.
+//! Instructions that hand over the control of an account are forbidden, and the lamports of new accounts and the
+//! amounts of tokens count.
 
 use quorate_transaction::RefusalReason::{ProgramNotAllowed, TransferLimitExceeded};
 use quorate_transaction::builtin::LENDING_PROGRAM;
 use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
-use quorate_transaction::{AccountMeta, Address, DataPrefix, Instruction, Limits, RefusalReason, TokenLimits};
+use quorate_transaction::{
+    AccountMeta, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason, TokenLimits,
+};
 
 use crate::fixture::*;
 
@@ -159,5 +162,64 @@ fn named_instructions_restrict_a_program_and_only_the_control_list_permits_a_han
     for (index, (limits, program, tag, is_allowed)) in cases.into_iter().enumerate() {
         let actual = find_violation_with(limits, &[create_call(program, &[], &[&[tag, 7]])]);
         assert_eq!(actual, (!is_allowed).then_some(ProgramNotAllowed), "index={index}");
+    }
+}
+
+/// Allows approvals, and at most 100 base units of `MINT` in a transaction.
+fn create_mint_limits() -> Limits {
+    let approvals = vec![DataPrefix(vec![4]), DataPrefix(vec![13])];
+    Limits {
+        mints: [(MINT, MintLimits { max_amount: Some(100), ..Default::default() })].into(),
+        allowed_control_instructions: [TOKEN_PROGRAM, TOKEN_2022_PROGRAM].map(|id| (id, approvals.clone())).into(),
+        ..create_token_limits()
+    }
+}
+
+#[test]
+fn amounts_of_a_mint_sum_within_a_transaction() {
+    let mint_indexes: [(&[u8], usize); 7] =
+        [(&[7], 0), (&[14], 0), (&[8], 1), (&[12], 1), (&[13], 1), (&[15], 1), (&[26, 1], 1)];
+    for (program, (tag, mint_index)) in
+        [TOKEN_PROGRAM, TOKEN_2022_PROGRAM].into_iter().flat_map(|id| mint_indexes.map(|entry| (id, entry)))
+    {
+        for (amounts, is_allowed) in [
+            (&[(MINT, 100)][..], true),
+            (&[(MINT, 101)], false),
+            (&[(MINT, 60), (STRANGER, u64::MAX), (MINT, 40)], true),
+            (&[(MINT, 60), (MINT, 41)], false),
+            (&[(MINT, 1), (MINT, u64::MAX)], false),
+        ] {
+            let calls = Vec::from_iter(amounts.iter().map(|(mint, amount)| {
+                let mut accounts = [ACCOUNT; 3];
+                accounts[mint_index] = *mint;
+                create_call(program, &accounts, &[tag, &amount.to_le_bytes(), b"trailing bytes"])
+            }));
+            let expected = (!is_allowed).then_some(TransferLimitExceeded);
+            assert_eq!(find_violation_with(create_mint_limits(), &calls), expected, "tag={tag:?}, amounts={amounts:?}");
+        }
+    }
+}
+
+#[test]
+fn amount_without_a_mint_is_forbidden_only_if_a_mint_has_limits() {
+    for call in [
+        create_call(TOKEN_PROGRAM, &[ACCOUNT, STRANGER], &[&[3], &[0; 8]]),
+        create_call(TOKEN_2022_PROGRAM, &[ACCOUNT, STRANGER], &[&[4], &[0; 8]]),
+        create_call(TOKEN_PROGRAM, &[ACCOUNT], &[&[12], &[0; 9]]),
+        create_call(TOKEN_PROGRAM, &[ACCOUNT, MINT], &[&[8], &[0; 7]]),
+    ] {
+        let (calls, unlimited) = ([call], Limits { mints: Default::default(), ..create_mint_limits() });
+        assert_eq!(find_violation_with(create_mint_limits(), &calls), Some(TransferLimitExceeded), "calls={calls:?}");
+        assert_eq!(find_violation_with(unlimited, &calls), None, "calls={calls:?}");
+    }
+}
+
+#[test]
+fn max_amount_of_a_token_replaces_that_of_the_cluster_only_if_it_is_set() {
+    let calls = [create_call(TOKEN_PROGRAM, &[ACCOUNT, MINT], &[&[8], &101u64.to_le_bytes()])];
+    for (max_amount, expected) in [(Some(101), None), (None, Some(TransferLimitExceeded))] {
+        let mints = [(MINT, MintLimits { max_amount, max_amount_per_period: Some(1_000) })].into();
+        let tokens = [("bot".into(), TokenLimits { mints, ..Default::default() })].into();
+        assert_eq!(find_violation_with(Limits { tokens, ..create_mint_limits() }, &calls), expected);
     }
 }

@@ -87,6 +87,7 @@ fn allowed_programs_apply_to_bots_and_strategies() {
 #[test]
 fn limits_round_trip_through_toml_and_errors_name_the_input() {
     let text = "period_s = 60\nmax_fee_lamports_per_period = 9\n[token.a]\nallowed_authorities = []\n\
+                mint.11111111111111111111111111111111.max_amount = 5\n\
                 [token.a.allowed_instructions]\n11111111111111111111111111111111 = ['02000000']";
     for limits in [Limits::default(), toml::from_str(text).unwrap()] {
         assert_eq!(toml::from_str::<Limits>(&toml::to_string(&limits).unwrap()).unwrap(), limits);
@@ -95,6 +96,8 @@ fn limits_round_trip_through_toml_and_errors_name_the_input() {
         ("max_fee = 1", "unknown field `max_fee`"),
         ("allowed_programs = ['0x']", "\"0x\" is not a base58"),
         ("token.a.period_s = 1", "unknown field `period_s`"),
+        ("mint.USDC.max_amount = 1", "\"USDC\" is not a base58"),
+        ("mint.11111111111111111111111111111111.amount = 1", "unknown field `amount`"),
         ("allowed_instructions.0x = []", "\"0x\" is not a base58"),
         ("allowed_instructions.11111111111111111111111111111111 = ['2']", "\"2\" is not the start"),
     ] {

@@ -3,8 +3,11 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use quorate_transaction::programs::build_transfer_instruction;
-use quorate_transaction::{ActiveBuilder, Limits, RefusalReason, SpendingStore, TokenLimits, TransactionOptions};
+use quorate_transaction::programs::{TOKEN_PROGRAM, build_transfer_instruction};
+use quorate_transaction::{
+    AccountMeta, ActiveBuilder, Address, Instruction, Limits, RefusalReason, SpendingStore, TokenLimits,
+    TransactionOptions,
+};
 use quorate_types::{BuildError, IntentKey, Request, TokenId};
 
 use crate::fixture::*;
@@ -35,14 +38,18 @@ fn start_builder(store: &MemoryStore) -> ActiveBuilder {
 }
 
 fn create_transfer_request(intent_id: &str, token_name: &str, lamports: u64) -> Request {
-    let action = wrap_instructions(vec![build_transfer_instruction(get_fee_payer_address(0), OWNER, lamports)]);
+    create_named_request(intent_id, token_name, build_transfer_instruction(get_fee_payer_address(0), OWNER, lamports))
+}
+
+fn create_named_request(intent_id: &str, token_name: &str, instruction: Instruction) -> Request {
+    let action = wrap_instructions(vec![instruction]);
     let request = create_request(&action, &TransactionOptions { compute_unit_price: Some(0), ..Default::default() });
     Request { key: IntentKey::from_intent_id(intent_id), token: Some(TokenId::from_name(token_name)), ..request }
 }
 
 /// Returns whether `request` is signed, and checks that a cap has no effect on its bytes.
 fn is_signed(builder: &ActiveBuilder, request: &Request) -> bool {
-    let (uncapped_builder, window) = (create_builder(Limits::default()), create_window(&[]));
+    let (uncapped_builder, window) = (create_builder(create_token_limits()), create_window(&[]));
     let result = builder.build_batch(&[request], &window).remove(0);
     let refusal = Err(BuildError::Refused(RefusalReason::PeriodLimitExceeded));
     assert!(result == refusal || result == uncapped_builder.build(request, &window), "result={result:?}");
@@ -120,8 +127,51 @@ fn crash_forgets_at_most_a_sixteenth_of_a_cap() {
 }
 
 #[test]
+fn each_mint_has_its_own_caps_which_survive_a_restart() {
+    let [first, second] = [1, 2].map(|byte| Address::new_from_array([byte; 32]));
+    let text = format!(
+        "period_s = 10_000_000_000\nallowed_programs = ['{TOKEN_PROGRAM}']\nmint.{first}.max_amount_per_period = 100\n\
+         token.small.mint.{first}.max_amount_per_period = 10\ntoken.small.mint.{second}.max_amount_per_period = 10"
+    );
+    let store = MemoryStore::default();
+    let check_burns = |cases: &[(&str, &str, Address, u64, bool)]| {
+        let builder = ActiveBuilder::new(create_builder(toml::from_str(&text).unwrap()));
+        let builder = builder.with_spending_store(store.clone()).unwrap();
+        for &(intent_id, token_name, mint, amount, expected) in cases {
+            let accounts = [OWNER, mint].map(|address| AccountMeta::new(address, false)).into();
+            let data = [&[8], &amount.to_le_bytes()[..]].concat();
+            let request =
+                create_named_request(intent_id, token_name, Instruction { program_id: TOKEN_PROGRAM, accounts, data });
+            assert_eq!(is_signed(&builder, &request), expected, "intent_id={intent_id}, amount={amount}");
+        }
+        builder.save_spending().unwrap();
+    };
+    check_burns(&[
+        ("a", "small", first, 8, true),
+        ("a", "small", second, 9, true),
+        ("a", "small", first, 8, true),
+        ("b", "small", first, 3, false),
+        ("c", "large", first, 91, true),
+        ("d", "large", second, u64::MAX, true),
+    ]);
+    check_burns(&[
+        ("e", "small", first, 2, false),
+        ("f", "small", first, 1, true),
+        ("g", "small", second, 2, false),
+        ("h", "small", second, 1, true),
+    ]);
+}
+
+#[test]
+fn counters_of_version_1_continue() {
+    // The cluster's counter, with period_start_s=0, 7 lamports of fees and 1,590 lamports of transfers.
+    let store = MemoryStore(Arc::new(Mutex::new(Some(vec![1, 1, 0, 0, 7, 0xb6, 0x0c]))));
+    check_transfers(&start_builder(&store), &[("a", "large", 11, false), ("b", "large", 10, true)]);
+}
+
+#[test]
 fn counters_of_another_version_are_rejected() {
-    let store = MemoryStore(Arc::new(Mutex::new(Some(vec![2, 0]))));
+    let store = MemoryStore(Arc::new(Mutex::new(Some(vec![3, 0]))));
     let error = ActiveBuilder::new(create_builder(create_limits())).with_spending_store(store).unwrap_err();
-    assert!(error.to_string().contains("version Some(2); expected 1"), "error={error}");
+    assert!(error.to_string().contains("version Some(3); expected 2"), "error={error}");
 }
