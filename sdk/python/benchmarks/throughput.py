@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import collections
+import gc
 import time
 import uuid
 from functools import partial
@@ -78,7 +79,9 @@ async def main() -> None:
     parser.add_argument("--rate", type=int, default=5_000, help="intents per second")
     parser.add_argument("--duration-s", type=float, default=5)
     parser.add_argument("--action", choices=["liquidation", "instructions"], default="liquidation")
+    parser.add_argument("--gc-threshold", type=int, default=gc.get_threshold()[0], help="see gc.set_threshold")
     arguments = parser.parse_args()
+    gc.set_threshold(arguments.gc_threshold)
     async with await Client.connect(ClientOptions.load(arguments.config)) as client:
         await run_benchmark(client, create_action(arguments.action), arguments.rate, arguments.duration_s)
 

@@ -86,10 +86,11 @@ class Scheduler:
         self.budget.record_call(now)
         if call.fixed_index is not None:
             self.queue_copy(call, self.table.links[call.fixed_index], now)
-        elif call.kind == "submit" and call.is_live and (route := self._find_route(now)) is not None:
+        elif call.kind == "submit" and (route := self._find_route(now)) is not None:
             self._add_copy(call, route.link, route.score_ms, now)
             last_chance_at = get_last_chance_time(call, now + route.link.round_trip_ms, route.alternative_score_ms)
-            self._schedule_review(call, min(last_chance_at, now + route.acknowledgement_timeout_ms))
+            hedge_at = min(last_chance_at, now + route.acknowledgement_timeout_ms)
+            self._schedule_review(call, hedge_at if call.is_live else now + REVIEW_INTERVAL_MS)
         elif not self._send_to_best_link(call, now):
             self._hold_call(call)
 
