@@ -1,5 +1,7 @@
 # Hedging without a storm
 
+This entry describes the router of commit fdfd5ff. [routing-by-score.md](routing-by-score.md) has its replacement.
+
 ## Problem
 
 A stalled ingress may cost 3 ms and no intent. The simple rule, a copy to every other executor when an acknowledgement is

@@ -9,11 +9,9 @@ one event loop. All figures are from a 32-core virtual machine with a load avera
 
 A binding to `quorate-client` would keep one router, but needs a native build per platform or a Rust compiler on the
 bot's machine. It was not built. The router has no I/O, so each port is about 500 lines, and both run
-`sdk/routing-scenarios.toml`. The cost: a change of the policy is made three times, and nothing compares the Rust tests
-with that file.
+`sdk/routing-scenarios.toml`. The cost: a change of the policy is made three times. Rust now runs that file too.
 
-The ports have no observer, so they forget a call at its first final answer. Their sweep over all open calls runs every
-20 ms, or every 10 µs per call if that is longer, because an outage can leave 50,000 calls open.
+The ports have no observer, so they forget a call at its first final answer.
 
 ## Python's gRPC library
 
@@ -57,3 +55,26 @@ One run of 3 s each, with the default window and the fault on `us-east-1`, one o
 
 Without a fault, 4 to 9% of the intents were hedged on this loaded machine, close to the budget of 10%. Whether the
 executors' or the client's scheduling made those acknowledgements late was not measured.
+
+## Higher rates
+
+Both SDKs failed near 10,000/s. The runs alternate with the SDKs of fdfd5ff, three times each, against the same cluster.
+
+| SDK and load | fdfd5ff | now |
+| --- | --- | --- |
+| TypeScript, 30,000 liquidations/s | 14 to 57% landed; 68 to 69 µs per intent | all; 46 to 49 µs |
+| TypeScript, 20,000 `instructions`/s | 2 to 9% landed; 106 to 122 µs | all; 68 µs |
+| Python, 14,000 liquidations/s for 2 s | all, but falling behind: answer p50 159 to 202 ms; 73 to 75 µs | p50 97 to 104 ms; 67 to 69 µs |
+| Python, 20,000 liquidations/s | 12 to 33% landed | 9 to 72% landed, before late intents got the cheap route |
+
+In TypeScript, the generated Protobuf code took a quarter of the main thread's time, and `bs58` 12 µs per signature. Calls and
+answers now use the writer and reader of `protobufjs`, with field numbers from the generated descriptors, and base58 works on
+five digits at a time. The gains were not measured apart.
+
+**Python gained little.** Without I/O, reusing the choice of executor within a message took a liquidation from 39 to 27 µs, and
+reading `solders` instructions as bytes took 12 accounts from 11.7 to 4.8 µs. Under load an intent still takes about 60 µs, with
+a flat profile. With `gc.set_threshold(100_000)` it takes 47 to 53 µs, and 20,000/s land for 2 s at a p50 of 162 to 197 ms. More
+needs a native extension.
+
+The Rust SDK takes 8.7 to 8.9 µs per intent at 40,000/s from one client. With 300 clients at 33/s each it takes 76 to 86 µs, because
+every intent has a write and two reads of its own. That profile is flat too: 40% kernel, 12% router, 11% HTTP/2 and 8% tokio.
