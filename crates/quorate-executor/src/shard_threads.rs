@@ -33,7 +33,7 @@ pub fn start_shard_threads(node: &Arc<ProcessNode>, layout: CpuLayout, lookup_re
 fn run_shard(node: &Arc<ProcessNode>, shard_index: usize) -> ! {
     let mailbox = &node.get_driver().queues.shards[shard_index];
     let (mut worker, mut inputs) = (ShardWorker::new(Arc::clone(node), shard_index), Vec::new());
-    let mut pacer = ThreadPacer::start();
+    let mut pacer = ThreadPacer::start_for_computation();
     loop {
         let now_us = get_monotonic_us();
         let timeout_us = worker.find_next_timeout_us().map_or(IDLE_TIMEOUT_US, |due_us| due_us.saturating_sub(now_us));

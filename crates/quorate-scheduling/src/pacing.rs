@@ -19,9 +19,14 @@ pub struct ThreadPacer {
 }
 
 impl ThreadPacer {
-    /// Paces the calling thread.
+    /// Paces the calling thread, whose passes are short I/O steps.
     pub fn start() -> Self {
         crate::request_prompt_wake_ups();
+        Self::start_for_computation()
+    }
+
+    /// Paces a thread that computes for long. It keeps the default time slice, so that I/O threads preempt it.
+    pub fn start_for_computation() -> Self {
         let now = Instant::now();
         Self { utilization: 0.0, pass_started_at: now, pass_finished_at: now }
     }
