@@ -72,3 +72,24 @@ Background work at idle priority starved on saturated ledger CPUs: the store's t
 
 **Pinning by default.** An executor pins itself if no peer has its address or a loopback address and no CPU quota applies. Five
 executors on one machine would otherwise all put their first shard on the same CPU.
+
+### With the new admission
+
+One run each, with at most 0.5 CPUs stolen. `cascade.toml` and `bursts.toml` ran for their first 12 s.
+
+| Workload | Plan | Variant | Result |
+| --- | --- | --- | --- |
+| `capacity.toml` | **4/5/1/3/3** | | 90,000/s of 120,000 landed |
+| | 4/5/1/2/4 | | 94,000/s; 95,000/s with crypto_mb |
+| | 4/5/1/2/4 | The gateway may use the shards' CPUs | 89,000/s |
+| The same on 12 CPUs | **1/2/1/3/1** | | 27,000/s |
+| | | The gateway may use the shard's CPU | 26,000/s |
+| `cascade.toml` | **4/5/1/3/3** | | 2.2% missed |
+| | 4/5/1/2/4 | The gateway may use the shards' CPUs; crypto_mb | 11% missed |
+| `bursts.toml` | **3/10/2/3/2** | | 4 missed; 54 ms, with a generator lag of 25 |
+| | 3/10/2/3/2 | Two gateway threads on all of the executor's CPUs | 0 missed; 59 ms, with a lag of 37 |
+| | 3/5/2/6/4 | The same | 0 missed; 48 ms, with a lag of 1 |
+
+Letting the gateway move was expected to pool the slack, and gained nothing. With two CPUs for the bots, 12 CPUs landed nothing,
+because the generator fell 300 ms behind. In the heavy plans the emulator's one CPU is 98% busy; a second one in place of the
+bots' third was not measured with this admission.

@@ -106,4 +106,4 @@ wake-up, although no fault and no byte count applies to such a link. Three repla
 
 On `peak.toml`, with two CPUs for the emulator, the wrapper took its CPU time from 45 to 35 us per intent and the generator's from
 35 to 38. Sleeping threads at that rate are mostly fixed cost, so the gain is larger with many bots: on `bursts.toml` the two
-processes together now take 130 us per intent instead of 210.
+processes together now take 130 us per intent instead of 210, which includes the gain of the pacing rule.

@@ -137,4 +137,6 @@ bytes per intent between regions. A quarter of the interval cost 92 bytes more a
 
 **Short time slices.** Without pinning, a woken thread waited for milliseconds behind a verifier or a shard. Since Linux 6.12 a
 thread can ask for a shorter slice, which preempts longer ones and needs no privilege. With 200 us, `--no-pinning` went from
-2.5 / 31.3 to 2.3 / 7.9, with nothing stolen in either run. Pinned runs did not change.
+2.5 / 31.3 to 2.3 / 7.9, with nothing stolen in either run. Pinned runs did not change. Giving the shards
+that slice too undid most of the gain (2.9 / 22.1, with 0.5 stolen), since a slice preempts only a longer one. In ap-northeast the
+p99 stayed at 42 ms above the floor even in the best run, for a reason that was not found.
