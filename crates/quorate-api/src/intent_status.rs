@@ -51,14 +51,18 @@ impl IntentStatus {
     /// Returns `None` for [`Answer::Unknown`] and [`Answer::OutsideRetention`], which are errors.
     pub fn from_answer(answer: Answer) -> Option<Self> {
         Some(match answer {
-            Answer::Final { outcome: Outcome { status, pinned_slot, voters, details, .. }, is_conflict } => {
+            Answer::Final {
+                outcome: Outcome { status, pinned_slot, action_hash, voters, details, .. },
+                is_conflict,
+            } => {
                 match status {
                     OutcomeStatus::Submitted { signature, slot } => {
                         let Execution { error, fee_lamports, solana_slot } = details.execution;
                         let execution_error = error.map(|error| error.to_string());
                         Self::Submitted {
                             signature,
-                            pinned_slot,
+                            // A slot-bound id always has a pin, but clients trust `is_conflict` beside one.
+                            pinned_slot: action_hash.and(pinned_slot),
                             slot,
                             voters,
                             is_conflict,

@@ -8,7 +8,7 @@ use quorate_api::{
     Call, Intent, IntentStatus, Operation, format_intent_json, parse_intent_id, parse_intent_json, proto,
 };
 use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};
-use quorate_types::{ExecutorSet, Signature};
+use quorate_types::{ActionHash, Answer, ExecutorSet, IntentKey, Outcome, OutcomeStatus, Signature};
 
 const ADDRESS: &str = "11111111111111111111111111111111";
 
@@ -122,21 +122,23 @@ fn call_and_answer_match_golden_vectors() {
 
 #[test]
 fn conflict_is_null_for_a_landing_that_is_known_only_from_a_block() {
-    let format_conflict = |pinned_slot| {
-        let (signature, voters) = (Signature([9; 64]), ExecutorSet::EMPTY);
-        let status = IntentStatus::Submitted {
-            signature,
+    let format_answer = |pinned_slot, action_hash, is_slot_bound| {
+        let outcome = Outcome {
+            key: IntentKey([1; 16]),
+            status: OutcomeStatus::Submitted { signature: Signature([9; 64]), slot: 1235 },
             pinned_slot,
-            slot: 1235,
-            voters,
-            is_conflict: false,
-            execution_error: None,
-            fee_lamports: None,
-            solana_slot: None,
+            action_hash,
+            voters: ExecutorSet::EMPTY,
+            is_slot_bound,
+            details: Default::default(),
         };
-        status.to_json("a", &[])["conflict"].to_string()
+        let json = IntentStatus::from_answer(Answer::Final { outcome, is_conflict: false }).unwrap().to_json("a", &[]);
+        format!("{} {}", json["pinned_slot"], json["conflict"])
     };
-    assert_eq!([format_conflict(Some(1234)), format_conflict(None)], ["false", "null"]);
+    assert_eq!(format_answer(Some(1234), Some(ActionHash(1)), false), "1234 false");
+    assert_eq!(format_answer(None, None, false), "null null");
+    // The pin of a slot-bound id comes from the id, and says nothing about the action.
+    assert_eq!(format_answer(Some(1234), None, true), "null null");
 }
 
 #[test]

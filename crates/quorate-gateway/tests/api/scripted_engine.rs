@@ -9,7 +9,8 @@ use quorate_gateway::{
     Mismatch, PeerStatus, Problem, Reply, TimelineEvent, Waiter,
 };
 use quorate_protocol::{
-    Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, RefusalReason, Request, Signature, Slot,
+    ActionHash, Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, RefusalReason, Request, Signature,
+    Slot,
 };
 use quorate_storage::{DataDirectory, OutcomeStore, StoreOptions};
 use tokio::sync::watch;
@@ -67,7 +68,7 @@ pub fn create_outcome(key: IntentKey) -> Outcome {
         key,
         status,
         pinned_slot: Some(1_000),
-        action_hash: None,
+        action_hash: Some(ActionHash(1)),
         voters: ExecutorSet(0b11),
         is_slot_bound: false,
         details: Default::default(),
