@@ -1,6 +1,6 @@
 # Overload that sustains itself
 
-The simulation has no notion of cost, so all of these appeared only on the running cluster at 40,000/s. None broke a
+The simulation had no notion of cost then, so all of these appeared only on the running cluster at 40,000/s. None broke a
 promise; each turned a short disturbance into seconds of misses.
 
 | Cause | Evidence | Change |
@@ -33,3 +33,38 @@ A `ledger_partition` of two executors showed two more. When their feed returned 
 rejected 100 to 230 requests that the other three could have served; an ingress now admits while any quorum has time. And
 a request that reached the remote executor 3 ms after its votes lost those votes, which cost a round trip and 18 misses;
 such votes are now kept for 50 ms. A 45 s sweep of fifteen faults and pairs of faults then missed none in three runs.
+
+## Admission as a closed loop
+
+The rule above read only build queues, against fixed delays. It knew neither a request's deadline nor the links. The
+replacement was developed in the simulator, whose costs hold about 100,000/s, with 200,000/s for 5 s between two phases of
+40,000/s. Goodput is that of the overload's seconds after the first. Each row adds to the one before; rows are single runs
+at scales of 0.1 to 0.3, and other changes landed between them.
+
+| Rule | Goodput per second | What went wrong |
+| --- | --- | --- |
+| The old shard and the old admission | 0 to 29,000 | No recovery after the load |
+| The new shard without any rejection | 14,000 to 32,000 | Every queue is served just too late |
+| Little's law over the requests in flight, where a certificate also completes all earlier requests | 53,000 to 68,000 | A retried request has an earlier deadline, overtakes the queue, and hides it |
+| Each request tracked by itself, and the prediction published to the bots | 69,000 to 85,000 | The published value swung between 41 and 290 ms, and all bots crowded one gateway |
+| Only the measured delay published | 72,000 to 81,000 | A standing queue of 150 to 190 ms costs 200 us of shard time per landing instead of 138 |
+| A shorter queue once an overload has begun | 80,000 to 86,000; 47,000 to 62,000 at the largest scale | An ingress with few requests in flight saw no queue, and let the next crowd in |
+| The heartbeats' backlogs as a lower bound, and admission at the pace of certificates | 75,000 to 82,000 at that scale | Two slow disks, without any overload, had a quarter of the requests rejected |
+| An overload needs a queue at a CPU or a link of every quorum | The same | See below |
+| No extrapolation before an overload, and no published delay during one | 76,000 to 94,000 in six seeds | 7,000 to 11,000 of the first second's 50,000 are admitted and miss |
+
+Wrong guesses:
+
+- **One end-to-end signal is enough.** It cannot tell a queue from a fixed delay, and rejecting does not shorten a fixed
+  delay. A minimum filter over the delay failed too, because a fault begins under load. The end-to-end delay decides what
+  is rejected, but only a reported queue starts an overload.
+- **Predict early.** Multiplying a measured queue by up to four halved the loss at the start of an overload in the
+  simulator. On nine noisy machines it rejected 29,054 of 801,168 triggers of `bursts.toml` with a power loss; without it
+  220 missed. A rejection is a certain miss, so a burst now gets its whole window, and the first 0.4 s of an overload pay.
+- **An overload ends when the queue is gone.** At ten times the capacity the queue drained, the state ended, and the next
+  flood came. It ends only when nothing has been rejected either.
+- **A certificate shows the ledger's link.** It does not. Waiting for the outcome instead would reject everything when
+  receipts are lost, so a standing queue on that link is a condition of its own.
+
+With every executor capped at 25 Mbit/s, 20 to 30% of 40,000/s land. The even-traffic capacity of that set-up was not
+measured, and is probably about twice that.
