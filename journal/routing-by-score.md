@@ -55,5 +55,7 @@ of the slack instead of half made no consistent difference.
   report can then trigger a hedge, and it rises about 230 ms after the cap starts.
 - On separate machines, a spike of us-east's reported delay after a partition moved its bots to Tokyo for 0.8 s. Those TCP
   connections had carried no load and were in slow start, so 14,900 intents arrived late. The score has no term for that.
+- When Tokyo's links gain 190 ms, 2 intents that were fired 1 ms before that moment miss, although they are hedged in time.
+  Their request has probably reached the peers without Tokyo's vote. The cause in the executors was not found.
 - With 1,200 slow bots, an overload adds a third to the calls, not a tenth. Each bot has a bucket of its own to drain, and
   retries that land are refunded.
