@@ -12,7 +12,7 @@ the safety argument.
 
 | Option | Verdict |
 | --- | --- |
-| Explicit state machines, as the old simulator had | Rejected on reading: its catch-up took 179 lines and seven input variants for what the executor said in 40 lines, and that is where the order had drifted |
+| Explicit state machines, as the old simulator had | Rejected on reading: its catch-up took 179 lines and seven input variants for what the executor said in about 80, and that is where the order had drifted |
 | Real threads under a deterministic scheduler | Rejected on paper: a context switch per step, for a million seeds |
 | `async fn` over a `Driver` trait | Chosen. The process runs each future with `block_on` on its own thread, and its driver methods simply block. The simulator suspends them at every wait. |
 

@@ -49,7 +49,7 @@ at scales of 0.1 to 0.3, and other changes landed between them.
 | Each request tracked by itself, and the prediction published to the bots | 69,000 to 85,000 | The published value swung between 41 and 290 ms, and all bots crowded one gateway |
 | Only the measured delay published | 72,000 to 81,000 | A standing queue of 150 to 190 ms costs 200 us of shard time per landing instead of 138 |
 | A shorter queue once an overload has begun | 80,000 to 86,000; 47,000 to 62,000 at the largest scale | An ingress with few requests in flight saw no queue, and let the next crowd in |
-| The heartbeats' backlogs as a lower bound, and admission at the pace of certificates | 75,000 to 82,000 at that scale | Two slow disks, without any overload, had a quarter of the requests rejected |
+| The heartbeats' backlogs as a lower bound, and admission at the pace of certificates | 75,000 to 82,000 at that scale | Two slow disks, without any overload, had a third of the requests rejected |
 | An overload needs a queue at a CPU or a link of every quorum | The same | See below |
 | No extrapolation before an overload, and no published delay during one | 76,000 to 94,000 in six seeds | 7,000 to 11,000 of the first second's 50,000 are admitted and miss |
 
