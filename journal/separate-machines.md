@@ -339,5 +339,31 @@ partitioned eu-central with its bots, each for 4 s. Apart from eu-central's own 
 | the first second of the partition | 14,950 in us-east | Its bots moved to ap-northeast-1, and most requests arrived there after their deadline. Slow start on the unused TCP connection would explain that, and the simulator, which has no TCP, shows only a p99 of 232 ms. |
 | 0.4 s after the heal | 2,045 in ap-northeast | Rejected. |
 
+### The last runs
+
+Runs 143 to 150 used the same machines, and a4bceb4 with the admission of 8a80d53 as it was a few minutes before that commit.
+It rejects nothing in a burst that can still land, and the SDK hedges sooner.
+
+| run | load | intents | missed | rejected | p99 in ms, or landed per second in the overload | late sends | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 143 | peak; two caps, a partition | 1,443,229 | 52,896 | 2,779 | 93 / ∞ / 215 | 0 | 0 |
+| 144 | bursts; a power loss | 801,168 | 220 | 25 | 189 / 152 / 182 | 17 | 0 |
+| 145 | peak | 801,599 | 0 | 0 | 58 / 58 / 97 | 0 | 0 |
+| 146 | surge 80,000 | 1,399,569 | 47,829 | 34,245 | 75,000/s | 2,467 | 117 |
+| 147 | surge 160,000 | 2,198,359 | 775,504 | 701,843 | 82,000/s | 4,754 | 829 |
+| 148 | 70,000 | 699,654 | 29,287 | 17,832 | 67,000/s | 5,784 | 316 |
+| 149 | 200,000 | 2,001,512 | 1,343,699 | 1,336,768 | 66,000/s | 3,934 | 224 |
+| 150 | `cascade.toml` | 1,046,562 | 164,693 | 148,696 | 74,000/s of 100,000 | 6,149 | 346 |
+
+- In run 143, 48,713 misses were those of eu-central's own bots in the partition. The first cap cost 628, the second 79, and the
+  start of the partition 3,476 in us-east.
+- In run 144, 188 of the misses were in ap-northeast around the power loss. The executor was ready 6.9 s after its start.
+- Run 147 missed 1,782 in the first second after the surge, and then had the peak's p99 again.
+- The executors used 2.9 to 3.0 cores at 40,000/s, and 3.8 to 4.3 in runs 148 and 149, except that ap-northeast-1 used 3.6 in run 148.
+- Run 148 was much worse than run 139, mostly in its first 3 s. One run each cannot tell the code from the hosts.
+
+**Still open.** No fault run was free of misses. Under overload 0.01 to 0.06% of the landings are late. No run had a fault timeline, so
+the checker did not test a minority's submissions against the partition.
+
 Where a copy arrived late, no capture was taken this time. Some executors logged sends that stalled in their own kernel, by 11 ms in
 one case, so not all late sends can be blamed on the network.
