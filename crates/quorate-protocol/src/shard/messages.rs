@@ -16,7 +16,9 @@ impl<H: Host> Shard<H> {
         }
         let prefix = message.get_prefix();
         let (check, content) = match message {
-            Message::CompactVote { check, round, excluded, .. } => (check, CompactContent::Vote { round, excluded }),
+            Message::CompactVote { check, round, follows_skips, excluded, .. } => {
+                (check, CompactContent::Vote { round, follows_skips, excluded })
+            }
             Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
             message => return self.handle_full_message(sender, message),
         };

@@ -12,8 +12,8 @@ pub(super) enum Timer {
     PreferredVote,
     /// An executor that waits for the whole preferred set reads the failure detector again.
     Suspicion,
-    /// The votes that make this executor's own unnecessary are overdue, and it is sent after all.
-    HeldVote,
+    /// The first votes, which show the spare executor whether it is excluded, are overdue.
+    FirstVotes,
     /// A request that a peer's message refers to is overdue.
     MissingInput,
     /// The peers' votes, closes or acknowledgements are overdue.

@@ -62,8 +62,8 @@ pub enum Message {
     /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement of the outcome.
     Request { request: Request, is_ingress: bool },
     /// The sender's vote in `round`. The receiver counts it once it knows a version that matches `check`, and the
-    /// sender's earlier ballots.
-    CompactVote { prefix: KeyPrefix, check: VoteCheck, round: u8, excluded: ExecutorSet },
+    /// sender's earlier ballots. With `follows_skips` those are all skips.
+    CompactVote { prefix: KeyPrefix, check: VoteCheck, round: u8, follows_skips: bool, excluded: ExecutorSet },
     /// A receiver whose build matches `check` has the outcome. Any other waits for the signature in the block.
     CompactOutcome { prefix: KeyPrefix, check: VoteCheck, report: LandingReport },
     /// The sender has synced the intent's outcome.

@@ -103,7 +103,7 @@ impl PacketCodec {
         }
         self.frame_bytes.clear();
         match frame {
-            Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded }) => {
+            Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded, .. }) => {
                 encode_value(&(VOTE_TAG | excluded.0, prefix, check), &mut self.frame_bytes);
             }
             _ => frame.encode(&mut self.frame_bytes),
@@ -191,7 +191,13 @@ impl PacketCodec {
             match *tag {
                 VOTE_TAG.. => {
                     let ((prefix, check), excluded) = (decode_value(input)?, ExecutorSet(tag & !VOTE_TAG));
-                    frames.push(Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded }));
+                    frames.push(Frame::Message(Message::CompactVote {
+                        prefix,
+                        check,
+                        round: 0,
+                        follows_skips: false,
+                        excluded,
+                    }));
                 }
                 REQUEST_TAG..=LAST_REQUEST_TAG => {
                     frames.extend(decode_request(*tag, input, &mut context, replica.as_deref())?.map(Frame::Message));

@@ -62,7 +62,7 @@ pub fn list_frames() -> Vec<Frame> {
     let (author, record) = (Some((3, INCARNATION)), Box::new(create_record()));
     let messages = [
         Message::Request { request: create_request(), is_ingress: true },
-        Message::CompactVote { prefix, check, round: 1, excluded: ExecutorSet(0b100) },
+        Message::CompactVote { prefix, check, round: 1, follows_skips: true, excluded: ExecutorSet(0b100) },
         Message::CompactOutcome {
             prefix,
             check,

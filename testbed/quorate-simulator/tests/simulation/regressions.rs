@@ -166,3 +166,19 @@ fn nothing_is_sent_from_state_that_the_ledger_has_left_behind() {
     finish_run(&mut world);
     assert_eq!(count_landings(&world), 0);
 }
+
+#[test]
+fn settlement_that_found_no_peer_is_repeated_while_a_client_waits() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));
+    world.run_for(200 * MS);
+    let triggers = [A, B, C].map(|index| Trigger { pin: Pin::First { is_unchanged: true }, ..create_trigger(index) });
+    let calls = triggers.map(|trigger| world.fire_trigger(&trigger));
+    world.run_for(100 * MS);
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets(ALL));
+    world.run_for(5 * SECOND);
+    world.undo_fault(partition);
+    assert!(await_outcome(&mut world, calls[0]).get_signature().is_none());
+    finish_run(&mut world);
+}

@@ -265,6 +265,12 @@ impl<W> Intent<W> {
             context.report_event(Event::UnknownLanding { slot });
         }
         let finished = Finished::from_voting(context, voting, outcome, source);
+        // The voters acknowledge a landing sooner than a spare executor can.
+        let (cluster, voters) = (&context.shared.cluster, finished.outcome.voters);
+        if !voters.is_empty() && !voters.contains(cluster.get_own_index()) {
+            self.ingress_peers =
+                self.ingress_peers.filter(|peer| !cluster.get_spare_executors(peer).contains(cluster.get_own_index()));
+        }
         match source {
             OutcomeSource::Receipt => finished.announce_landing(context),
             OutcomeSource::RefusalProof if voting.is_initiator() => {

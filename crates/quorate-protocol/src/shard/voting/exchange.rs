@@ -2,7 +2,7 @@
 //!
 //! Each ballot is sent once, in compact form. Everything beyond that takes tokens from the shard's retry budget.
 
-use super::candidates::{Candidate, Candidates};
+use super::candidates::Candidates;
 use super::records::Records;
 use crate::shard::Host;
 use crate::shard::compact::{CompactContent, CompactMessage, CompactMessages};
@@ -18,8 +18,6 @@ pub struct Exchange {
     unmatched: CompactMessages,
     /// The peers that were asked about a message that this executor could not use.
     queried: ExecutorSet,
-    /// This executor's first vote is synced but not sent, because no certificate is expected to need it.
-    holds_first_vote: bool,
     /// The id of each executor's newest query. A denial counts only for the query that it names, because the intent
     /// may have finished since an earlier one.
     query_ids: [u32; MAX_EXECUTOR_COUNT],
@@ -79,7 +77,7 @@ impl Exchange {
         self.unmatched.retain(|&mut CompactMessage { sender, check, content, received_us }| {
             let candidate = candidates.find_by_check(check);
             match content {
-                CompactContent::Vote { round, excluded } => {
+                CompactContent::Vote { round, follows_skips, excluded } => {
                     let find_tallied = || {
                         records
                             .get_tally()
@@ -90,6 +88,9 @@ impl Exchange {
                     };
                     if let Some(version) = candidate.and_then(|candidate| candidate.get_version()).or_else(find_tallied)
                     {
+                        for skipped_round in (0..round).filter(|_| follows_skips) {
+                            records.count_ballot(context, sender, skipped_round.into(), None, received_us);
+                        }
                         records.count_ballot(
                             context,
                             sender,
@@ -165,47 +166,6 @@ impl Exchange {
         }
     }
 
-    /// Sends the newest ballot of this executor's `record`, which had `previous_round_count` ballots before.
-    pub fn publish_ballot<H: Host>(
-        &mut self,
-        context: &mut Context<H>,
-        candidates: &Candidates,
-        records: &Records,
-        record: &Record,
-        previous_round_count: usize,
-    ) {
-        let cluster = &context.shared.cluster;
-        let is_spare =
-            |candidate: &Candidate| cluster.get_spare_executors(candidate.sender).contains(cluster.get_own_index());
-        let sent_round_count = if self.holds_first_vote { 0 } else { previous_round_count };
-        self.holds_first_vote = matches!(record.ballots[..], [Some(_)]) && candidates.as_slice().iter().all(is_spare);
-        if !self.holds_first_vote {
-            broadcast_ballot(context, records, record, sent_round_count);
-        }
-    }
-
-    /// Sends a held vote as soon as the peers' votes suggest a fault or a collision, in which it may be needed.
-    pub fn review_held_vote<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, records: &Records) {
-        if !self.holds_first_vote {
-            return;
-        }
-        let (tally, cluster) = (records.get_tally(), &context.shared.cluster);
-        let own_index = cluster.get_own_index();
-        let voters = tally.get_authors() & cluster.peers;
-        let excluding =
-            voters.filter(|voter| tally.get_vote(voter, 0).is_some_and(|vote| vote.excluded.contains(own_index)));
-        let has_slack = excluding.len() + 1 >= cluster.get_quorum_size();
-        let overdue_us = if has_slack {
-            u64::MAX
-        } else {
-            records.get_arrival_us(own_index) + context.shared.get_request_grace_us()
-        };
-        if excluding != voters || candidates.is_contested() || context.await_time(Timer::HeldVote, overdue_us) {
-            self.holds_first_vote = false;
-            broadcast_ballot(context, records, &tally.get_record(own_index), 0);
-        }
-    }
-
     /// Repeats the exchange with the reachable peers whose ballot in the newest round is overdue.
     pub fn retry_round<H: Host>(
         &self,
@@ -242,32 +202,48 @@ impl Exchange {
     }
 }
 
+fn create_compact_vote<H: Host>(context: &Context<H>, round: usize, follows_skips: bool, vote: &Vote) -> Message {
+    let (prefix, check) = (context.header.key.to_prefix(), VoteCheck::new(&vote.version));
+    Message::CompactVote { prefix, check, round: round as u8, follows_skips, excluded: vote.excluded }
+}
+
 /// Sends the newest ballot of `record`, which had `previous_round_count` ballots when it was last sent.
-fn broadcast_ballot<H: Host>(
+pub fn publish_ballot<H: Host>(
     context: &mut Context<H>,
+    candidates: &Candidates,
     records: &Records,
     record: &Record,
     previous_round_count: usize,
 ) {
-    let (peers, own_index) = (context.shared.cluster.peers, context.shared.cluster.get_own_index());
+    let (cluster, tally) = (&context.shared.cluster, records.get_tally());
+    let (peers, own_index) = (cluster.peers, cluster.get_own_index());
+    let absent = peers.filter(|peer| tally.get_round_count(peer) < record.ballots.len());
+    if let ([None, Some(vote)], [candidate], 0) = (&record.ballots[..], candidates.as_slice(), previous_round_count)
+        && absent == peers
+    {
+        // Once the ingress's region has voted, only the loss of all other voters calls for a standby vote, and the
+        // ingress then forwards it.
+        let regions = &cluster.settings.regions;
+        let local = peers.filter(|peer| regions[peer] == regions[candidate.sender]);
+        let is_region_complete =
+            (local - tally.get_authors()).is_empty() && local.len() + 1 >= cluster.get_quorum_size();
+        let receivers = if is_region_complete { ExecutorSet::from_index(candidate.sender) } else { peers };
+        return context.send_message(receivers, create_compact_vote(context, 1, true, vote));
+    }
     if record.ballots.len() > 1 {
-        // Each receiver checks viability itself, and may lack the ballots of an executor that is faulty.
-        let tally = records.get_tally();
-        let absent = peers.filter(|peer| tally.get_round_count(peer) < record.ballots.len());
+        // Each receiver checks viability itself, and may lack a standby vote or the ballots of a faulty executor.
+        let standby = (tally.get_authors() & cluster.get_spare_executors(own_index))
+            .filter(|peer| tally.get_vote(peer, 0).is_none());
+        let unheard = standby | context.shared.view.suspected | context.get_divergent_peers();
         for receiver in absent.iter() {
-            let unheard = context.shared.view.suspected_at[receiver]
-                | context.shared.view.suspected
-                | context.get_divergent_peers();
-            records.send_records(context, ExecutorSet::from_index(receiver), peers & unheard);
+            let authors = peers & (unheard | context.shared.view.suspected_at[receiver]);
+            records.send_records(context, ExecutorSet::from_index(receiver), authors);
         }
     }
     match record.ballots[previous_round_count..] {
-        [Some(Vote { version, excluded })] => context.broadcast_message(Message::CompactVote {
-            prefix: context.header.key.to_prefix(),
-            check: VoteCheck::new(&version),
-            round: previous_round_count as u8,
-            excluded,
-        }),
+        [Some(vote)] if record.ballots[0].is_some() => {
+            context.broadcast_message(create_compact_vote(context, previous_round_count, false, &vote))
+        }
         _ => records.send_records(context, peers, ExecutorSet::from_index(own_index)),
     }
 }

@@ -228,7 +228,7 @@ impl Voting {
     pub fn release_synced_record<H: Host>(&mut self, context: &mut Context<H>) {
         let Some((record, previous_round_count)) = self.records.take_synced_record(context) else { return };
         if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers, false) {
-            self.exchange.publish_ballot(context, &self.candidates, &self.records, &record, previous_round_count);
+            exchange::publish_ballot(context, &self.candidates, &self.records, &record, previous_round_count);
         }
     }
 
@@ -273,7 +273,6 @@ impl Voting {
             }
             return;
         }
-        self.exchange.review_held_vote(context, &self.candidates, &self.records);
         self.exchange.retry_round(context, &self.candidates, &self.records, has_clients);
         if !self.records.can_write(context.shared.cluster.get_own_index()) {
             return;
@@ -290,7 +289,8 @@ impl Voting {
 
     /// Asks the peers for an outcome that they may have, so that a client does not depend on this executor's blocks.
     fn query_outcome<H: Host>(&self, context: &mut Context<H>) {
-        if self.is_initiator() || context.shared.ledger_link.delay.lacks_receipts || !context.await_retry() {
+        // A settlement asks for the outcome too, and needs the retry timer.
+        if self.settlement.has_started() || context.shared.ledger_link.delay.lacks_receipts || !context.await_retry() {
             return;
         }
         let receivers = context.get_reachable_peers();

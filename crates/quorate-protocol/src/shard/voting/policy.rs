@@ -84,7 +84,10 @@ impl Policy {
         if std::mem::replace(&mut self.timed_round, round) != round {
             [Timer::NextRound, Timer::PreferredVote].into_iter().for_each(|timer| context.header.timers.stop(timer));
         }
-        if round == 0 || round < known_round_count {
+        if round == 0 {
+            return choose_first_round(context, candidates, tally);
+        }
+        if round < known_round_count {
             return Some(round);
         }
         let entered = tally.get_authors().filter(|author| tally.get_round_count(author) >= round);
@@ -107,6 +110,26 @@ impl Policy {
             + cluster.settings.vote_timeout_us;
         (is_decided || context.await_timeout(Timer::NextRound, timeout_us)).then_some(round)
     }
+}
+
+/// Returns 0, or 1 for a spare executor that the first votes exclude. Its *standby vote* in that round completes a
+/// certificate if two other executors have just failed. Returns nothing while the first votes are expected.
+fn choose_first_round<H: Host>(context: &mut Context<H>, candidates: &Candidates, tally: &Tally) -> Option<usize> {
+    let (cluster, own_index) = (&context.shared.cluster, context.shared.cluster.get_own_index());
+    let is_spare = matches!(candidates.as_slice(), [candidate] if cluster.get_spare_executors(candidate.sender).contains(own_index));
+    let is_excluding = |voter| tally.get_vote(voter, 0).is_some_and(|vote| vote.excluded.contains(own_index));
+    if !is_spare
+        || !context.shared.view.suspected.is_empty()
+        || tally.get_versions().len() > 1
+        || !tally.get_authors().iter().all(is_excluding)
+    {
+        return Some(0);
+    }
+    let own_version = candidates.as_slice()[0].get_version();
+    if own_version.is_some_and(|version| tally.find_voters(0, &version).len() + 1 >= cluster.get_quorum_size()) {
+        return Some(1);
+    }
+    context.await_timeout(Timer::FirstVotes, context.shared.get_request_grace_us()).then_some(0)
 }
 
 /// Returns the earliest time at which a vote of one of `awaited` can arrive. A request travels with the first votes.

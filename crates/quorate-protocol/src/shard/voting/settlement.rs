@@ -37,6 +37,10 @@ pub struct Settlement {
 }
 
 impl Settlement {
+    pub fn has_started(&self) -> bool {
+        self.step != Step::Passive
+    }
+
     /// Returns whether some peer relies on this executor to announce a refusal.
     pub fn has_asked_peers(&self) -> bool {
         !self.asked.is_empty()
