@@ -18,7 +18,7 @@ use quorate_api::proto::{CallBatch, reply};
 use quorate_api::{Call, Intent, Operation};
 use quorate_config::{Scope, TokenGrant, TokenSet};
 use quorate_gateway::{
-    Engine, EngineState, ExecutorStatus, Explanation, GatewaySettings, Rejection, Reply, Waiter, serve,
+    Engine, ExecutorStatus, Explanation, GatewaySettings, NodeState, Rejection, Reply, Waiter, serve,
 };
 use quorate_protocol::{Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, Request, Signature, Slot};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
@@ -45,7 +45,7 @@ const CASES: [(usize, u32, usize, bool); 6] = [
 
 struct EchoEngine {
     batches: mpsc::SyncSender<Vec<(Request, Waiter)>>,
-    state: watch::Sender<EngineState>,
+    state: watch::Sender<NodeState>,
     store: OutcomeStore,
     is_overloaded: AtomicBool,
 }
@@ -67,7 +67,7 @@ impl Engine for EchoEngine {
     fn get_time_ms(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
     }
-    fn watch_state(&self) -> watch::Receiver<EngineState> {
+    fn watch_state(&self) -> watch::Receiver<NodeState> {
         self.state.subscribe()
     }
     fn get_health(&self) -> Judgement {
@@ -92,7 +92,7 @@ impl Engine for EchoEngine {
     }
 }
 
-fn run_engine(batches: mpsc::Receiver<Vec<(Request, Waiter)>>, state: watch::Sender<EngineState>) {
+fn run_engine(batches: mpsc::Receiver<Vec<(Request, Waiter)>>, state: watch::Sender<NodeState>) {
     let (mut waiting, mut answer_at, mut slot_ends_at) = (VecDeque::new(), Instant::now(), Instant::now());
     loop {
         let wake_at = if waiting.is_empty() { slot_ends_at } else { answer_at };
@@ -194,7 +194,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let grant = TokenGrant { name: "bench".into(), scopes: vec![Scope::Submit], max_requests_per_s: 10_000_000 };
     let (token, tokens_path) = (tokens.issue_token(&grant)?, directory.path().join("tokens.toml"));
     tokens.save(&tokens_path)?;
-    let state = EngineState {
+    let state = NodeState {
         pin_slot: 1,
         newest_slot: 1 << 30,
         retention_floor: 0,

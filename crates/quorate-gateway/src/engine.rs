@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use quorate_api::proto::{ExecutorStatus, Explanation, Provisional, Simulation};
-pub use quorate_protocol::node::{NodeState as EngineState, Rejection, Reply};
+pub use quorate_protocol::node::{NodeState, Rejection, Reply};
 use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
 use quorate_storage::OutcomeStore;
 use tokio::sync::watch;
@@ -27,7 +27,7 @@ pub trait Engine: Send + Sync + 'static {
     /// Returns Unix time on the cluster's clock.
     fn get_time_ms(&self) -> u64;
 
-    fn watch_state(&self) -> watch::Receiver<EngineState>;
+    fn watch_state(&self) -> watch::Receiver<NodeState>;
 
     fn get_health(&self) -> Judgement;
 
@@ -40,7 +40,7 @@ pub trait Engine: Send + Sync + 'static {
 
     fn get_outcome_store(&self) -> &OutcomeStore;
 
-    /// Blocking. Applies or lifts the emergency stop durably, and publishes it in [`EngineState::is_stopped`].
+    /// Blocking. Applies or lifts the emergency stop durably, and publishes it in [`NodeState::is_stopped`].
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()>;
 
     /// Blocking. Clears the alarms durably, and returns their number.

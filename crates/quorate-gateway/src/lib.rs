@@ -27,7 +27,7 @@ mod validator;
 mod wait;
 
 pub use cursor::OutcomeCursor;
-pub use engine::{Engine, EngineState, Preview, Rejection, Reply, ReplySink, Waiter};
+pub use engine::{Engine, NodeState, Preview, Rejection, Reply, ReplySink, Waiter};
 pub use quorate_api::format_signature;
 pub use quorate_api::proto::{
     Configuration, Confirmation, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus, Mismatch,

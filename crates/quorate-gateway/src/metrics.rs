@@ -148,7 +148,7 @@ fn add_executor_metrics(scrape: &Scrape, status: &ExecutorStatus) {
         ("quorate_clock_bounded", "1 while the clock's offset has a bound. At 0 this executor does not submit.", status.clock_offset_ms.is_some().into()),
         ("quorate_pin_slot", "The newest slot that the fastest quorum holds.", status.pin_slot),
         ("quorate_newest_slot", "The newest slot of this executor's own ledger feed.", status.newest_slot),
-        ("quorate_followed_slot", "The newest block that the follower has processed.", status.followed_slot),
+        ("quorate_followed_slot", "The newest block that the block scanner has processed.", status.followed_slot),
         ("quorate_open_intents", "Intents without an outcome.", status.open_intent_count),
         ("quorate_stored_outcomes", "Outcomes in the store.", status.outcome_count),
         ("quorate_submitted_intents_total", "Intents that ended as submitted.", status.submitted_count),

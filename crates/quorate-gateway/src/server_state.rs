@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorate_api::proto::ServerState;
 use tokio::sync::watch;
 
-use crate::engine::EngineState;
+use crate::engine::NodeState;
 
 const GROUP_COUNT: usize = 32;
 /// A change costs one write per stream, and requests wait behind those writes. A new pin therefore reaches about this
@@ -21,8 +21,8 @@ pub(crate) struct StatePublisher {
     subscription_count: AtomicUsize,
 }
 
-pub fn convert_state(state: &EngineState) -> ServerState {
-    let &EngineState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us, .. } = state;
+pub fn convert_state(state: &NodeState) -> ServerState {
+    let &NodeState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us, .. } = state;
     ServerState { pin_slot, is_ready, has_quorum, is_stopped, certificate_delay_us }
 }
 
@@ -40,7 +40,7 @@ pub fn must_publish_state(state: ServerState, previous: ServerState) -> bool {
 }
 
 impl StatePublisher {
-    pub fn new(state: &EngineState) -> Self {
+    pub fn new(state: &NodeState) -> Self {
         let groups = std::array::from_fn(|_| watch::Sender::new(convert_state(state)));
         Self { groups, subscription_count: AtomicUsize::new(0) }
     }
@@ -49,7 +49,7 @@ impl StatePublisher {
         self.groups[self.subscription_count.fetch_add(1, Relaxed) % GROUP_COUNT].subscribe()
     }
 
-    pub async fn publish_continuously(&self, mut engine_state: watch::Receiver<EngineState>) {
+    pub async fn publish_continuously(&self, mut engine_state: watch::Receiver<NodeState>) {
         loop {
             engine_state.mark_unchanged();
             let mut stream_count = 0;

@@ -12,7 +12,7 @@ use quorate_transaction::{ActiveBuilder, RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
 
 use crate::calls::{CallEvent, CallTable, IdOperation};
-use crate::engine::{Engine, EngineState};
+use crate::engine::{Engine, NodeState};
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::names::Names;
@@ -35,7 +35,7 @@ pub(crate) struct Service {
     slot_clock: SlotClock,
     pub builder: Arc<ActiveBuilder>,
     pub names: Mutex<Arc<Names>>,
-    engine_state: watch::Receiver<EngineState>,
+    engine_state: watch::Receiver<NodeState>,
     blocking_permits: Arc<Semaphore>,
 }
 
@@ -75,7 +75,7 @@ impl Service {
         self.get_engine_state().is_ready && self.engine.get_health().is_ready
     }
 
-    pub fn get_engine_state(&self) -> EngineState {
+    pub fn get_engine_state(&self) -> NodeState {
         *self.engine_state.borrow()
     }
 
@@ -129,7 +129,7 @@ impl Service {
 
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {
         let status = self.run_blocking(|service| Ok(service.engine.get_status())).await?;
-        let EngineState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
+        let NodeState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
         Ok(ExecutorStatus {
             name: self.settings.get_executor_name().to_owned(),
             region: self.settings.region.clone(),

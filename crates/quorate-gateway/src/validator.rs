@@ -10,7 +10,7 @@ use quorate_protocol::{IntentKey, MAX_FEED_LAG_SLOTS, Request, RequestFlags, Slo
 use quorate_transaction::TransactionBuilder;
 use tokio::sync::watch;
 
-use crate::engine::{EngineState, Rejection};
+use crate::engine::{NodeState, Rejection};
 
 /// Estimates how far the ledger may be ahead of the newest slot that the engine has reported.
 pub(crate) struct SlotClock {
@@ -30,7 +30,7 @@ impl SlotClock {
         Self { slot_duration, newest: Mutex::new(SlotReport { slot: 0, time: Instant::now(), lag_slots: 0.0 }) }
     }
 
-    pub async fn follow_continuously(&self, mut engine_state: watch::Receiver<EngineState>) {
+    pub async fn follow_continuously(&self, mut engine_state: watch::Receiver<NodeState>) {
         while let Ok(state) = engine_state.wait_for(|state| state.newest_slot != self.newest.lock().slot).await {
             self.record_slot(state.newest_slot, Instant::now());
         }
@@ -56,7 +56,7 @@ impl SlotClock {
 /// The state against which one batch of calls is checked.
 pub(crate) struct RequestValidator<'a> {
     pub builder: Arc<TransactionBuilder>,
-    pub state: EngineState,
+    pub state: NodeState,
     pub time_ms: u64,
     pub slot_clock: &'a SlotClock,
     pub retention_slots: Option<u64>,
@@ -140,7 +140,7 @@ impl RequestValidator<'_> {
     }
 }
 
-pub(crate) fn check_ready(state: &EngineState) -> Result<(), ApiError> {
+pub(crate) fn check_ready(state: &NodeState) -> Result<(), ApiError> {
     if state.is_ready { Ok(()) } else { Err(convert_rejection(Rejection::Recovering)) }
 }
 

@@ -5,7 +5,7 @@ use prost::Message;
 use quorate_api::proto::{self, CallBatch, ReplyBatch, reply};
 use quorate_api::{ApiError, Call, Intent, IntentStatus, Operation};
 use quorate_config::{Scope, Token};
-use quorate_gateway::EngineState;
+use quorate_gateway::NodeState;
 use reqwest::Method;
 use tonic::{Code, Streaming};
 use tonic_health::pb::HealthCheckRequest;
@@ -105,7 +105,7 @@ async fn stream_reports_each_change_of_state() {
     let fixture = Fixture::start();
     let mut stream = OpenStream::open(&fixture, &fixture.token).await;
     assert_eq!(stream.first_batch.state.unwrap().pin_slot, READY.pin_slot);
-    fixture.engine.state.send_replace(EngineState { pin_slot: 1_001, has_quorum: false, ..READY });
+    fixture.engine.state.send_replace(NodeState { pin_slot: 1_001, has_quorum: false, ..READY });
     let expected = proto::ServerState { pin_slot: 1_001, is_ready: true, ..Default::default() };
     assert_eq!(stream.replies.message().await.unwrap().unwrap().state, Some(expected));
 }
@@ -114,9 +114,9 @@ async fn stream_reports_each_change_of_state() {
 async fn stream_reports_a_steep_rise_of_the_certificate_delay_at_once_and_any_change_with_a_reply() {
     let fixture = Fixture::start();
     let mut stream = OpenStream::open(&fixture, &fixture.token).await;
-    fixture.engine.state.send_replace(EngineState { certificate_delay_us: 80_000, ..READY });
+    fixture.engine.state.send_replace(NodeState { certificate_delay_us: 80_000, ..READY });
     assert_eq!(stream.replies.message().await.unwrap().unwrap().state.unwrap().certificate_delay_us, 80_000);
-    fixture.engine.state.send_replace(EngineState { certificate_delay_us: 70_000, ..READY });
+    fixture.engine.state.send_replace(NodeState { certificate_delay_us: 70_000, ..READY });
     stream.send_calls(vec![Call::default()]);
     let batch = stream.replies.message().await.unwrap().unwrap();
     assert_eq!((batch.acknowledged_tags, batch.state.unwrap().certificate_delay_us), (vec![0], 70_000));
@@ -210,7 +210,7 @@ async fn health_check_needs_no_token_and_agrees_with_readyz() {
     let channel = tonic::transport::Endpoint::new(fixture.get_endpoint().url).unwrap().connect().await.unwrap();
     let mut client = HealthClient::new(channel);
     for (state, expected) in
-        [(READY, (ServingStatus::Serving, 200)), (EngineState::default(), (ServingStatus::NotServing, 503))]
+        [(READY, (ServingStatus::Serving, 200)), (NodeState::default(), (ServingStatus::NotServing, 503))]
     {
         fixture.engine.state.send_replace(state);
         let response = client.check(HealthCheckRequest::default()).await.unwrap();

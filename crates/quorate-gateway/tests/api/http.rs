@@ -2,7 +2,7 @@
 
 use quorate_api::{Intent, format_intent_json};
 use quorate_config::{Scope, Token, TokenGrant};
-use quorate_gateway::{Engine, EngineState, GatewayError, Rejection, Reply};
+use quorate_gateway::{Engine, GatewayError, NodeState, Rejection, Reply};
 use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason};
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use reqwest::Method;
@@ -101,7 +101,7 @@ async fn slot_bound_id_outside_the_retention_is_gone() {
     assert_eq!(get_error(&fixture.get(&format!("/v1/intents/{intent_id}")).await), (410, "outside_retention"));
 
     // An earlier, shorter retention has dropped more than the present one would.
-    fixture.engine.state.send_replace(EngineState { retention_floor: oldest_slot + 1, ..READY });
+    fixture.engine.state.send_replace(NodeState { retention_floor: oldest_slot + 1, ..READY });
     assert_eq!(get_error(&fixture.get(&format!("/v1/intents/@{oldest_slot}:a")).await), (410, "outside_retention"));
 }
 
@@ -109,7 +109,7 @@ async fn slot_bound_id_outside_the_retention_is_gone() {
 async fn recovering_executor_is_healthy_but_gives_no_answer() {
     let fixture = Fixture::start();
     assert_eq!(fixture.get("/readyz").await.0, 200);
-    fixture.engine.state.send_replace(EngineState::default());
+    fixture.engine.state.send_replace(NodeState::default());
     for (target, expected_status) in [("/healthz", 200), ("/metrics", 200), ("/v1/status", 200), ("/readyz", 503)] {
         assert_eq!(fixture.get(target).await.0, expected_status, "target={target}");
     }

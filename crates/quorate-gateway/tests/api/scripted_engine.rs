@@ -5,8 +5,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use quorate_gateway::{
-    Configuration, Engine, EngineState, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus,
-    Mismatch, PeerStatus, Problem, Reply, TimelineEvent, Waiter,
+    Configuration, Engine, ExecutorStatus, ExplainedRequest, ExplainedVote, Explanation, LedgerStatus, Mismatch,
+    NodeState, PeerStatus, Problem, Reply, TimelineEvent, Waiter,
 };
 use quorate_protocol::{
     ActionHash, Answer, ExecutorSet, IntentKey, Judgement, Outcome, OutcomeStatus, RefusalReason, Request, Signature,
@@ -15,7 +15,7 @@ use quorate_protocol::{
 use quorate_storage::{DataDirectory, OutcomeStore, StoreOptions};
 use tokio::sync::watch;
 
-pub const READY: EngineState = EngineState {
+pub const READY: NodeState = NodeState {
     pin_slot: 1_000,
     newest_slot: 1_001,
     retention_floor: 0,
@@ -36,7 +36,7 @@ pub enum Script {
 }
 
 pub struct ScriptedEngine {
-    pub state: watch::Sender<EngineState>,
+    pub state: watch::Sender<NodeState>,
     pub script: Mutex<Script>,
     pub clock_lead_ms: Mutex<i64>,
     pub requests: Mutex<Vec<(Request, Waiter)>>,
@@ -131,7 +131,7 @@ impl Engine for ScriptedEngine {
         (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64 + *self.clock_lead_ms.lock()) as u64
     }
 
-    fn watch_state(&self) -> watch::Receiver<EngineState> {
+    fn watch_state(&self) -> watch::Receiver<NodeState> {
         self.state.subscribe()
     }
 

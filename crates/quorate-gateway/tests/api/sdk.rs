@@ -9,7 +9,7 @@ use quorate_client::{
     Observer, Token,
 };
 use quorate_config::TlsIdentity;
-use quorate_gateway::{Engine, EngineState, Reply};
+use quorate_gateway::{Engine, NodeState, Reply};
 use quorate_protocol::{Answer, IntentKey, PendingReason};
 use rustls::pki_types::PrivateKeyDer;
 
@@ -88,7 +88,7 @@ async fn resend_after_a_restart_keeps_the_pin_and_the_deadline() {
     let answer = client.submit(&create_intent("a"));
     wait_until(async || fixture.engine.list_requests().len() == 1).await;
     *fixture.engine.script.lock() = Script::Submit;
-    fixture.engine.state.send_replace(EngineState { pin_slot: 1_001, ..READY });
+    fixture.engine.state.send_replace(NodeState { pin_slot: 1_001, ..READY });
     fixture.restart(None).unwrap();
     assert!(answer.await.unwrap().status.is_final());
     let requests = fixture.engine.list_requests();
@@ -114,7 +114,7 @@ async fn stale_default_pin_is_replaced() {
     let fixture = Fixture::start();
     let client = Client::connect(fixture.get_client_options()).await.unwrap();
     // The client's tasks run on this thread, so they have not read the new state.
-    fixture.engine.state.send_replace(EngineState { pin_slot: 1_006, newest_slot: 1_006, ..READY });
+    fixture.engine.state.send_replace(NodeState { pin_slot: 1_006, newest_slot: 1_006, ..READY });
     client.submit(&create_intent("a")).await.unwrap();
     assert_eq!(fixture.engine.list_requests()[0].pinned_slot, 1_006);
 }
@@ -169,7 +169,7 @@ async fn connect_names_the_cause_of_its_failure() {
     let options = ClientOptions { timeout: Duration::from_secs(2), ..fixture.get_client_options() };
     let with_wrong_token = ClientOptions { token: Token::generate(), ..options.clone() };
     assert_eq!(get_rejection_code(Client::connect(with_wrong_token).await), "unauthenticated");
-    fixture.engine.state.send_replace(EngineState::default());
+    fixture.engine.state.send_replace(NodeState::default());
     wait_until(async || fixture.get("/readyz").await.0 == 503).await;
     assert_eq!(get_rejection_code(Client::connect(options.clone()).await), "recovering");
 

@@ -195,7 +195,7 @@ impl LedgerConnection for SolanaConnection {
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
         let (final_height, first_height) = (self.read_tip()?.finalized.height, self.first_block_height);
-        // Only a follower without a position may skip blocks, so a later change of the setting hides no landing.
+        // Only a block scanner without a position may skip blocks, so a later change of the setting hides no landing.
         if from_slot > 1 || first_height <= 1 {
             return Ok(self.follow_blocks(Commitment::Finalized, from_slot));
         }

@@ -61,7 +61,7 @@ pub enum Effect {
         request: CatchUpRequest,
     },
     /// Pass an empty block of `followed_slot` to every shard, then every later block.
-    StartFollower {
+    StartBlockScan {
         followed_slot: Slot,
     },
     /// Abandon the copies in progress, then activate every shard.
@@ -262,7 +262,7 @@ impl Coordinator {
     pub fn advance(&mut self, now_us: u64, local: &LocalStatus) {
         self.local = *local;
         self.raise_outcome_count(local.outcome_count);
-        // The follower passes over a landing that is in the store, where an import may have put it without a sync.
+        // The block scanner passes over a landing that is in the store, where an import may have put it without a sync.
         if local.is_activated {
             self.progress.followed_slot = self.progress.followed_slot.max(local.followed_slot);
         }

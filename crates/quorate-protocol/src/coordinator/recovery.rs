@@ -60,7 +60,7 @@ pub(super) struct Recovery {
     pub sources: [Source; MAX_EXECUTOR_COUNT],
     /// Too few peers were active for the normal rule at some time, so the rule of a cold start applies as well.
     pub is_cold_start: bool,
-    pub is_following: bool,
+    pub is_scanning: bool,
     /// The log sequence that marks the recovery complete.
     pub completion_sequence: Option<LogSequence>,
 }
@@ -156,7 +156,7 @@ impl Coordinator {
             replied.filter(|peer| self.get_reply(peer).is_some_and(|reply| reply.phase == Phase::Active));
         if active_replied.len() >= quorum_size {
             let followed_slots = active_replied.iter().filter_map(|peer| Some(self.get_reply(peer)?.followed_slot));
-            self.start_follower(followed_slots.fold(self.progress.followed_slot, Slot::max));
+            self.start_block_scan(followed_slots.fold(self.progress.followed_slot, Slot::max));
             return self.complete_recovery(incarnation);
         }
         let reachable = self.cluster.peers - self.silent;
@@ -177,7 +177,7 @@ impl Coordinator {
         }
         // A cold start goes on when others complete it first. The normal rule would need new copies, under load.
         if self.recovery.is_cold_start && self.progress.is_complete && replied.len() + 1 >= quorum_size {
-            self.start_follower(self.progress.followed_slot);
+            self.start_block_scan(self.progress.followed_slot);
             // Whatever this executor voted for before its start has then landed or expired.
             // The peers' slots count too, because this executor's own ledger node may have fallen behind its votes.
             let start_slot =
@@ -241,10 +241,10 @@ impl Coordinator {
         }
     }
 
-    fn start_follower(&mut self, followed_slot: Slot) {
-        if !std::mem::replace(&mut self.recovery.is_following, true) {
+    fn start_block_scan(&mut self, followed_slot: Slot) {
+        if !std::mem::replace(&mut self.recovery.is_scanning, true) {
             self.progress.followed_slot = followed_slot;
-            self.effects.push_back(Effect::StartFollower { followed_slot });
+            self.effects.push_back(Effect::StartBlockScan { followed_slot });
         }
     }
 

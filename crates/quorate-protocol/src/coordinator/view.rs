@@ -61,7 +61,7 @@ pub(super) struct Peer {
     excess_updated_us: u64,
     /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
     pub fee_payer_report_us: Option<u64>,
-    /// A position in the peer's outcome store that becomes the copy position once the follower passes the slot.
+    /// A position in the peer's outcome store that becomes the copy position once the block scanner passes the slot.
     pub next_copy_position: Option<(StorePosition, Slot)>,
 }
 

@@ -293,7 +293,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> Control<D, C> {
                 Effect::FetchState { peer, request } => {
                     self.tasks.push_back(Task::FetchState { peer, request: Box::new(request) });
                 }
-                Effect::StartFollower { followed_slot } => {
+                Effect::StartBlockScan { followed_slot } => {
                     self.node.broadcast_input(|| ShardInput::Block { slot: followed_slot });
                     self.tasks.push_back(Task::ScanBlocks { followed_slot });
                 }
