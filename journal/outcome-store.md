@@ -123,3 +123,17 @@ probe ran 200,000 keys ahead, as in an executor. Three alternating runs on a bus
 | That, and an insert loads its buckets before it takes the lock | 0.28-0.32 | 0.33-0.38 | no gain |
 
 The background threads take about 0.9 us per outcome, two thirds of it in the writer, mostly in the kernel.
+
+## Slot-bound landings that are known only from a block
+
+An executor that was cut from its peers and the ledger learns the landings of that time from blocks, and keeps them past
+the retention: 300,000 outcomes against 37,856 on a peer in one run. That costs 146 bytes each and no wrong answer. It
+remains, because a key is a hash and no option is both small and safe:
+
+| Option | Why not |
+| --- | --- |
+| Drop what a peer no longer has | A peer also lacks a plain id's outcome if its disk was rolled back or it is behind. Dropping that outcome would let the id land again or be refused. |
+| Copy the flag from a peer's outcome | The peers may have dropped it by then. The store is append-only, and retention visits a segment once, so it needs an update record and a second visit. |
+| Mark the intent address of a slot-bound id | It is sound, since a block would then show the kind. It changes the transaction's bytes, every look-up by address and both ledgers' block formats, and needs the bound slot too. |
+
+Emptying that executor's data directory frees the space, because it then copies the peers' stores.

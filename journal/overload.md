@@ -68,3 +68,13 @@ Wrong guesses:
 
 With every executor capped at 25 Mbit/s, 20 to 30% of 40,000/s land. The even-traffic capacity of that set-up was not
 measured, and is probably about twice that.
+
+## Two false rejections that a review found
+
+| Defect | Evidence | Change |
+| --- | --- | --- |
+| A refused dry run has neither a certificate nor an outcome, so it counted as queued for its whole window | On a healthy simulated cluster, 900 refused dry runs per second with a 500 ms window let only 64 of the same token's 150 intents land on time. Scripted clients had no token, so no scripted test had reached admission | Dry runs are not measured. A flood of them still shows in the reported backlogs. All 150 land |
+| A burst after an idle interval finds no recent certificate, so the predicted queue is the maximum, and each rejection extended the overload | After an overload, the model admitted 33 of every 500 requests for good if the bursts were 200 ms apart, at a quarter of the capacity | A rejection extends the overload only if a queue is reported or measured. All 500 are admitted from the eighth burst on; we had guessed the sixth |
+
+The overload state still persists while bursts less than 200 ms apart each cause a queue above 20 ms, because that keeps
+the path congested. Such bursts then have a third of their slack.

@@ -1,7 +1,7 @@
 //! Clients, which hedge and resend.
 
 use quorate_protocol::node::Reply;
-use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Request, RequestFlags, Slot};
+use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Request, RequestFlags, Slot, TokenId};
 use rand::Rng;
 
 use crate::environment::{Environment, Event, Waiter};
@@ -46,6 +46,8 @@ pub struct Trigger {
     pub pin: Pin,
     pub window_ms: u64,
     pub flags: RequestFlags,
+    /// Admission rejects no request without a token for its delay.
+    pub token: Option<TokenId>,
     pub is_query: bool,
     /// The call settles the id, and starts nothing.
     pub settles: bool,
@@ -64,6 +66,7 @@ impl Trigger {
             pin: Pin::Default(0),
             window_ms: 300,
             flags: RequestFlags::default(),
+            token: None,
             is_query: false,
             settles: false,
             executors: None,
@@ -183,7 +186,7 @@ impl Clients {
             pinned_slot: default_slot,
             deadline_ms: (EPOCH_US + now_us) / MS + trigger.window_ms,
             flags: first.map_or(trigger.flags, |first| first.flags),
-            token: None,
+            token: trigger.token,
             body: trigger.action.to_body(),
         };
         match (trigger.pin, first) {

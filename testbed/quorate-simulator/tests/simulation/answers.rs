@@ -1,6 +1,6 @@
 //! The right answer, and the right stored outcomes, in cases that once had wrong ones.
 
-use quorate_protocol::{Answer, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_protocol::{Answer, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -113,4 +113,30 @@ fn settled_id_never_starts_and_a_started_id_is_not_cut_short() {
     let settle = world.fire_trigger(&Trigger { intent_number: 1, settles: true, ..create_trigger(A) });
     assert!(await_outcome(&mut world, settle).get_signature().is_some());
     finish_run(&mut world);
+}
+
+#[test]
+fn refused_dry_runs_cause_no_rejection() {
+    let mut world = start_world(create_settings());
+    let flags = RequestFlags { is_slot_bound: false, is_dry_run: true };
+    let live = Trigger { token: Some(TokenId::from_name("bot")), ..create_trigger(A) };
+    let dry_run = Trigger { flags, action: ActionKind::HealthyLiquidation, window_ms: 500, ..live };
+    let mut keys = Vec::new();
+    for intent_number in 0..1_500 {
+        if intent_number % 10 == 0 {
+            let trigger = Trigger { intent_number, ..live };
+            keys.push(trigger.get_key());
+            world.fire_trigger(&trigger);
+        } else {
+            world.fire_trigger(&Trigger { intent_number, ..dry_run });
+        }
+        world.run_for(MS);
+    }
+    finish_run(&mut world);
+    let history = world.get_history();
+    let is_prompt = |key| {
+        let started_us = history.intents[&key].calls[0].started_us;
+        history.iter_landings(key).any(|landing| landing.arrived_us < started_us + 50 * MS)
+    };
+    assert_eq!(keys.iter().filter(|key| is_prompt(**key)).count(), keys.len());
 }

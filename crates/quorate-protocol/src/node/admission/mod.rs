@@ -118,7 +118,8 @@ impl Admission {
         // capacity. The key decides, so that a request that tries several is not admitted more often.
         let limit_us = share_us - share_us * u64::from(key.0[15]) / (4 * 256);
         let is_admitted = queue_us < limit_us || queue_us + path.added_delay_us <= MIN_QUEUE_US;
-        if !is_admitted {
+        // A burst after an idle interval has no recent throughput, so the prediction alone does not show an overload.
+        if !is_admitted && (is_congested || measured_us > MIN_QUEUE_US) {
             self.extend_overload(now_us);
         }
         is_admitted

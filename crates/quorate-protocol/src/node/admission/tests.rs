@@ -150,3 +150,13 @@ fn light_token_keeps_its_whole_slack_during_an_overload() {
     assert_eq!(count_admitted_keys(100, 20, 200_000), 0);
     assert_eq!(count_admitted_keys(100, 2, 50_000), 0);
 }
+
+#[test]
+fn overload_ends_whatever_the_interval_of_the_bursts_that_follow() {
+    for interval_ms in (170..=230).step_by(10) {
+        let mut model = Model::new(0);
+        model.offer_load(100, 3_000);
+        let admitted_counts = [(); 20].map(|()| model.offer_load(50, 10) + model.offer_load(0, interval_ms - 10));
+        assert_eq!(admitted_counts[10..], [500; 10], "interval_ms={interval_ms}");
+    }
+}

@@ -153,10 +153,11 @@ impl<D: Driver> ShardWorker<D> {
             ShardInput::ClientRequest { request, waiter, timeout_us } => {
                 let (key, unfinished_count) = (request.key, self.shard.get_unfinished_count());
                 let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
-                // A wait for the pinned slot is no sign of a queue.
+                // A wait for the pinned slot is no sign of a queue, and a refused dry run reports no completion.
                 let has_slot = request.pinned_slot <= self.node.feed_slot.load(Ordering::Relaxed);
+                let is_measured = remaining_us > 0 && has_slot && !request.flags.is_dry_run;
                 self.shard.handle_client_request(request, waiter, timeout_us);
-                if remaining_us > 0 && has_slot && self.shard.get_unfinished_count() > unfinished_count {
+                if is_measured && self.shard.get_unfinished_count() > unfinished_count {
                     self.admission.record_admission(self.now_us, key, remaining_us);
                 }
             }
