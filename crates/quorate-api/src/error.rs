@@ -37,24 +37,12 @@ macro_rules! define_error_codes {
             $(#[doc = $description] $variant,)*
         }
 
-        impl ErrorCode {
-            pub const ALL: &'static [Self] = &[$(Self::$variant,)*];
+        quorate_types::implement_code_table!(ErrorCode { $($variant, $code, $description;)* });
 
+        impl ErrorCode {
             pub fn to_http_status(self) -> u16 {
                 match self {
                     $(Self::$variant => $http_status,)*
-                }
-            }
-
-            pub fn to_code(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $code,)*
-                }
-            }
-
-            pub fn to_description(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $description,)*
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! The values that every layer shares.
 
 mod action;
+mod code_table;
 mod execution;
 mod executor_set;
 mod identifiers;

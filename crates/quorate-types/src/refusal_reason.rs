@@ -11,21 +11,7 @@ macro_rules! define_refusal_reasons {
             $(#[doc = $description] $variant = $number,)*
         }
 
-        impl RefusalReason {
-            pub const ALL: &'static [Self] = &[$(Self::$variant,)*];
-
-            pub fn to_code(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $code,)*
-                }
-            }
-
-            pub fn to_description(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $description,)*
-                }
-            }
-        }
+        crate::implement_code_table!(RefusalReason { $($variant, $code, $description;)* });
     };
 }
 

@@ -22,21 +22,9 @@ macro_rules! define_conditions {
             $(#[doc = $description] $variant,)*
         }
 
+        quorate_types::implement_code_table!(Condition { $($variant, $code, $description;)* });
+
         impl Condition {
-            pub const ALL: &'static [Self] = &[$(Self::$variant,)*];
-
-            pub fn to_code(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $code,)*
-                }
-            }
-
-            pub fn to_description(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $description,)*
-                }
-            }
-
             fn to_effect(self) -> Effect {
                 match self {
                     $(Self::$variant => Effect::$effect,)*

@@ -1,11 +1,11 @@
 //! `quorate authority`: manages the keys that sign beside the fee payer.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quorate_config::{KeyAlgorithm, Keypair, PublicKey};
+use quorate_config::PublicKey;
 
 use super::cluster_arguments::ClusterArguments;
+use super::key_source::KeySource;
 
 const NEXT_STEP: &str = "Copy executors/NAME to each machine; its executor reloads the keys within a second.";
 
@@ -20,11 +20,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Operation {
     /// Add a key that signs the instructions that name it as a signer, and pays no fee.
-    Add {
-        /// A key file of the Solana CLI to import instead of generating a key.
-        #[arg(long, value_name = "FILE")]
-        key_file: Option<PathBuf>,
-    },
+    Add(KeySource),
     /// Remove a key that bots no longer use.
     Retire { address: PublicKey },
     /// Print each address.
@@ -36,9 +32,8 @@ enum Operation {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut cluster = arguments.cluster.open_directory()?;
     match arguments.operation {
-        Operation::Add { key_file } => {
-            let imported = key_file.map(|path| Keypair::load(KeyAlgorithm::Ed25519, &path)).transpose()?;
-            let keypair = imported.unwrap_or_else(|| Keypair::generate(KeyAlgorithm::Ed25519));
+        Operation::Add(source) => {
+            let keypair = source.load_or_generate_keypair()?;
             cluster.add_authority(&keypair)?;
             println!("Added authority {}\n{NEXT_STEP}", keypair.get_public_key());
         }

@@ -6,9 +6,10 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use quorate_api::proto::ExecutorStatus;
 use quorate_client::{ClientOptions, ExecutorClient};
-use quorate_config::{KeyAlgorithm, Keypair, PublicKey};
+use quorate_config::PublicKey;
 
 use super::cluster_arguments::ClusterArguments;
+use super::key_source::KeySource;
 use crate::reports::ClusterStatus;
 
 const NEXT_STEP: &str = "Copy executors/NAME to each machine; it takes effect within a second";
@@ -24,11 +25,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Operation {
     /// Add a key that pays for the requests that name it.
-    Add {
-        /// A key file of the Solana CLI to import instead of generating a key.
-        #[arg(long, value_name = "FILE")]
-        key_file: Option<PathBuf>,
-    },
+    Add(KeySource),
     /// Schedule a key to become the default, on all executors at the same pinned slot.
     SetDefault {
         address: PublicKey,
@@ -94,9 +91,8 @@ fn check_keys(statuses: &[ExecutorStatus], expected: &str, is_expected: impl Fn(
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut cluster = arguments.cluster.open_directory()?;
     match arguments.operation {
-        Operation::Add { key_file } => {
-            let imported = key_file.map(|path| Keypair::load(KeyAlgorithm::Ed25519, &path)).transpose()?;
-            let keypair = imported.unwrap_or_else(|| Keypair::generate(KeyAlgorithm::Ed25519));
+        Operation::Add(source) => {
+            let keypair = source.load_or_generate_keypair()?;
             cluster.add_fee_payer(&keypair)?;
             println!("Added fee payer {}\n{NEXT_STEP}.", keypair.get_public_key());
         }

@@ -8,6 +8,7 @@ mod executor;
 mod explain;
 mod fee_payer;
 mod init;
+mod key_source;
 mod outcomes;
 mod replace;
 mod status;
