@@ -45,6 +45,11 @@ Reserving ahead in a file would lose the unused reservation at every restart. In
 every 100 ms, and a build waits for the disk only if more than 1/16 of a cap is unsaved: about 16 waits per period for
 each cap.
 
+**Which clock.** The first version read each executor's wall clock. A clock that was stepped four hours ahead opened a
+new period at that executor, and after the correction its counter stayed in the future period, on the disk too. It then
+refused every capped intent for four hours once it had signed one cap. Periods now follow cluster time, and do not
+advance while that is unbounded. The audit's `exhaust_spending_cap` has the schedule.
+
 **Not covered.** Calls that an allowed program makes with the fee payer's signature. Seeing them needs a simulation of
 the transaction, which takes about 100 µs in LiteSVM and needs all of the ledger's state.
 

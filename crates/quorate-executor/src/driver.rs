@@ -168,9 +168,9 @@ impl Driver for ProcessDriver {
         self.disk.stop.is_applied()
     }
 
-    fn build_transactions(&self, requests: &[&Request]) -> BuildResults {
+    fn build_transactions(&self, requests: &[&Request], time_us: Option<u64>) -> BuildResults {
         match self.ledger.feed.load().as_ref() {
-            Some(feed) => self.builder.build_batch(requests, &feed.window),
+            Some(feed) => self.builder.build_batch(requests, &feed.window, time_us),
             None => requests.iter().map(|_| Err(BuildError::SlotUnavailable)).collect(),
         }
     }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -58,11 +57,13 @@ impl ActiveBuilder {
         self.builder.store(Arc::new(builder));
     }
 
-    /// Builds each of `requests` from its pinned slot in `window`, checks the limits and signs.
+    /// Builds each of `requests` from its pinned slot in `window`, checks the limits and signs. `time_us` is the Unix time
+    /// that selects the period of the caps; without one, the last period continues.
     pub fn build_batch(
         &self,
         requests: &[&Request],
         window: &SlotWindow,
+        time_us: Option<u64>,
     ) -> Batch<Result<BuiltTransaction, BuildError>> {
         let builder = self.builder.load();
         if requests.len() > 1 {
@@ -72,7 +73,7 @@ impl ActiveBuilder {
             }));
         }
         let prepare_request = |request: &&Request| {
-            let prepared = self.prepare_transaction(&builder, request, window);
+            let prepared = self.prepare_transaction(&builder, request, window, time_us);
             prepared.map_err(|failure| self.record_failure(request.key, failure))
         };
         builder.sign_batch(requests.iter().map(prepare_request).collect())
@@ -83,11 +84,12 @@ impl ActiveBuilder {
         builder: &TransactionBuilder,
         request: &Request,
         window: &SlotWindow,
+        time_us: Option<u64>,
     ) -> Result<PreparedTransaction, BuildFailure> {
         let prepared = builder.prepare_transaction(request, window)?;
         let caps = &builder.get_message_builder().get_policy(request.token).period_caps;
         if !caps.is_empty() {
-            let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let now_s = time_us.map_or(0, |time_us| time_us / 1_000_000);
             self.meter.charge_request(request, &prepared.unsigned.spending, caps, now_s)?;
         }
         Ok(prepared)

@@ -96,7 +96,8 @@ pub trait Driver {
     /// Returns whether an operator has applied the emergency stop.
     fn is_stopped(&self) -> bool;
 
-    fn build_transactions(&self, requests: &[&Request]) -> BuildResults;
+    /// `time_us` is cluster time, unless the clocks of a quorum do not bound it. It selects the period of the caps.
+    fn build_transactions(&self, requests: &[&Request], time_us: Option<u64>) -> BuildResults;
 
     /// Sends each transaction once, unless the monotonic clock plus `clock_offset_us` is past its last send time.
     /// Returns the keys of those that were not sent, each with a code for the cause.

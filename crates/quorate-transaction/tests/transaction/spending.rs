@@ -50,7 +50,7 @@ fn create_named_request(intent_id: &str, token_name: &str, instruction: Instruct
 /// Returns whether `request` is signed, and checks that a cap has no effect on its bytes.
 fn is_signed(builder: &ActiveBuilder, request: &Request) -> bool {
     let (uncapped_builder, window) = (create_builder(create_token_limits()), create_window(&[]));
-    let result = builder.build_batch(&[request], &window).remove(0);
+    let result = builder.build_batch(&[request], &window, None).remove(0);
     let refusal = Err(BuildError::Refused(RefusalReason::PeriodLimitExceeded));
     assert!(result == refusal || result == uncapped_builder.build(request, &window), "result={result:?}");
     result.is_ok()
@@ -99,6 +99,17 @@ fn fee_cap_counts_the_whole_fee() {
     let limits = Limits { period_s: u64::MAX, max_fee_lamports_per_period: Some(14_999), ..Limits::default() };
     let cases = [("a", "bot", 1, true), ("b", "bot", 1, true), ("c", "bot", 1, false)];
     check_transfers(&ActiveBuilder::new(create_builder(limits)), &cases);
+}
+
+#[test]
+fn period_follows_the_given_time_and_continues_without_one() {
+    let builder = ActiveBuilder::new(create_builder(Limits { period_s: 60, ..create_limits() }));
+    let cases = [(Some(60), true), (None, false), (Some(119), false), (Some(120), true), (None, false)];
+    for (index, (time_s, expected)) in cases.into_iter().enumerate() {
+        let request = create_transfer_request(&index.to_string(), "small", 100);
+        let results = builder.build_batch(&[&request], &create_window(&[]), time_s.map(|time_s| time_s * 1_000_000));
+        assert_eq!(results[0].is_ok(), expected, "index={index}, time_s={time_s:?}");
+    }
 }
 
 #[test]

@@ -236,7 +236,7 @@ impl Driver for SimulatedDriver {
         false
     }
 
-    fn build_transactions(&self, requests: &[&Request]) -> BuildResults {
+    fn build_transactions(&self, requests: &[&Request], _: Option<u64>) -> BuildResults {
         let machine = &mut *self.get_machine();
         machine.used_ns +=
             requests.len() as u64 * (machine.settings.costs.build_ns + 1000 * machine.conditions.build_delay_us);

@@ -46,7 +46,8 @@ impl<D: Driver> Host for BufferedHost<D> {
         }
         // The builder measures a pin's age against the feed, which may itself be behind the ledger.
         let oldest_slot = self.node.ledger_slot.load(Ordering::Relaxed).saturating_sub(MAX_PIN_AGE_SLOTS);
-        let mut results = self.node.driver.build_transactions(requests);
+        let time_us = self.node.view.load().is_clock_bounded.then(|| self.node.get_cluster_time_us());
+        let mut results = self.node.driver.build_transactions(requests, time_us);
         let fee_payers = self.node.fee_payers.load();
         for (result, request) in results.iter_mut().zip(requests) {
             if request.pinned_slot < oldest_slot {
