@@ -61,6 +61,8 @@ fn certificate_outlives_the_vote_of_a_restarted_voter() {
     world.apply_fault(FaultKind::Kill.with_targets([E]));
     world
         .apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets([A, B, C]));
+    // D asks B and C for the request and gets the votes in full, so it has the certificate before its own build.
+    drop_messages(&mut world, &[A], &[D]);
     // D's build waits for the pinned slot, which the others get 300 ms earlier.
     world.apply_fault(FaultKind::FeedLag { delay_us: 300 * MS }.with_targets([D]));
     let call = world.fire_trigger(&Trigger { window_ms: 1000, pin: Pin::Default(1), ..create_trigger(A) });
