@@ -6,10 +6,11 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from bots import Bots, create_memo_action
+from bots import BACKGROUND_CAP, PROBE_CAP, Bots, Call, Settlement, create_memo_action
 from dev_cluster import DevCluster
-from history import History, Json, Period
+from history import History, Period
 from ledger_rpc import LedgerRpc
+from stream_readers import StreamReaders
 
 # The closing calls go out in batches, so that each request's window opens when it is sent.
 BATCH_COUNT = 80
@@ -22,8 +23,13 @@ class Audit:
         self.history = History(cluster.names)
         self.ledger = LedgerRpc(cluster)
         self.bots = Bots(cluster, self.ledger, self.history, seed)
+        self.stream_readers = StreamReaders(cluster, self.history)
         # By kind of restart: the seconds from the start of `heal` until /readyz answered 200.
         self.restart_times_s: dict[str, list[float]] = defaultdict(list)
+
+    def configure_caps(self) -> None:
+        self.history.spending_caps = [BACKGROUND_CAP, PROBE_CAP]
+        self.cluster.add_capped_tokens(self.history.spending_caps)
 
     def choose_executors(self, count: int) -> list[str]:
         return self.random.sample(self.names, count)
@@ -52,21 +58,21 @@ class Audit:
         self.cluster.heal_faults()
         self.expect_service(self.names)
 
-    def list_first_requests(self) -> list[Json]:
-        requests = {
-            exchange.intent_id: exchange.request for exchange in self.history.exchanges[::-1] if exchange.request
-        }
-        return list(requests.values())
+    def list_ids(self, since: float = 0.0) -> list[str]:
+        return list(dict.fromkeys(item.intent_id for item in self.history.exchanges if item.sent_at >= since))
 
-    def read_outcomes(self) -> None:
-        """Resends every id's first request, which must end in a final answer, then reads the id from every executor."""
-        requests = self.list_first_requests()
-        self.bots.call_intents([(self.random.choice(self.names), request) for request in requests], "final")
-        self.bots.call_intents([(name, request["intent_id"]) for request in requests for name in self.names], "final")
+    def read_outcomes(self, ids: Sequence[str]) -> None:
+        """Resends or settles each of `ids`, which must end in a final answer, then reads it from every executor."""
+        requests = {item.intent_id: item.request for item in self.history.exchanges[::-1] if item.request}
+        calls: list[Call] = [
+            requests[item] if item in requests and self.random.random() < 0.5 else Settlement(item) for item in ids
+        ]
+        self.bots.call_intents([(self.random.choice(self.names), call) for call in calls], "final")
+        self.bots.call_intents([(name, intent_id) for intent_id in ids for name in self.names], "final")
 
-    def repin_intents(self) -> None:
-        """Fires every id again with a new pin, deadline and action."""
-        ids, action = [request["intent_id"] for request in self.list_first_requests()], create_memo_action("last")
+    def repin_intents(self, ids: Sequence[str]) -> None:
+        """Fires each of `ids` again with a new pin, deadline and action."""
+        action = create_memo_action("last")
         for index in range(0, len(ids), BATCH_COUNT):
             requests = [self.bots.create_request(item, action, 1000) for item in ids[index : index + BATCH_COUNT]]
             self.bots.call_intents([(self.random.choice(self.names), request) for request in requests], "final")
@@ -75,6 +81,8 @@ class Audit:
         """Waits until everything that was signed has landed or expired, and adds the ledger's blocks."""
         self.ledger.wait_for_slots(self.ledger.lifetime_slots + 1)
         self.ledger.stop_polling()
+        self.stream_readers.stop_reading()
+        self.history.disk_losses = self.cluster.disk_losses
         self.history.landings = self.ledger.read_landings()
         self.history.slot_end_bounds = dict(self.ledger.slot_end_bounds)
         return self.history

@@ -1,6 +1,7 @@
 """A `quorate dev` cluster, controlled through the command line alone."""
 
 import contextlib
+import hashlib
 import json
 import os
 import subprocess
@@ -9,11 +10,13 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from history import Json
+from history import Json, SpendingCap
 from http_client import call_http
 
 BINARY = os.environ.get("QUORATE_BINARY", str(Path(__file__).resolve().parents[2] / "target/debug/quorate"))
 WAIT_TIMEOUT_S = 60
+# An executor applies changed limits within a second.
+RELOAD_TIME_S = 1.5
 
 
 def wait_until(description: str, is_done: Callable[[], bool]) -> None:
@@ -29,6 +32,8 @@ class DevCluster:
         self.description = self.read_description()
         self.executors: dict[str, Json] = {executor["name"]: executor for executor in self.description["executors"]}
         self.names = list(self.executors)
+        self.disk_losses: list[tuple[str, float]] = []
+        self._tokens: dict[str | None, str] = {None: self.description["api_token"]}
 
     def read_description(self) -> Json:
         description: Json = json.loads((self.directory / "cluster.json").read_text())
@@ -49,14 +54,38 @@ class DevCluster:
 
     def apply_fault(self, kind: str, targets: Sequence[str] = (), **flags: float | str) -> None:
         self.run_command("fault", kind, *targets, *(f"--{key.replace('_', '-')}={flags[key]}" for key in flags))
+        if kind in ("wipe", "rollback"):
+            self.disk_losses += [(name, time.time()) for name in targets]
+
+    def edit_configs(self, old_text: str, new_text: str) -> None:
+        """Replaces `old_text` in every executor's configuration."""
+        for path in (Path(executor["config"]) for executor in self.executors.values()):
+            text, temporary_path = path.read_text(), path.with_suffix(".edited")
+            assert text.count(old_text) == 1, f"{path} has {old_text!r} {text.count(old_text)} times"
+            temporary_path.write_text(text.replace(old_text, new_text))
+            temporary_path.replace(path)
+
+    def add_capped_tokens(self, caps: Sequence[SpendingCap]) -> None:
+        """Creates a token for each of `caps`, which share one period."""
+        tables = ""
+        for cap in caps:
+            self._tokens[cap.token_name] = token = f"qrt_{cap.token_name}"
+            digest = hashlib.sha256(token.encode()).hexdigest()
+            for executor in self.executors.values():
+                with Path(executor["config"]).with_name("tokens.toml").open("a") as tokens:
+                    tokens.write(f'\n[[token]]\nname = "{cap.token_name}"\nsha256 = "{digest}"\n')
+                    tokens.write('scopes = ["submit"]\nmax_requests_per_s = 1000\n')
+            tables += f"token.{cap.token_name}.max_transfer_lamports_per_period = {cap.lamports}\n"
+        self.edit_configs("\n[limits]\n", f"\n[limits]\nperiod_s = {caps[0].period_s}\n{tables}")
+        time.sleep(RELOAD_TIME_S)
 
     def heal_faults(self, targets: Sequence[str] = ()) -> None:
         self.run_command("heal", *targets)
 
     def call_executor(
-        self, name: str, method: str, path: str, body: Any = None, timeout_s: float = 20
+        self, name: str, method: str, path: str, body: Any = None, timeout_s: float = 20, token_name: str | None = None
     ) -> tuple[int | None, Any]:
-        return call_http(self.executors[name]["http_url"], method, path, body, self.description["api_token"], timeout_s)
+        return call_http(self.executors[name]["http_url"], method, path, body, self._tokens[token_name], timeout_s)
 
     def wait_until_ready(self, names: Sequence[str]) -> None:
         wait_until(

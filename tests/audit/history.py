@@ -19,7 +19,7 @@ class Exchange:
 
     intent_id: str
     executor: str
-    # The body of a POST; `None` for a GET.
+    # The body of a submission; `None` for a read or a settlement.
     request: Json | None
     sent_at: float
     received_at: float
@@ -28,6 +28,12 @@ class Exchange:
     response: Json
     # What the faults at the time require of the answer: "submitted", "final", or "refused:REASON".
     expected: str | None = None
+    is_settlement: bool = False
+    # The name of the API token, unless it is the cluster's own.
+    token_name: str | None = None
+
+    def may_consume_id(self) -> bool:
+        return (self.request is not None or self.is_settlement) and not self.is_rejected()
 
     def is_final(self) -> bool:
         return self.status_code == 200
@@ -67,6 +73,33 @@ class Landing:
     pinned_slot: int
     # "liquidation" if it names the audit's position, else the text of its first memo.
     action_label: str
+    # The sum of its System transfers.
+    transfer_lamports: int = 0
+
+
+@dataclass
+class StreamPass:
+    """The outcomes that one executor gave from `earliest`, until it invalidated the cursor or the audit ended."""
+
+    executor: str
+    outcomes: list[Json] = field(default_factory=list)
+
+
+@dataclass
+class SpendingCap:
+    """The `max_transfer_lamports_per_period` of one API token."""
+
+    token_name: str
+    lamports: int
+    period_s: int
+
+
+@dataclass
+class Retention:
+    """The `slot_bound_retention_slots` of every executor from `started_at` on."""
+
+    slot_count: int
+    started_at: float
 
 
 @dataclass
@@ -77,6 +110,29 @@ class History:
     landings: list[Landing] = field(default_factory=list)
     # By slot: the start of the last `getSlot` call that did not see it complete, and the end of the first that did.
     slot_end_bounds: dict[int, tuple[float, float]] = field(default_factory=dict)
+    # An executor's passes are in the order of time.
+    stream_passes: list[StreamPass] = field(default_factory=list)
+    # The executor and the time of each wipe, rollback or restored backup.
+    disk_losses: list[tuple[str, float]] = field(default_factory=list)
+    spending_caps: list[SpendingCap] = field(default_factory=list)
+    retention: Retention | None = None
+
+    def find_unstreamed_ids(self) -> dict[str, list[str]]:
+        """Returns the ids with a final answer that the last pass of some executors lacks, and those executors.
+
+        A read stores nothing, and executors do not exchange the refusals of slot-bound ids past the retention.
+        """
+        keys = {item.executor: {outcome["intent_key"] for outcome in item.outcomes} for item in self.stream_passes}
+        retention_started_at = self.retention.started_at if self.retention else float("inf")
+        ids = {
+            exchange.intent_id
+            for exchange in self.exchanges
+            if exchange.is_final()
+            and exchange.may_consume_id()
+            and not (exchange.intent_id.startswith("@") and exchange.sent_at >= retention_started_at)
+        }
+        missing = {item: [name for name in keys if compute_intent_key(item) not in keys[name]] for item in ids}
+        return {intent_id: names for intent_id, names in missing.items() if names}
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(dataclasses.asdict(self)))

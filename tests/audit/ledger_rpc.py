@@ -1,6 +1,7 @@
 """What the audit knows of the ledger, all of it from JSON-RPC."""
 
 import base64
+import struct
 import threading
 import time
 from typing import Any
@@ -11,6 +12,9 @@ from http_client import call_http
 from solders.transaction import VersionedTransaction
 
 MEMO_PROGRAM = "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr"
+SYSTEM_PROGRAM = "11111111111111111111111111111111"
+# The tag of a System transfer, and its lamports.
+TRANSFER_TAG, TRANSFER_FORMAT = 2, "<IQ"
 INTENT_ADDRESS_SUFFIX = b"quorate.intent.1"
 UNHEALTHY_POSITION = "7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC"
 MAX_BLOCKHASH_AGE = 150
@@ -67,16 +71,17 @@ class LedgerRpc:
                 assert len(payload) <= MAX_TRANSACTION_BYTES, f"signature={signature} has {len(payload)} bytes"
                 assert str(message.account_keys[0]) == self.fee_payer, f"signature={signature} has another fee payer"
                 assert transaction.verify_with_results() == [True], f"signature={signature} is invalid"
-                memos = [
-                    instruction.data.decode()
-                    for instruction in message.instructions
-                    if str(message.account_keys[instruction.program_id_index]) == MEMO_PROGRAM
-                ]
+                calls = [(str(message.account_keys[item.program_id_index]), item.data) for item in message.instructions]
+                memos = [data.decode() for program, data in calls if program == MEMO_PROGRAM]
+                transfers = [data for program, data in calls if program == SYSTEM_PROGRAM]
+                lamports = sum(struct.unpack(TRANSFER_FORMAT, data)[1] for data in transfers)
                 reference_slot = slots_by_blockhash[str(message.recent_blockhash)]
                 pinned_slot = reference_slot + MAX_BLOCKHASH_AGE - self.lifetime_slots
                 is_liquidation = UNHEALTHY_POSITION in map(str, message.account_keys)
                 action_label = "liquidation" if is_liquidation else memos[0]
                 intent_address = bytes(message.account_keys[-1])
                 assert intent_address[16:] == INTENT_ADDRESS_SUFFIX, f"signature={signature} has no intent address"
-                landings.append(Landing(intent_address[:16].hex(), signature, slot, pinned_slot, action_label))
+                landings.append(
+                    Landing(intent_address[:16].hex(), signature, slot, pinned_slot, action_label, lamports)
+                )
         return landings

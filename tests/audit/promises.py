@@ -1,7 +1,8 @@
 """Checks a history against the promises of docs/guarantees.md."""
 
 import base64
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -11,6 +12,8 @@ from history import Exchange, History, Json, Landing, compute_intent_key
 SLOT_TIME_TOLERANCE_S = 0.4
 # The error of cluster time, and the path of a submission that was sent just before a fault ended.
 DEADLINE_TOLERANCE_S = 0.002
+# Cluster time can differ from the audit's clock by this much.
+CLOCK_TOLERANCE_S = 0.05
 EXECUTION_KEYS = {"has_failed", "execution_error", "fee_lamports", "solana_slot"}
 SUBMITTED_KEYS = {"intent_id", "status", "signature", "pinned_slot", "slot", "voters", "conflict"} | EXECUTION_KEYS
 RESPONSE_KEYS = {
@@ -164,7 +167,7 @@ def check_minority_answers(intent: Intent) -> Iterator[Finding]:
     An executor that still hears its peers may repeat their outcome, if one of them may have taken a request too.
     """
     first_sent_at = min(exchange.sent_at for exchange in intent.exchanges)
-    requests = [exchange for exchange in intent.exchanges if exchange.request and not exchange.is_rejected()]
+    requests = [exchange for exchange in intent.exchanges if exchange.may_consume_id()]
     for exchange in intent.exchanges:
         is_conclusive = exchange.status_code in (200, 404) and not exchange.intent_id.startswith("@")
         is_repeatable = exchange.is_final() and any(
@@ -179,8 +182,11 @@ def check_minority_answers(intent: Intent) -> Iterator[Finding]:
 def check_expectations(intent: Intent) -> Iterator[Finding]:
     for exchange in intent.exchanges:
         status, reason = exchange.response.get("status"), exchange.response.get("reason")
-        if exchange.expected and not (
-            exchange.is_final() and exchange.expected in ("final", status, f"{status}:{reason}")
+        # `check_retention` judges a 410.
+        if (
+            exchange.expected
+            and exchange.status_code != 410
+            and not (exchange.is_final() and exchange.expected in ("final", status, f"{status}:{reason}"))
         ):
             yield "exactly_once" if exchange.expected == "submitted" else "final_answer", f"exchange={exchange}"
 
@@ -190,7 +196,8 @@ def check_shapes(intent: Intent) -> Iterator[Finding]:
         response = exchange.response
         if exchange.is_rejected():
             # The audit's requests are valid.
-            is_allowed = exchange.status_code == 503 or (exchange.status_code == 404 and exchange.request is None)
+            is_read = exchange.request is None and not exchange.is_settlement
+            is_allowed = exchange.status_code in (410, 503) or (exchange.status_code == 404 and is_read)
             is_valid = is_allowed and set(response) == {"error"} and set(response["error"]) == {"code", "message"}
         else:
             is_valid = exchange.status_code is None or (
@@ -201,7 +208,65 @@ def check_shapes(intent: Intent) -> Iterator[Finding]:
             yield "response_shape", f"exchange={exchange}"
 
 
+def check_retention(intent: Intent) -> Iterator[Finding]:
+    """Only a slot-bound id whose slot the ledger has left by more than the retention may get a 410."""
+    retention = intent.history.retention
+    for exchange in (exchange for exchange in intent.exchanges if exchange.status_code == 410):
+        bound_slot = get_requested_pin({"intent_id": exchange.intent_id})
+        bounds = intent.history.slot_end_bounds
+        if (
+            retention is None
+            or bound_slot is None
+            or bounds.get(bound_slot + retention.slot_count + 1, (math.inf,))[0] > exchange.received_at
+        ):
+            yield "retention", f"exchange={exchange}, retention={retention}"
+
+
+def check_streams(history: History) -> Iterator[Violation]:
+    landings = {(landing.intent_key, landing.signature, landing.slot) for landing in history.landings}
+    landed_keys = {landing.intent_key for landing in history.landings}
+    consumed_keys = {
+        compute_intent_key(exchange.intent_id) for exchange in history.exchanges if exchange.may_consume_id()
+    }
+    for stream_pass in history.stream_passes:
+        name, counts = stream_pass.executor, Counter(outcome["intent_key"] for outcome in stream_pass.outcomes)
+        for outcome in stream_pass.outcomes:
+            key = outcome["intent_key"]
+            if outcome["status"] == "submitted":
+                is_true = (key, outcome["signature"], outcome["slot"]) in landings
+            else:
+                is_true = key in consumed_keys and key not in landed_keys
+            if not is_true:
+                yield Violation("stream_is_true", key, f"executor={name}, outcome={outcome}")
+            if counts[key] > 1:
+                yield Violation("stream_is_complete", key, f"executor={name} gave it {counts[key]} times in one pass")
+    for intent_id, names in history.find_unstreamed_ids().items():
+        yield Violation("stream_is_complete", intent_id, f"executors={names} never gave it")
+    loss_counts = Counter(name for name, _ in history.disk_losses)
+    for name, pass_count in Counter(stream_pass.executor for stream_pass in history.stream_passes).items():
+        if pass_count - 1 > loss_counts[name]:
+            yield Violation("stream_cursor", "", f"executor={name}, {pass_count=}, loss_count={loss_counts[name]}")
+
+
+def check_spending(history: History) -> Iterator[Violation]:
+    """A landing counts if the whole window of its request lies in one period, because it was then signed in that."""
+    executor_count = len(history.executor_names)
+    lamports_by_key = {landing.intent_key: landing.transfer_lamports for landing in history.landings}
+    for cap in history.spending_caps:
+        totals: Counter[int] = Counter()
+        for exchange in (item for item in history.exchanges if item.request and item.token_name == cap.token_name):
+            period = int((exchange.sent_at - CLOCK_TOLERANCE_S) // cap.period_s)
+            if exchange.get_deadline() + CLOCK_TOLERANCE_S < (period + 1) * cap.period_s:
+                totals[period] += lamports_by_key.get(compute_intent_key(exchange.intent_id), 0)
+        for period, lamports in totals.items():
+            # A lost disk forgets its counters. A crash does not, because each transfer exceeds 1/16 of its cap.
+            loss_count = sum(lost_at // cap.period_s == period for _, lost_at in history.disk_losses)
+            if lamports * (executor_count // 2 + 1) > cap.lamports * (executor_count + loss_count):
+                yield Violation("spending_cap", "", f"{cap}: {lamports=} landed in {period=} with {loss_count=}")
+
+
 CHECKS = [
+    check_retention,
     check_shapes,
     check_landing_count,
     check_landing_causes,
@@ -220,7 +285,7 @@ def find_violations(history: History) -> list[Violation]:
         exchanges[exchange.intent_id].append(exchange)
     for landing in history.landings:
         landings[landing.intent_key].append(landing)
-    violations = []
+    violations = [*check_streams(history), *check_spending(history)]
     for intent_id in exchanges:
         intent = Intent(history, exchanges[intent_id], landings.pop(compute_intent_key(intent_id), []))
         violations += [Violation(promise, intent_id, detail) for check in CHECKS for promise, detail in check(intent)]

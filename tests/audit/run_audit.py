@@ -13,13 +13,14 @@ from pathlib import Path
 from audit import Audit
 from dev_cluster import run_cluster
 from promises import find_violations
-from scenarios import LONG_SCENARIOS, SHORT_SCENARIOS, Scenario, cut_all_power
+from scenarios import LONG_SCENARIOS, SHORT_SCENARIOS, Scenario, cut_all_power, outlast_retention
 
 MAX_PRINTED_COUNT = 3
 
 
-def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: float, is_long: bool) -> None:
-    started_at = time.monotonic()
+def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: float, rereads: bool) -> None:
+    """Runs `scenarios` under load, and then closes every id of that load."""
+    started_at, loaded_at = time.monotonic(), time.time()
     audit.bots.start_load(intents_per_s)
     try:
         audit.expect_service(audit.names)
@@ -30,12 +31,14 @@ def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: fl
     finally:
         audit.bots.stop_load()
     print(f"{time.monotonic() - started_at:6.1f} s  reading every id from every executor", flush=True)
-    audit.read_outcomes()
-    if is_long:
+    ids = audit.list_ids(since=loaded_at)
+    audit.read_outcomes(ids)
+    if rereads:
         cut_all_power(audit)
         audit.heal_cluster()
-        audit.read_outcomes()
-    audit.repin_intents()
+        audit.read_outcomes(audit.list_ids(since=loaded_at))
+    audit.repin_intents(ids)
+    audit.stream_readers.wait_for_outcomes()
 
 
 def print_summary(audit: Audit) -> None:
@@ -44,6 +47,8 @@ def print_summary(audit: Audit) -> None:
     print(f"calls by HTTP status: {dict(Counter(exchange.status_code for exchange in exchanges))}")
     print(f"ids by outcome: {dict(Counter(answer.get('reason', 'submitted') for answer in answers.values()))}")
     print(f"landings: {len(audit.history.landings)}")
+    passes = audit.history.stream_passes
+    print(f"streamed outcomes: {sum(len(item.outcomes) for item in passes)} in {len(passes)} passes")
     for kind, times_s in audit.restart_times_s.items():
         print(f"restart after {kind}: {min(times_s):.2f} to {max(times_s):.2f} s (count {len(times_s)})")
 
@@ -65,7 +70,11 @@ def main() -> int:
     with run_cluster(directory) as cluster:
         audit = Audit(cluster, arguments.seed)
         try:
-            run_scenarios(audit, scenarios, arguments.rate, is_long=bool(arguments.rounds))
+            audit.configure_caps()
+            audit.stream_readers.start_reading()
+            run_scenarios(audit, scenarios, arguments.rate, rereads=bool(arguments.rounds))
+            if arguments.rounds:
+                run_scenarios(audit, [outlast_retention], arguments.rate, rereads=False)
         finally:
             audit.complete_history().save(directory / "history.json")
             print_summary(audit)

@@ -9,12 +9,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from audit import Audit
-from bots import LIQUIDATION
+from bots import LIQUIDATION, PROBE_CAP, PROBE_WAIT_MS, PROBE_WINDOW_MS, TRANSFER_LAMPORTS, create_transfer_action
 from dev_cluster import BINARY, wait_until
+from history import Retention
 
 FOUR_HOURS_MS = 4 * 3600 * 1000
 # Longer than the background load's window and its wait for an answer.
 HOLD_S = 1.0
+RETENTION_SLOTS = 12
 
 
 def partition_minority(audit: Audit) -> None:
@@ -176,6 +178,7 @@ def restore_old_store(audit: Audit) -> None:
     audit.cluster.apply_fault("kill", [target])
     shutil.rmtree(store)
     backup.rename(store)
+    audit.cluster.disk_losses.append((target, time.time()))
     log_length = len(audit.cluster.read_log(target))
     audit.restart_executors("old store", [target])
     log = audit.cluster.read_log(target)[log_length:]
@@ -229,6 +232,52 @@ def overlap_random_faults(audit: Audit) -> None:
     audit.cluster.apply_fault("power_loss", audit.choose_executors(choose([1, 2, 5])))
 
 
+def exhaust_spending_cap(audit: Audit) -> None:
+    """One clock is hours ahead in one period. In the next, its executor is needed for every quorum."""
+    stepped, *killed = audit.choose_executors(3)
+    action, period_s = create_transfer_action(audit.ledger.fee_payer), PROBE_CAP.period_s
+
+    def fire_transfer(expected: str) -> None:
+        request = audit.bots.create_request(audit.bots.create_id("transfer"), action, PROBE_WINDOW_MS)
+        audit.bots.call_intent(stepped, request, PROBE_WAIT_MS, expected, PROBE_CAP.token_name)
+
+    def exhaust_next_period() -> None:
+        time.sleep(period_s - time.time() % period_s + 0.1)
+        for _ in range(PROBE_CAP.lamports // TRANSFER_LAMPORTS):
+            fire_transfer("submitted")
+        fire_transfer("refused:period_limit_exceeded")
+
+    audit.cluster.apply_fault("clock_skew", [stepped], offset_ms=FOUR_HOURS_MS)
+    exhaust_next_period()
+    audit.heal_cluster()
+    audit.cluster.apply_fault("kill", killed)
+    audit.expect_service(audit.list_others(killed))
+    exhaust_next_period()
+
+
+def outlast_retention(audit: Audit) -> None:
+    """Two executors stop with intents in flight, and return after the retention. It stays set, so this comes last."""
+    audit.history.retention = Retention(RETENTION_SLOTS, time.time())
+    audit.cluster.edit_configs("\n[settings]\n", f"\n[settings]\nslot_bound_retention_slots = {RETENTION_SLOTS}\n")
+    cut_all_power(audit)
+    audit.expect_service(audit.names)
+    killed, paused, wiped = audit.choose_executors(3)
+    audit.cluster.apply_fault("ledger_delay", delay_ms=1200)
+    with audit.record_period("ledger_delay", audit.names, delay_s=1.2):
+        ids = [audit.bots.create_id("retained", is_slot_bound=True) for _ in audit.names]
+        for name, intent_id in zip(audit.names, ids, strict=True):
+            audit.bots.call_intent(name, audit.bots.create_request(intent_id, LIQUIDATION, PROBE_WINDOW_MS), 0)
+        time.sleep(0.3)
+        audit.cluster.apply_fault("power_loss", [killed])
+        audit.cluster.apply_fault("pause", [paused])
+        audit.ledger.wait_for_slots(2 * RETENTION_SLOTS)
+    audit.heal_cluster()
+    audit.cluster.apply_fault("wipe", [wiped])
+    audit.heal_cluster()
+    for exchange in audit.bots.call_intents([(name, item) for item in ids for name in audit.names], "final"):
+        assert exchange.status_code == 410, f"the retention has no effect: exchange={exchange}"
+
+
 Scenario = Callable[[Audit], None]
 SHORT_SCENARIOS: list[Scenario] = [
     partition_minority,
@@ -248,6 +297,7 @@ LONG_SCENARIOS: list[Scenario] = [
     *SHORT_SCENARIOS,
     restart_one,
     restore_old_store,
+    exhaust_spending_cap,
     start_three_cold,
     kill_two_beside_stepped_clock,
     hold_submissions_until_expiry,

@@ -17,8 +17,8 @@ from bots import LIQUIDATION, PROBE_WINDOW_MS, create_memo_action, to_intent_pat
 from dev_cluster import run_cluster, wait_until
 from history import Json
 from http_client import call_http
+from ledger_rpc import SYSTEM_PROGRAM
 
-SYSTEM_PROGRAM = "11111111111111111111111111111111"
 HEALTHY_POSITION = "7enLeNHf8WQEyjvZ8uiyY6fohgJAFFAZQBYDpVUjyPsW"
 RETENTION_SLOTS = 40
 

@@ -11,7 +11,7 @@ import pytest
 from audit import Audit
 from bots import LIQUIDATION
 from dev_cluster import run_cluster
-from history import Exchange, History, Landing, Period, compute_intent_key
+from history import Exchange, History, Landing, Period, Retention, SpendingCap, StreamPass, compute_intent_key
 from ledger_rpc import INTENT_ADDRESS_SUFFIX, MEMO_PROGRAM
 from promises import find_violations
 from solders.hash import Hash
@@ -33,13 +33,16 @@ def create_history() -> History:
     answer = {"intent_id": "x", "status": "submitted", "signature": "s", "pinned_slot": 10, "slot": 11}
     answer |= {"voters": NAMES[:3], "conflict": False}
     answer |= {"has_failed": False, "execution_error": None, "fee_lamports": 5000, "solana_slot": None}
+    outcome = {"intent_key": compute_intent_key("x"), "status": "submitted", "signature": "s", "slot": 11}
     return History(
         NAMES,
         [
-            Exchange("x", "a", request, 10.1, 10.2, 200, answer, "submitted"),
+            Exchange("x", "a", request, 10.1, 10.2, 200, answer, "submitted", token_name="bot"),
             Exchange("x", "b", None, 20.0, 20.1, 200, copy.deepcopy(answer)),
         ],
-        landings=[Landing(compute_intent_key("x"), "s", 11, 10, "liquidation")],
+        landings=[Landing(compute_intent_key("x"), "s", 11, 10, "liquidation", transfer_lamports=5)],
+        stream_passes=[StreamPass("a", [outcome])],
+        spending_caps=[SpendingCap("bot", 3, period_s=100)],
         slot_end_bounds={slot: (slot - 0.01, slot + 0.01) for slot in range(30)},
     )
 
@@ -58,6 +61,10 @@ def edit_landing(**fields: object) -> Callable[[History], None]:
 
 def add_period(kind: str) -> Callable[[History], None]:
     return lambda history: history.periods.append(Period(kind, ["a"], 5, 15))
+
+
+def edit_streamed_outcome(**keys: object) -> Callable[[History], None]:
+    return lambda history: history.stream_passes[0].outcomes[0].update(keys)
 
 
 FALSIFICATIONS: list[tuple[str, Callable[[History], None]]] = [
@@ -84,6 +91,16 @@ FALSIFICATIONS: list[tuple[str, Callable[[History], None]]] = [
     ("minority_is_pending", add_period("one_way")),
     ("answer_details", edit_answer(0, pinned_slot=None)),
     ("response_shape", edit_answer(1, reason="none")),
+    ("response_shape", edit_exchange(1, status_code=404, response=ERROR, is_settlement=True)),
+    ("requested_bytes", edit_exchange(0, request=None, is_settlement=True)),
+    ("retention", edit_exchange(1, status_code=410, response=ERROR)),
+    ("spending_cap", edit_landing(transfer_lamports=6)),
+    ("stream_is_true", edit_streamed_outcome(slot=12)),
+    ("stream_is_true", edit_streamed_outcome(status="refused")),
+    ("stream_is_true", edit_streamed_outcome(status="refused", intent_key="0" * 32)),
+    ("stream_is_complete", lambda history: history.stream_passes[0].outcomes.clear()),
+    ("stream_is_complete", lambda history: history.stream_passes[0].outcomes.extend(history.stream_passes[0].outcomes)),
+    ("stream_cursor", lambda history: history.stream_passes.append(history.stream_passes[0])),
 ]
 
 
@@ -117,6 +134,14 @@ def test_final_answer_in_a_one_way_partition_needs_an_earlier_request_at_a_peer(
     history.exchanges.append(replace(history.exchanges[0], executor="b"))
     edit_exchange(2, **peer_fields)(history)
     assert ("minority_is_pending" in {violation.promise for violation in find_violations(history)}) == expected
+
+
+@pytest.mark.parametrize(("intent_id", "expected"), [("@7:y", False), ("@8:y", True), ("y", True)])
+def test_410_needs_a_slot_bound_id_past_the_retention(intent_id: str, expected: bool) -> None:
+    history = create_history()
+    history.retention = Retention(12, started_at=15.0)
+    history.exchanges.append(Exchange(intent_id, "a", None, 20.0, 20.1, 410, ERROR, "final"))
+    assert [violation.promise for violation in find_violations(history)] == ["retention"] * expected
 
 
 def test_second_landing_on_a_real_ledger_is_reported_and_raises_an_alarm(tmp_path: Path) -> None:
