@@ -24,7 +24,7 @@ class Audit:
         self.ledger = LedgerRpc(cluster)
         self.bots = Bots(cluster, self.ledger, self.history, seed)
         self.stream_readers = StreamReaders(cluster, self.history)
-        # By kind of restart: the seconds from the start of `heal` until /readyz answered 200.
+        # By kind of restart: the seconds from the start of `heal` until the recovery was complete.
         self.restart_times_s: dict[str, list[float]] = defaultdict(list)
 
     def configure_caps(self) -> None:

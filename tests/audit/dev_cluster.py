@@ -88,9 +88,13 @@ class DevCluster:
         return call_http(self.executors[name]["http_url"], method, path, body, self._tokens[token_name], timeout_s)
 
     def wait_until_ready(self, names: Sequence[str]) -> None:
-        wait_until(
-            f"/readyz of {names}", lambda: all(self.call_executor(name, "GET", "/readyz")[0] == 200 for name in names)
-        )
+        """Waits for the recovery of `names`. `/readyz` would also wait for the end of a fault of the ledger."""
+
+        def is_ready(name: str) -> bool:
+            status_code, status = self.call_executor(name, "GET", "/v1/status")
+            return status_code == 200 and bool(status["is_ready"])
+
+        wait_until(f"recovery of {names}", lambda: all(map(is_ready, names)))
 
     def wait_until_healthy(self, names: Sequence[str]) -> None:
         """Waits until each of `names` is ready, holds a recent slot, and sees the others as active."""
