@@ -113,3 +113,51 @@ The first three were measured in one step, each on a case that the other two sho
   the client's timeout for an answer from Tokyo, which no executor's policy can shorten.
 - Rejected on paper: making the ingress region outside the pair always require the pair. It would protect every first
   collision, but an undetected crash in the pair would cost that region's uncontested intents a second round.
+
+## One policy
+
+The three policies and the 60 s switch between them are in commit `fdfd5ff`. Four split votes made every intent use full
+votes for a minute, and the pair excluded a slow ingress. `cascade.toml` sent 3,616 bytes per intent between regions.
+
+The replacement rests on one observation. If all first votes exclude the same executor, the quorums are the triples of
+the other four, and any two of those share two members. One more silent executor then leaves one version viable, and no
+vote has to wait for another. The figures are from `study` on `global`, with 150 to 400 runs per cell.
+
+| Step | Redundant, one fault, hedging to all | p99 above the floor, ms | Uncontested, two faults |
+| --- | --- | --- | --- |
+| `preferred_pair` of `fdfd5ff` (3,000 runs, above) | 0 | 73.8 | 6 of 710,000 |
+| The first mode of `adaptive`, never switching | 17 of 35,607 | 121.0 | 1 of 35,497 |
+| No timeout once no awaited vote can help | 17 | 121.1 | 0 |
+| Every ingress region excludes the remote executor, which no longer waits | 0 | 110.8 | 0 |
+| Rounds wait for the path of the awaited vote | not measured | | 15 of 95,206 |
+| No exclusion of a peer that has voted, nor in a later round without a rival; ties do not wait | 3 of 94,845 | 76.2 | 0 |
+| A slow ingress does not lift the remote executor's exclusion | 0 | 69.2 | 0 |
+| The standby vote (below) | 0 of 47,459 | 79.7 | 0 of 47,410 |
+
+With only a quorum left, a contested round no longer waits for the preferred set. That cut the misses of redundant bots
+under two faults from 843 to 254 of 46,877; `fdfd5ff` missed 1.8%.
+
+**The cost.** A re-pin 35 to 115 ms after a request that entered in Tokyo can still tie while New York has an undetected
+fault: 24 of 95,140 intents that were all re-pinned within 100 ms, against 3 of 710,000 with `preferred_pair`. Only a rule
+that puts both New York executors in every certificate closes that. It costs 0.9 ms at p99, a second round whenever one of
+them fails, and every build on those two under a backlog. Real re-pins follow a timeout and are rarely that early.
+
+**The remote executor's vote** is in no first certificate, yet it was half of that executor's uplink traffic. The misses
+below are from `load` at a fifth of the rate.
+
+| Its vote | Cap of 8 Mbit/s on Tokyo | Frankfurt killed | p99 then, ms |
+| --- | --- | --- | --- |
+| Round 0, to all | 115 | 0 | 276 |
+| Held until it is needed | 6 | 118 | 262 |
+| Round 0, to the ingress | 2 | 4 | 279 |
+| Round 1 at once, to the ingress | 13 | 6 | 208 |
+| The same, but to all unless the ingress's region has voted (chosen) | 7 | 0 | 208 |
+
+Wrong guesses:
+
+- Later rounds without the preferred set looked simpler and were faster (p99 63.6 ms). With a slow disk, each region saw
+  only its own version as viable and kept starting rounds: 20 misses of 47,459.
+- Sending the excluded vote at repair priority changed nothing (1,730 misses against 1,762). The queue forms in the
+  network before congestion control can see it.
+- I kept exclusions in every round for uniformity. Under two gray faults the executors excluded each other round after
+  round, with three matching votes in hand.

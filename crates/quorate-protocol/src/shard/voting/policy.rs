@@ -151,6 +151,11 @@ fn choose_first_exclusions<H: Host>(
     mismatched: ExecutorSet,
 ) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+    // An exclusion serves only a later round, and without time for one any vote is welcome.
+    let round_trip_us = 2 * cluster.find_quorum_delay_us(view.inactive).unwrap_or(0);
+    if context.now_us + round_trip_us > context.get_deadline_us() {
+        return ExecutorSet::EMPTY;
+    }
     let spare = cluster.get_spare_executors(ingress);
     // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.
     let suspected = (view.suspected - ExecutorSet::from_index(ingress)) | mismatched;
