@@ -28,6 +28,9 @@ pub(super) enum Purpose {
     Hedge,
     /// It follows a rejection.
     Retry,
+    /// It is the last chance of a call whose executor has failed or is silent. That executor gets no further calls, so
+    /// such copies need no limit.
+    Failover,
 }
 
 /// A token bucket for hedges and retries. A copy that lands the intent is refunded, so only useless copies drain it.
@@ -67,6 +70,7 @@ impl RetryBudget {
             Purpose::Outage => call_count + 1,
             Purpose::Hedge => 2 * call_count + 1,
             Purpose::Retry => 3 * call_count + 1,
+            Purpose::Failover => usize::MAX / CALLS_PER_COPY,
         };
         let is_allowed = self.used_token_count + CALLS_PER_COPY <= capacity * CALLS_PER_COPY;
         if is_allowed {

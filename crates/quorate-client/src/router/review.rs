@@ -105,7 +105,10 @@ impl<C> Router<C> {
             self.get_link(index).get_score_us(now_us) > score_us.max(call.sent_score_us) + SCORE_TOLERANCE_US;
         let is_suspect = is_worse || now_us > self.get_expected_time(call, index);
         let can_land = now_us + score_us <= call.call.deadline_us;
-        let purpose = if has_failed || (can_land && is_suspect && now_us >= last_chance_us) {
+        let is_stranded = has_failed || (self.get_link(index).is_stalled() && now_us >= last_chance_us);
+        let purpose = if is_stranded && can_land && (call.charged & call.waiting).is_empty() {
+            Some(Purpose::Failover)
+        } else if has_failed || (can_land && is_suspect && now_us >= last_chance_us) {
             Some(Purpose::Hedge)
         } else {
             (can_land && now_us >= acknowledgement_due_us).then_some(Purpose::EarlyHedge)

@@ -16,10 +16,11 @@ const MAX_BACKLOG_BURST_MS = 20;
 
 /**
  * Why a copy is sent. The more certain a miss is without it, the more of the budget it may use. An early hedge only saves
- * time. An executor can fail with one window of calls, and gets as many again before a hedge has shown that.
+ * time. An executor can fail with one window of calls, and gets as many again before a hedge has shown that. A failover is
+ * the last chance of a call whose executor has failed or is silent, and so gets no further calls.
  */
-export type Purpose = "earlyHedge" | "outage" | "hedge" | "retry";
-const COPIES_PER_CALL = { outage: 1, hedge: 2, retry: 3 };
+export type Purpose = "earlyHedge" | "outage" | "hedge" | "retry" | "failover";
+const COPIES_PER_CALL = { outage: 1, hedge: 2, retry: 3, failover: Infinity };
 
 /** A token bucket for hedges and retries. A copy that lands the intent is refunded, so only useless copies drain it. */
 export class RetryBudget {

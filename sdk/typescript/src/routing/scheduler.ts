@@ -184,7 +184,10 @@ export class Scheduler {
     const isWorse = link.getScoreMs(now) > Math.max(scoreMs, copy.scoreMs) + SCORE_TOLERANCE_MS;
     const canLand = now + scoreMs <= call.deadline;
     let isSent = false;
-    if (hasFailed || (canLand && (isWorse || now > expectedAt) && now >= lastChanceAt)) {
+    const isStranded = hasFailed || (link.stalledSince !== undefined && now >= lastChanceAt);
+    if (isStranded && canLand && !call.waiting.some(({ isCharged }) => isCharged)) {
+      isSent = this.trySendExtraCopy(call, alternatives, "failover", now);
+    } else if (hasFailed || (canLand && (isWorse || now > expectedAt) && now >= lastChanceAt)) {
       isSent = this.trySendExtraCopy(call, alternatives, "hedge", now);
     } else if (canLand && now >= overdueAt) {
       isSent = this.trySendExtraCopy(call, alternatives, "earlyHedge", now);

@@ -19,9 +19,10 @@ MAX_BACKLOG_INTERVAL_MS = 100
 MAX_BACKLOG_BURST_MS = 20
 
 # Why a copy is sent. The more certain a miss is without it, the more of the budget it may use. An early hedge only
-# saves time. An executor can fail with one window of calls, and gets as many again before a hedge has shown that.
-Purpose = Literal["early_hedge", "outage", "hedge", "retry"]
-COPIES_PER_CALL = {"outage": 1, "hedge": 2, "retry": 3}
+# saves time. An executor can fail with one window of calls, and gets as many again before a hedge has shown that. A
+# failover is the last chance of a call whose executor has failed or is silent, and so gets no further calls.
+Purpose = Literal["early_hedge", "outage", "hedge", "retry", "failover"]
+COPIES_PER_CALL = {"outage": 1, "hedge": 2, "retry": 3, "failover": inf}
 
 
 class RetryBudget:

@@ -220,7 +220,10 @@ class Scheduler:
         last_chance_at = get_last_chance_time(call, expected_at, score_ms)
         is_worse = link.get_score_ms(now) > max(score_ms, call.sent_score_ms) + SCORE_TOLERANCE_MS
         can_land = now + score_ms <= call.deadline
-        if has_failed or (can_land and (is_worse or now > expected_at) and now >= last_chance_at):
+        is_stranded = has_failed or (link.stalled_since is not None and now >= last_chance_at)
+        if is_stranded and can_land and not any(call.charged >> index & 1 for index in call.waiting):
+            is_sent = self.try_send_extra_copy(call, alternatives, "failover", now)
+        elif has_failed or (can_land and (is_worse or now > expected_at) and now >= last_chance_at):
             is_sent = self.try_send_extra_copy(call, alternatives, "hedge", now)
         elif can_land and now >= overdue_at:
             is_sent = self.try_send_extra_copy(call, alternatives, "early_hedge", now)
