@@ -47,6 +47,7 @@ fn slow_executors_cause_no_miss() {
         "kind = 'feed_lag'\ndelay_ms = 900\ntargets = ['ap-northeast-1']",
         "kind = 'packet_loss'\nloss_percent = 35\ntargets = ['eu-central-2']",
         "kind = 'slow_disk'\ndelay_ms = 120\ntargets = ['us-east-2', 'eu-central-1']",
+        "kind = 'corrupt_input'\ntargets = ['us-east']",
         "kind = 'wipe'\ntargets = ['us-east-1']",
     ] {
         let report = run_timeline(

@@ -99,10 +99,12 @@ impl Admission {
     pub fn admits_request(&mut self, now_us: u64, key: IntentKey, remaining_us: u64, counts: UnfinishedCounts) -> bool {
         let Some(path) = self.path.filter(|_| counts.token_count > MIN_IN_FLIGHT_COUNT) else { return true };
         let measured_us = self.estimator.measure_queue_us(now_us, path.round_trip_us);
-        let queue_us = measured_us.max(path.reported_queue_us) + self.ledger_queue_us;
+        let is_congested = path.is_congested || self.ledger_queue_us > MIN_QUEUE_US;
+        // Without a queue the delay is a detour, as around executors that build other bytes, and half of it is the way back.
+        let outbound_us = if is_congested { measured_us } else { measured_us / 2 };
+        let queue_us = outbound_us.max(path.reported_queue_us) + self.ledger_queue_us;
         let slack_us = remaining_us.saturating_sub(path.ledger_us);
         let budget_us = compute_token_budget(slack_us, counts.token_count, counts.total_count);
-        let is_congested = path.is_congested || self.ledger_queue_us > MIN_QUEUE_US;
         // A queue inside the network shows as a longer path.
         let excess_us = queue_us + path.added_delay_us;
         if is_congested && queue_us >= budget_us && excess_us > MIN_OVERLOAD_QUEUE_US {

@@ -108,12 +108,12 @@ fn each_request_is_judged_by_its_own_deadline() {
     let mut model = Model::new(100);
     model.offer_load(8, 1_000);
     let key = IntentKey([0; 16]);
-    assert_eq!([100_000, 10_000_000].map(|window_us| model.admits_request(key, window_us)), [false, true]);
+    assert_eq!([80_000, 10_000_000].map(|window_us| model.admits_request(key, window_us)), [false, true]);
 }
 
 #[test]
 fn minority_and_light_tokens_are_not_rejected() {
-    let mut model = Model::new(280);
+    let mut model = Model { congested_until_ms: u64::MAX, ..Model::new(280) };
     model.offer_load(8, 400);
     let (now_us, key) = (model.time_ms * 1000, IntentKey([0; 16]));
     assert!(!model.admits_request(key, WINDOW_US));
