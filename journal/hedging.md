@@ -98,3 +98,12 @@ apart):
 About 780 of the rest are `overloaded` rejections in the second after the heal. The backlog's rate is a tenth of its size
 per second and not a constant, because a constant per client is no limit with 900 clients. An intent that was never sent
 and reaches its timeout is `Rejected`, where it used to be in doubt.
+
+## A drained budget at a paused executor
+
+Twenty random topologies with one slow or failed executor each, in the simulator at a scale of 0.25, missed nothing but in
+one case: 13 of 19,880 triggers, from bots that fire 8 per second. The failure had made the answers slower, their useless
+hedges had drained the budget, and the next call to the paused executor got no hedge. The budget follows the calls of the last
+0.6 s, so a short gap in a slow bot's traffic shrinks it below its debt. The last copy of a call whose executor has failed or
+is silent is now outside the limit. Exempting only failed executors did not help: the last useful hedge is due after about
+90 ms, and a failure is declared after 100.
