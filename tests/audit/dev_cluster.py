@@ -104,7 +104,8 @@ class DevCluster:
             if status_code != 200 or not status["is_ready"]:
                 return False
             peers = [peer for peer in status["peers"] if peer["name"] in names]
-            return all(peer["health"] in ("active", "slow") and peer["slot_lag"] <= 1 for peer in peers)
+            # A peer counts as divergent for 15 s after its last mismatch, and must vote again before that.
+            return all(peer["health"] in ("active", "slow", "divergent") and peer["slot_lag"] <= 1 for peer in peers)
 
         wait_until(f"health of {names}", lambda: all(map(is_healthy, names)))
 
