@@ -52,6 +52,22 @@ fn retention_drops_a_slot_bound_landing_that_is_known_from_a_block() {
     assert_eq!(count_stored_outcomes(&world), [0; 5]);
 }
 
+/// A second copy would appear twice in the executor's outcome stream.
+#[test]
+fn recovery_does_not_store_an_outcome_again_that_the_retention_has_dropped() {
+    let mut world = start_world_with_retention();
+    let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, ..create_trigger(A) });
+    await_outcome(&mut world, call);
+    assert!(world.wait_until(SECOND, |world| get_intent(world).outcome_holders.contains(E)));
+    world.apply_fault(FaultKind::PowerLoss.with_targets([E]));
+    world.run_for(8 * SECOND);
+    assert_eq!(count_stored_outcomes(&world), [0; 5]);
+    world.apply_fault(FaultKind::Kill.with_targets([A, B, C, D]));
+    world.undo_all_faults();
+    assert!(!world.wait_until(5 * SECOND, |world| count_stored_outcomes(world)[..E] != [0; 4]));
+    finish_run(&mut world);
+}
+
 #[test]
 fn slot_bound_id_that_a_minority_refused_is_never_unknown() {
     let mut world = start_world(create_settings());

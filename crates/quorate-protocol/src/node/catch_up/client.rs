@@ -45,7 +45,10 @@ impl<D: Driver> Node<D> {
             let is_import_allowed = self.is_import_allowed.read().await;
             match frame {
                 _ if !*is_import_allowed => return Err(io::Error::other("recovery is already complete")),
-                CatchUpFrame::Outcomes(outcomes) => {
+                CatchUpFrame::Outcomes(mut outcomes) => {
+                    // An outcome that this store has dropped would otherwise appear in its stream a second time.
+                    let retention_floor = self.get_view().retention_floor;
+                    outcomes.retain(|outcome| outcome.is_retained(retention_floor));
                     counts.outcome_count += self.driver.import_outcomes(&outcomes).await
                 }
                 CatchUpFrame::Unfinished(intents) => {

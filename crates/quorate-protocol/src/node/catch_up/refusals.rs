@@ -27,10 +27,7 @@ impl<D: Driver> Node<D> {
         end_sequence: u64,
         retention_floor: Slot,
     ) -> io::Result<()> {
-        let is_offered = |outcome: &Outcome| {
-            let is_retained = !outcome.is_slot_bound || outcome.pinned_slot >= Some(retention_floor);
-            outcome.get_signature().is_none() && is_retained
-        };
+        let is_offered = |outcome: &Outcome| outcome.get_signature().is_none() && outcome.is_retained(retention_floor);
         while sequence < end_sequence {
             let mut refusals = Vec::new();
             for _ in 0..MAX_PAGE_COUNT {
