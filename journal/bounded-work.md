@@ -45,7 +45,12 @@ Whole workloads at `9a971da`, with the new admission, transport and routing:
 | `redundant-bots.toml` | 0 | 136 | 709 |
 | `gray-failures.toml` | 132 | 296 | 712 |
 
-[collision-policy.md](collision-policy.md#one-policy) has what then reduced the last row.
+[collision-policy.md](collision-policy.md#one-policy) has what then reduced the last row to 6 misses and 693 bytes at
+`224655b`. Those 6 are in the second in which Tokyo's uplink is capped.
+
+Real processes ran only on a machine with a load average above 50, where the generator lagged by 300 to 570 ms at p99.
+`redundant-bots.toml`, `gray-failures.toml` and `bad-links.toml` missed 21%, 49% and 74% there, mostly as rejections,
+so they say nothing about latency. They had no violation, and sent 744, 538 and 747 bytes per offered intent.
 
 ## Mistakes
 
