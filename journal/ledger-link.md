@@ -65,3 +65,9 @@ comparison.
 a difference, so the plain check fails rarely; the restartable sequence makes the width irrelevant.
 
 The programs `ledger_link` and `paused_sender` are in commit fdfd5ff, under `crates/quorate-ledger-client/examples`.
+
+## Left open: all submitters yield
+
+With every receipt lost for 3 s, the simulator misses 48 of 60,000 intents at a scale of 0.25. In the one that was traced, four
+executors had the certificate and none sent a copy. By reading: the repeats give the ledger a queue, which holds back every
+copy but the first submitter's, and executors with different tolerances can each take the other for the first submitter.
