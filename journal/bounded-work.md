@@ -52,6 +52,14 @@ Real processes ran only on a machine with a load average above 50, where the gen
 `redundant-bots.toml`, `gray-failures.toml` and `bad-links.toml` missed 21%, 49% and 74% there, mostly as rejections,
 so they say nothing about latency. They had no violation, and sent 744, 538 and 747 bytes per offered intent.
 
+**Above the budget.** With a wrong price on both New York executors, the simulator at the full 40,000/s misses nothing
+but sends 1,327 bytes per intent, with a p99 of 241 ms in Frankfurt. I did not trace it. Later rounds take no tokens and
+forward the divergent executors' records, which is the first thing to check.
+
+**Restarts.** A restart after 4 s at 40,000/s copied 177,000 outcomes, or 23 MB, from each of three peers in 2.8 to 3.5 s
+on the busy machine. The stream's pacer starts at 4 MB/s and grows by a factor of e in 0.75 s, so it alone needs 1.6 s for
+that. The comparison of refusals starts only after the recovery, and took 24 ms.
+
 ## Mistakes
 
 - The remote executor started a second round for every intent from New York, because its vote was excluded and the
