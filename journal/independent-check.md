@@ -113,7 +113,6 @@ timestamps, which the smaller send buffer and the measured round trip assume.
 | p99 under 150 ms; no second version is even sent | The benchmark, and `check_recorded_run.py` |
 | An SDK's `Rejected` had no effect | The same. The recorded run below has no such call. |
 | A dry run is never sent; the emergency stop; rolling upgrades; key and token rotation | `crates/quorate/tests` |
-| Spending limits; the outcome stream | No independent check |
 
 ## A run on separate machines
 
@@ -156,3 +155,71 @@ The check can fail on these files: a partition that is declared 5 s early gives 
   `window_passed`. Agreeing on one would cost a round.
 - With `--cpus`, the follower and the store's threads run under `SCHED_IDLE` and take locks that shards need. A
   preempted holder could stall a shard on saturated CPUs. This was read, not measured.
+
+## Review of `fdfd5ff..611a073`
+
+A model that had written none of these changes read the rules, the shard, the coordinator, the node core, the log and the
+store with their migrations, the limits, the gateway's calls and outcome stream, the Rust router's replies and the Solana
+connection. It did not read the transport, the simulated ledger or the Python and TypeScript SDKs.
+
+### Promises that the audit lacked
+
+| Promise | Check |
+| --- | --- |
+| A settlement gives the id's one final answer, never a 404, and starts nothing. | The load settles ids before, during and after their requests, and half of the closing calls are settlements. The earlier checks apply to them. |
+| Only a slot-bound id past the retention gets a 410, and no other answer changes. | `retention`, with the scenario `outlast_retention` |
+| At most 5/3 of a cap lands in a period, and a third more per lost disk. Without faults the cap is exact. | `spending_cap`, with the scenario `exhaust_spending_cap` |
+| Each executor's stream has every outcome once, and agrees with the ledger. | `stream_is_complete`, `stream_is_true` |
+| A cursor lasts until its disk loses data. | `stream_cursor` |
+
+Each has falsified histories in `test_promises.py`. The audit's rate fills no segment and causes no 429. A separate run
+covers the first, below. That an overload's rejection leaves the id unused was only read.
+
+### Defects
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| The caps' periods followed each executor's wall clock. After a step ahead and its correction, that executor refused capped intents for as long as the step. | `exhaust_spending_cap` at `6313338`: three false `period_limit_exceeded` while three executors were healthy | Periods follow cluster time. |
+| A recovery imported outcomes that its own retention had dropped, which gave them a second position in its stream. | The run below: after a cold start, two stores held 33,000 more outcomes than the rebuilt one. A scripted schedule reproduces it. | A recovery skips the slot-bound outcomes below its floor. |
+| The long audit waited for `/readyz`, which now fails while the ledger is slow, so it could not finish. | A timeout in `hold_submissions_until_expiry` | It waits for `is_ready`, which is what `/readyz` meant before. |
+
+No schedule was found within the fault model for a second landing, a changed answer or a late send. One was found for a
+false `refused`, the first of these, which were read and not run:
+
+- **A fee payer that is added again.** Executor E hears that everyone has retired a key, is cut off from its peers, and
+  stops watching the key. The others add it again before their own entries expire, and still count E as a watcher. E then
+  follows blocks without those landings, and can refuse a slot-bound id that landed. A fix needs E to acknowledge each
+  configuration of a key. Watching every key forever is no fix, because a leaked key could then forge landings.
+- **A landing that a peer knows from a block alone** does not show that its id is slot-bound, so a recovery can still
+  import it after the retention has dropped it. Skipping every landing up to the followed slot would prevent that, and
+  would also remove a store's only repair of a missing landing.
+- **An intent in a version 1 log has no kind.** An executor that is upgraded after the retention can store a refusal of a
+  dropped landing. Clients get a 410, so only its stream is wrong. The upgrade steps avoid it.
+
+### Runs
+
+All ran beside compilers and other tests, and none had a violation.
+
+| Run | Code | Size |
+| --- | --- | --- |
+| Long audit, seed 8, one round, debug build | `e625a8d` with the first fix | 6,432 ids, 100,006 calls, 3,059 landings |
+| Long audit, seed 9, two rounds, release build | `611a073` | 10,513 ids, 166,347 calls, 4,619 landings |
+| Long audit, seed 10, one round, release build | `611a073` | 5,788 ids, 90,161 calls, 2,767 landings |
+| Simulator, seeds 77,000,000 to 77,005,999 | `611a073` | 134,843 intents |
+| `scripts/test-solana`, which is not independent | `611a073` | 28 tests, under Tower and Alpenglow |
+| Retention with full segments | `611a073` | 360,000 ids at 10,000/s |
+
+In the last run nine in ten ids were slot-bound, with a retention of 12 slots. One executor lost power for 29 s and another
+was partitioned for 10 s. A wipe and a power loss of all followed. The ledger held exactly the 359,975 submitted signatures.
+Every stream had every plain id and agreed with the answers, and a reader that followed one throughout got no key twice.
+
+One of the 14 cold starts of five in the long audits took 5.25 s, above the target of 5 s.
+
+### Test changes
+
+| Change | Verdict |
+| --- | --- |
+| `certificate_outlives_the_vote_of_a_restarted_voter` without `preferred_pair` | **Weaker.** With compact votes, D had no certificate before its own build. With the out-of-range index restored, all 52 simulation tests passed. D now loses A's messages and fetches the votes in full, and the test fails on that defect. |
+| `slewed_us` in `check_deadline` | No weaker: it is zero without a slew, which is a new fault that random schedules apply to one executor only. It is looser than the documented 10 ms, because it sums that executor's slews and never ends. |
+| `needs_quorum` in `check_durable_answers` | Stricter. All calls for one key have the same flags, so the quorum is required of the same intents, and a 404 after a final answer now also counts for slot-bound ids. Dry runs are exempt, and `NoSpuriousOutcome` requires that they store nothing. |
+| `list_landings` ignores an index entry whose block lacks the signature | As strict. A confirmed block decides what landed, the filter removes no entry that is in one, and the recipient's balance is compared separately. |
