@@ -56,3 +56,26 @@ the traffic between regions, and the behaviour under faults (`overload.md`).
 
 The median p99 in us-east fell from 50.2 to 45.3 ms. Most of that is the harness: the generator's lag at p99 was 2.5 to
 10 ms and is 0.2 to 0.7 ms. The p50 fell by 1.1 ms. The machine used 15% more CPU time, for polling.
+
+## The second baseline
+
+`7abde16` is the baseline of the speed work after the release fdfd5ff: the first commit with the fixes to wrong answers. The links'
+congestion control and the shard's rewrite were already in it, so it understates that work, and it was not benchmarked by itself.
+The comparison is therefore with fdfd5ff.
+
+fdfd5ff and `224655b` with crypto_mb ran alternately, three times each, on a host with other tenants. Each figure is followed by the
+mean number of stolen vCPUs. No run had a violation.
+
+| Workload | fdfd5ff | `224655b` |
+| --- | --- | --- |
+| `peak.toml` for 15 s: p99 in us-east, ms | 188.1 with 3,760 missed (3.7), 50.7 (0.4), 67.9 (2.4) | 69.4 (3.2), 49.4 (0.5), 67.1 (2.5) |
+| Its bytes between regions per intent | 727, 599, 609 | 519, 539, 533 |
+| `cascade.toml`: missed | 42% (1.7), 29% (0.1), 37% (1.7) | 18% (2.5), 0.05% (0.6), 5.9% (0.7) |
+| Its bytes between regions per intent | 5,604, 4,244, 5,054 | 545, 582, 686 |
+| `capacity.toml` for 8 s: landed per second | 61,000 (3.0), 74,000 (0.2), 71,000 (1.5) | 73,000 (2.0), 86,000 (0.8), 94,000 (0.3) |
+
+At equal stolen time the peak's p99 did not change, although no thread polls any more. The gain is under overload. With two or more
+vCPUs stolen, single runs of the new commit had 1 to 17 late landings but no late send.
+
+`93d7642` on a host that stole 5 to 6 vCPUs missed 117,338 of `gray-failures.toml`, also between its faults, with 243 late landings,
+and 268 of `bad-links.toml`. The other single runs in `docs/performance.md` are from these two commits.
