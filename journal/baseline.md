@@ -78,4 +78,16 @@ At equal stolen time the peak's p99 did not change, although no thread polls any
 vCPUs stolen, single runs of the new commit had 1 to 17 late landings but no late send.
 
 `93d7642` on a host that stole 5 to 6 vCPUs missed 117,338 of `gray-failures.toml`, also between its faults, with 243 late landings,
-and 268 of `bad-links.toml`. The other single runs in `docs/performance.md` are from these two commits.
+and 268 of `bad-links.toml`. The other single runs in `docs/performance.md` are from these two commits and the next.
+
+`3d0e05d` then ran alone on a quieter host. Its four runs of `peak.toml` had a p99 of 43.8, 44.1, 45.4 and 49.0 ms in us-east, with 0.0,
+0.0, 0.4 and 1.2 vCPUs stolen. Three workloads still missed with at most 0.3 stolen, so the host is not their cause:
+
+| Workload | Missed | Where |
+| --- | --- | --- |
+| `gray-failures.toml` | 17,614 | 17,071 in seconds 16 to 20, the 190 ms delay of ap-northeast, whose floor is then 266 ms; 543 at the start of the first cap |
+| `bad-links.toml` | 256, and 3 late landings | Seconds 8 to 14; 210 were refused as `ledger_timeout` |
+| `cascade.toml` | 44,276 and 6,439 | The phase of 100,000/s. 18,750 and 6,435 were refused as `ledger_timeout`, and the ledger got 1.8 copies per intent. |
+
+The cascade's plan gives the emulator one CPU, which was 99% busy in an earlier run, and the ledger three. Whether they or the executors
+delay those copies was not measured.
