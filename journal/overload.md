@@ -78,3 +78,16 @@ measured, and is probably about twice that.
 
 The overload state still persists while bursts less than 200 ms apart each cause a queue above 20 ms, because that keeps
 the path congested. Such bursts then have a third of their slack.
+
+## Open: a whole region becomes 190 ms slower
+
+The real `gray-failures.toml` missed 19,847 triggers while Tokyo had 190 ms of extra delay, and the simulator missed none.
+The simulator was wrong: the testbed delays a region's bots with its executors, and the model did not. With the model
+corrected it misses 7,070 of 59,729 at a quarter of the rate. The test that claimed zero for that fault was therefore
+false. It now has the same delay on one of two executors in a region, and 60 ms on Tokyo.
+
+Only the local ingress still fits the window, with a floor of 266 ms. The bots' scores for the remote executors are from
+before the step, so they move away from it. The transport also reads the step as a queue, so the executor rejects.
+Capping the published link delay at 30 ms halved the misses, to 3,275, but raised those at the start of two bandwidth caps
+from 0 to 16 and 454, so it was dropped. Not tried: a client that also keeps sending to its previous executor until the new
+one has answered in time.

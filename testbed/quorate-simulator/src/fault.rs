@@ -134,8 +134,6 @@ pub(crate) struct ExecutorConditions {
     pub cut_regions: u8,
     pub is_down: bool,
     pub is_paused: bool,
-    /// The added delay of its links also applies to the clients of other regions.
-    pub is_delayed: bool,
     pub is_ledger_cut: bool,
     pub has_foreign_ledger: bool,
     pub is_disk_full: bool,
@@ -206,7 +204,6 @@ fn apply_to_links(conditions: &mut ExecutorConditions, topology: &Topology, send
 fn apply_to_target(conditions: &mut ExecutorConditions, kind: FaultKind) {
     conditions.is_down |= kind.kills_targets();
     match kind {
-        FaultKind::Delay { .. } => conditions.is_delayed = true,
         FaultKind::Pause => conditions.is_paused = true,
         FaultKind::LedgerPartition => conditions.is_ledger_cut = true,
         FaultKind::ForeignLedger => conditions.has_foreign_ledger = true,

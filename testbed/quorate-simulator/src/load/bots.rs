@@ -257,12 +257,9 @@ impl Bots {
 /// Returns the one-way delay between a region's bots and `executor`, unless they are cut apart.
 fn find_delay_us(environment: &Environment, region_index: usize, executor: ExecutorIndex) -> Option<u64> {
     let (topology, conditions) = (&environment.settings.topology, &environment.conditions[executor]);
+    // As in the testbed, bots share the delay of their region if all of its executors have it.
     let neighbors = topology.get_region_executors(region_index).iter();
-    let added_us = neighbors
-        .filter(|_| conditions.is_delayed)
-        .map(|neighbor| conditions.links[neighbor].delay_us)
-        .max()
-        .unwrap_or(0);
+    let added_us = neighbors.map(|neighbor| conditions.links[neighbor].delay_us).min().unwrap_or(0);
     (conditions.cut_regions >> region_index & 1 == 0)
         .then(|| to_us(topology.get_client_delay_ms(region_index, executor)) + added_us)
 }

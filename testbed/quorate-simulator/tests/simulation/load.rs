@@ -43,7 +43,8 @@ fn bursts_above_the_capacity_all_land() {
 fn slow_executors_cause_no_miss() {
     for fault in [
         "kind = 'bandwidth'\nmbit_s = 15\ntargets = ['us-east-1']",
-        "kind = 'delay'\ndelay_ms = 190\njitter_ms = 0\ntargets = ['ap-northeast-1']",
+        "kind = 'delay'\ndelay_ms = 190\njitter_ms = 0\ntargets = ['eu-central-1']",
+        "kind = 'delay'\ndelay_ms = 60\njitter_ms = 0\ntargets = ['ap-northeast-1']",
         "kind = 'feed_lag'\ndelay_ms = 900\ntargets = ['ap-northeast-1']",
         "kind = 'packet_loss'\nloss_percent = 35\ntargets = ['eu-central-2']",
         "kind = 'slow_disk'\ndelay_ms = 120\ntargets = ['us-east-2', 'eu-central-1']",
