@@ -91,3 +91,21 @@ and 268 of `bad-links.toml`. The other single runs in `docs/performance.md` are 
 
 The cascade's plan gives the emulator one CPU, which was 99% busy in an earlier run, and the ledger three. Whether they or the executors
 delay those copies was not measured.
+
+## Against the first baseline
+
+`b67e188` and `2d92a77` with crypto_mb ran `peak.toml` alternately, three times each for 15 s, with at most 0.11 vCPUs stolen.
+No run had a miss or a violation.
+
+| | `b67e188` | `2d92a77` |
+| --- | --- | --- |
+| p99 in us-east, ms | 57.6, 95.8, 68.8 | 43.8, 43.7, 44.2 |
+| p99 in eu-central, ms | 57.8, 96.3, 69.0 | 43.7, 43.6, 44.2 |
+| p99 in ap-northeast, ms | 93.3, 134.5, 104.8 | 79.3, 79.1, 80.0 |
+| p50 in us-east, ms | 43.9, 43.7, 43.9 | 43.1, 43.0, 43.1 |
+| p99 of the generator's lag, ms | 14.1, 51.7, 25.3 | 0.2, 0.2, 0.2 |
+| Bytes between regions per intent | 1,018, 1,020, 1,019 | 538, 539, 539 |
+| Executor CPU per intent, us | 65, 62, 65 | 90, 89, 89 |
+
+Nearly all of the gain in the p99 is the old generator's lag, not the executors. At this rate the executors now use more CPU time
+than they did, which was not profiled.
