@@ -87,3 +87,5 @@ tests against a validator cover that.
 
 The first release passed seeds 0 to 1,019,999 at commit `912abce`: 23 million intents in 73 simulated days. Its large
 model bounds had 198,528 to 22,973,116 states, and each of its five mutations showed within 2,000 seeds.
+
+The single core passed seeds 0 to 999,999 at commit `247d311`.
