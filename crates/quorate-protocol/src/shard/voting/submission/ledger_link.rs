@@ -1,7 +1,7 @@
 //! What a shard knows of its link to the ledger, and what follows for the timing and the number of its copies.
 //! `journal/separate-machines.md` has the measurements.
 
-use super::retry_budget::{RetryBudget, Urgency};
+use crate::shard::retry_budget::{RetryBudget, Urgency};
 
 /// The time between one submitter's expected receipt and the next one's send follows the ledger's recent delay within
 /// this range. Otherwise a slow ledger would get every copy, and get slower.
@@ -11,7 +11,7 @@ const MAX_TOLERANCE_US: u64 = 50_000;
 const RECEIPT_SAMPLE_COUNT: u64 = 64;
 /// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
 /// preemption inside the system call.
-pub(super) const FIRST_MARGIN_US: u64 = 3_000;
+pub const FIRST_MARGIN_US: u64 = 3_000;
 const REPEAT_MARGIN_US: u64 = 8_000;
 /// The link is congested while its peak queue delay exceeds this...
 const CONGESTION_DELAY_US: u64 = 20_000;
@@ -40,10 +40,10 @@ pub struct LedgerDelay {
 
 /// The number of copies of an intent that are predicted to precede one. Backups and resends, called repeats, have a
 /// rank above zero, and are needed only if all earlier copies were lost.
-pub(super) type CopyRank = u64;
+pub type CopyRank = u64;
 
 #[derive(Default)]
-pub(super) struct LedgerLink {
+pub struct LedgerLink {
     pub delay: LedgerDelay,
     /// The moving average of the time from a first send to its receipt, less the round trip.
     receipt_delay_us: u64,
@@ -86,7 +86,7 @@ impl LedgerLink {
     }
 
     /// Returns whether the link has room for a copy, and counts it if so. A link that only loses copies has no limit.
-    pub fn try_admit_copy(&self, now_us: u64, rank: CopyRank, retries: &mut RetryBudget) -> bool {
+    pub(super) fn try_admit_copy(&self, now_us: u64, rank: CopyRank, retries: &mut RetryBudget) -> bool {
         // Even a budget of repeats keeps a nearly full link's queue full, and then first copies are dropped.
         let has_spare_capacity = self.delay.queue_us <= CONGESTION_DELAY_US;
         !self.delay.is_stalled

@@ -1,11 +1,14 @@
 //! Sending certified bytes: the submitter with the earliest predicted arrival sends, and the others back it up.
 
+mod ledger_link;
+
 use smallvec::SmallVec;
 
+use self::ledger_link::CopyRank;
+pub use self::ledger_link::{FIRST_MARGIN_US, LedgerDelay, LedgerLink};
 use super::candidates::Candidate;
 use super::records::Records;
 use crate::shard::context::{Context, compute_backoff_us};
-use crate::shard::ledger_link::CopyRank;
 use crate::shard::timer::Timer;
 use crate::shard::{Event, Host};
 use crate::{Certificate, CertifiedTransaction, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, SendWindow};
