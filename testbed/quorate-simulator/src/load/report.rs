@@ -78,14 +78,10 @@ impl LoadReport {
             (intent_count, copy_count) = (intent_count + 1, copy_count + intent.sends.len());
             figures.intent_count += 1;
             let latency_us = history.iter_landings(*key).next().map(|landing| landing.arrived_us - first.started_us);
-            let mut rivals = intent.calls.iter().filter(|call| call.started_us < first.started_us + window_us);
             match latency_us.filter(|&latency_us| latency_us <= window_us) {
                 Some(latency_us) => figures.latencies_us.push(latency_us),
                 None if rejected_keys.contains(key) => figures.rejected_count += 1,
-                None => {
-                    figures.contested_count +=
-                        usize::from(rivals.any(|call| call.request.pinned_slot != first.request.pinned_slot))
-                }
+                None => figures.contested_count += usize::from(intent.is_contested(window_us)),
             }
         }
         let landed_count = Figures::sum(seconds.iter().flatten()).get_landed_count();
