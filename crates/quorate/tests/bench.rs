@@ -137,6 +137,7 @@ fn bench_checks_a_run_with_a_restart_and_removes_its_directory() {
     for key in ["latency_ms", "answer_latency_ms", "generator_lag_ms"] {
         assert!(["p50", "p99", "p999", "max"].iter().all(|name| report[key].get(name).is_some()), "key={key}");
     }
+    assert!(report["stolen_cpu_count"].is_f64() && report["saturated_components"].is_array());
     let positive_keys = [
         "inter_region_bytes_per_intent",
         "ledger_copies_per_intent",
@@ -147,6 +148,7 @@ fn bench_checks_a_run_with_a_restart_and_removes_its_directory() {
         "executor_max_rss_bytes",
         "executor_disk_bytes",
         "sign_us",
+        "signers_per_intent",
         "pin_age_slots",
     ];
     for key in positive_keys {

@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 
 use crate::market::Market;
 use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
 use quorate_ledger::wire::Hello;
 use quorate_ledger::{DatagramSocket, LedgerAddresses};
 use quorate_scheduling::{Placement, place_thread};
@@ -17,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, watch};
 
 use crate::pipeline::body_writer::run_body_writer;
-use crate::pipeline::committer::{AbandonedBlock, Committer};
+use crate::pipeline::committer::{AbandonedBlock, Committer, VerdictCounts};
 use crate::pipeline::publisher::{Publication, Publisher};
 use crate::pipeline::receiver::run_receiver;
 use crate::pipeline::verifier::{VerifiedDigests, run_verifier};
@@ -36,6 +37,7 @@ pub(crate) struct LedgerView {
     /// Its `newest_slot` is that of the start.
     pub hello: Hello,
     pub abandoned_block: AbandonedBlock,
+    pub verdict_counts: Arc<Mutex<VerdictCounts>>,
     pub market: Arc<Market>,
     pub history: Arc<History>,
     pub updates: watch::Receiver<Publication>,
@@ -112,6 +114,7 @@ impl Ledger {
         let abandoned_block = AbandonedBlock::default();
         let view = Arc::new(LedgerView {
             abandoned_block: abandoned_block.clone(),
+            verdict_counts: Arc::default(),
             hello,
             genesis,
             market: market.clone(),
@@ -123,6 +126,7 @@ impl Ledger {
             chain: genesis.chain,
             abandoned_block,
             abandoned_at: None,
+            verdict_counts: view.verdict_counts.clone(),
             market,
             history: history.clone(),
             socket: socket.clone(),

@@ -13,5 +13,6 @@ pub mod store;
 
 pub use chain::ChainOptions;
 pub use ledger::Ledger;
+pub use pipeline::committer::VerdictCounts;
 pub use settings::LedgerSettings;
 pub use store::{Arrival, ArrivalReader, Genesis, LedgerRecords, RPC_SENDER_INDEX};

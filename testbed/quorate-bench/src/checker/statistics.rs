@@ -15,6 +15,8 @@ use crate::checker::timeline::Interval;
 use crate::checker::violation::{Violation, ViolationKind};
 
 const MAX_LISTED_VIOLATIONS_PER_KIND: usize = 100;
+/// A trigger that reaches the SDK later shows that the generator has fallen behind.
+const MAX_TIMELY_LAG_US: i64 = 3_000;
 
 /// A pause's index in the timeline, and the paused executor.
 type PauseKey = (usize, u8);
@@ -118,6 +120,7 @@ pub(crate) struct Figures {
     pub region_answer_latencies: Vec<LatencyDistribution>,
     pub kind_latencies: [LatencyDistribution; 3],
     pub generator_lag: LatencyDistribution,
+    pub late_trigger_count: u64,
 }
 
 impl Figures {
@@ -162,6 +165,7 @@ impl Figures {
             .record(first_answer.map(|answer| get_answered_at_us(answer) - start_us));
         self.kind_latencies[trigger.attempt.content.kind as usize].record(latency_us);
         self.generator_lag.record(Some(trigger.attempt.lag_us.into()));
+        self.late_trigger_count += u64::from(i64::from(trigger.attempt.lag_us) > MAX_TIMELY_LAG_US);
 
         let is_missed_with_quorum = latency_us.is_none() && {
             let floor_ms = intent.run.availability.compute_floor_ms(region_index, window);
@@ -207,5 +211,6 @@ impl Figures {
         merge_all(&mut self.region_answer_latencies, &other.region_answer_latencies);
         merge_all(&mut self.kind_latencies, &other.kind_latencies);
         self.generator_lag.merge(&other.generator_lag);
+        self.late_trigger_count += other.late_trigger_count;
     }
 }

@@ -1,10 +1,12 @@
 //! `quorate bench`: a workload on a fresh local cluster.
 
+mod cpu_ticks;
 mod faults;
 mod monitor;
 mod pinning;
 mod report;
 mod run_directory;
+mod saturation;
 mod sign_time;
 mod timeline;
 
@@ -70,6 +72,7 @@ pub struct BenchOptions {
 struct Session<'a> {
     workload: &'a Workload,
     cluster: &'a LocalCluster,
+    machine_cpus: &'a CpuList,
     clock: Clock,
     /// The end of the warm-up.
     origin_us: i64,
@@ -140,7 +143,14 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let (run_id, market_seed) = (workload.seed, workload.seed);
     let header = Header { run_id, origin_us, market_seed, workload: workload.clone(), region_name: None };
     let run = generator.start_run(header, &history_path)?;
-    let session = Session { workload, cluster: &cluster, clock, origin_us, is_cancelled: &is_cancelled };
+    let session = Session {
+        workload,
+        cluster: &cluster,
+        machine_cpus: &machine_cpus,
+        clock,
+        origin_us,
+        is_cancelled: &is_cancelled,
+    };
     let measurements = drive_run(&session, &run, grid, options)?;
     run.finish()?;
     cluster.shutdown()?;

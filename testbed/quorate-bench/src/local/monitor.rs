@@ -4,17 +4,21 @@ use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::sync::atomic::AtomicBool;
 
-use crate::checker::{EmulatorStall, Restart};
+use crate::checker::{EmulatorStall, Restart, compute_mean};
 use crate::load::generator::Run;
 use quorate_cluster::{NetworkCounters, ProcessUsage, TimelineEventKind, TrafficClass};
+use quorate_simulated_ledger::VerdictCounts;
 use serde::Serialize;
 
 use super::Session;
+use super::cpu_ticks::CpuTicks;
 use super::timeline::{convert_ns_to_ms, convert_stall};
 use crate::support::sleep_until;
 
 const READINESS_INTERVAL_US: i64 = 20_000;
 const LATENESS_INTERVAL_US: i64 = 250_000;
+/// A killed executor's votes of up to this long are not counted.
+const VOTE_COUNT_INTERVAL_S: f64 = 1.0;
 const MAX_SAMPLE_COUNT: f64 = 200.0;
 const MAX_PROGRESS_LINE_COUNT: f64 = 10.0;
 
@@ -22,6 +26,8 @@ const MAX_PROGRESS_LINE_COUNT: f64 = 10.0;
 pub(super) struct Totals {
     pub processes: Vec<ProcessUsage>,
     pub network: NetworkCounters,
+    pub verdicts: VerdictCounts,
+    pub cpu_ticks: CpuTicks,
     pub generator_cpu_us: u64,
 }
 
@@ -38,11 +44,14 @@ pub struct EmulatorError {
     /// The median over the run's 250 ms intervals of each interval's p99.
     pub p99_ms: f64,
     pub max_ms: f64,
+    pub late_fraction: f64,
 }
 
 pub(super) struct Measurements {
     /// At the end of the warm-up, at the end of the load, and after the drain.
     pub totals: [Totals; 3],
+    /// The votes of all executors during the timed load.
+    pub vote_count: u64,
     pub memory_samples: Vec<MemorySample>,
     pub restarts: Vec<Restart>,
     pub emulator_stalls: Vec<EmulatorStall>,
@@ -58,12 +67,15 @@ pub(super) fn measure_run(
     std::thread::scope(|scope| {
         let restarts = scope.spawn(|| watch_restarts(session, is_finished));
         let emulator = scope.spawn(|| session.cancel_on_error(watch_emulator(session, is_finished)));
+        let executor_indexes = 0..session.workload.topology.get_executor_count();
+        let votes: Vec<_> = executor_indexes.map(|index| scope.spawn(move || count_votes(session, index))).collect();
         let usage = session.cancel_on_error(sample_usage(session, run));
         let restarts = restarts.join().expect("the restart watcher does not panic");
         let (emulator_stalls, emulator_errors) = emulator.join().expect("the emulator watcher does not panic")?;
+        let vote_count = votes.into_iter().map(|votes| votes.join().expect("a vote counter does not panic")).sum();
         let Some((at_start, at_end, memory_samples)) = usage? else { return Ok(None) };
         let totals = [at_start, at_end, read_totals(session)?];
-        Ok(Some(Measurements { totals, memory_samples, restarts, emulator_stalls, emulator_errors }))
+        Ok(Some(Measurements { totals, vote_count, memory_samples, restarts, emulator_stalls, emulator_errors }))
     })
 }
 
@@ -79,8 +91,19 @@ fn read_totals(session: &Session) -> anyhow::Result<Totals> {
     Ok(Totals {
         network: session.cluster.get_network_counters()?,
         processes: session.cluster.get_process_usage()?,
+        verdicts: session.cluster.get_verdict_counts()?,
+        cpu_ticks: CpuTicks::read(session.machine_cpus)?,
         generator_cpu_us,
     })
+}
+
+/// Returns the votes that the executor casts during the timed load. Its counter restarts with its process.
+fn count_votes(session: &Session, executor_index: usize) -> u64 {
+    let duration_s = session.workload.duration_s;
+    let times_s = (0..).map(|index| f64::from(index) * VOTE_COUNT_INTERVAL_S).take_while(|time_s| *time_s < duration_s);
+    let times_s = times_s.chain([duration_s]).take_while(|time_s| session.sleep_until(*time_s));
+    let counts: Vec<_> = times_s.filter_map(|_| session.cluster.get_vote_count(executor_index)).collect();
+    counts.array_windows().map(|&[previous, count]| count.checked_sub(previous).unwrap_or(count)).sum()
 }
 
 /// Returns the totals at the start and at the end of the timed load, and the samples between them.
@@ -135,7 +158,16 @@ fn watch_emulator(
     let errors = samples.into_iter().map(|(class, mut samples)| {
         samples.sort_by_key(|lateness| lateness.p99_us);
         let max_us = samples.iter().map(|lateness| lateness.max_us).max().unwrap_or(0);
-        (class, EmulatorError { p99_ms: samples[samples.len() / 2].p99_us as f64 / 1e3, max_ms: max_us as f64 / 1e3 })
+        let late_count: u64 = samples.iter().map(|lateness| lateness.late_delivery_count).sum();
+        let error = EmulatorError {
+            p99_ms: samples[samples.len() / 2].p99_us as f64 / 1e3,
+            max_ms: max_us as f64 / 1e3,
+            late_fraction: compute_mean(
+                late_count as f64,
+                samples.iter().map(|lateness| lateness.delivery_count).sum(),
+            ),
+        };
+        (class, error)
     });
     Ok((stalls, errors.collect()))
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use quorate_cluster::{CpuCounts, CpuPlan, PlannedLoad};
 use quorate_scheduling::CpuList;
 
+use super::cpu_ticks::CpuTicks;
 use crate::load::schedule::compute_burst_rate;
 use crate::load::workload::Workload;
 
@@ -38,20 +38,7 @@ pub fn choose_cpu_plan(workload: &Workload, slot_ms: u64, cpus: &CpuList) -> any
 }
 
 fn measure_idle_fraction(cpus: &CpuList) -> anyhow::Result<f64> {
-    let (idle_before, total_before) = read_cpu_ticks(cpus)?;
+    let before = CpuTicks::read(cpus)?;
     std::thread::sleep(IDLE_SAMPLE_TIME);
-    let (idle_after, total_after) = read_cpu_ticks(cpus)?;
-    Ok((idle_after - idle_before) / (total_after - total_before))
-}
-
-/// Returns the idle ticks and all ticks of `cpus`.
-fn read_cpu_ticks(cpus: &CpuList) -> anyhow::Result<(f64, f64)> {
-    let text = std::fs::read_to_string("/proc/stat")?;
-    cpus.0.iter().try_fold((0.0, 0.0), |(idle_sum, total_sum), cpu| {
-        let line = text.lines().find_map(|line| line.strip_prefix(&format!("cpu{cpu} "))).unwrap_or_default();
-        let ticks: Vec<f64> = line.split_whitespace().map_while(|field| field.parse().ok()).collect();
-        let &[user, nice, system, idle, io_wait] =
-            ticks.first_chunk().with_context(|| format!("/proc/stat has no times of cpu={cpu}"))?;
-        Ok((idle_sum + idle + io_wait, total_sum + user + nice + system + idle + io_wait))
-    })
+    Ok(CpuTicks::read(cpus)?.compute_idle_fraction(&before))
 }

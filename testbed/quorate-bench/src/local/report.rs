@@ -12,6 +12,7 @@ use quorate_cluster::{NetworkCounters, ProcessRole, TimelineEvent, TimelineEvent
 use serde::Serialize;
 
 use super::monitor::{EmulatorError, Measurements, MemorySample};
+use super::saturation::LateFractions;
 use crate::support::publish_report;
 
 const FORMAT_VERSION: u32 = 1;
@@ -36,6 +37,10 @@ pub struct BenchReport {
     dropped_packet_count: u64,
     overflow_packet_count: u64,
     emulator_error_ms: BTreeMap<TrafficClass, EmulatorError>,
+    stolen_cpu_count: f64,
+    saturated_components: Vec<&'static str>,
+    late_fractions: LateFractions,
+    signers_per_intent: f64,
     sign_us: f64,
     executor_cpu_us_per_intent: f64,
     ledger_cpu_us_per_intent: f64,
@@ -105,6 +110,8 @@ impl BenchReport {
             TimelineEventKind::Exited { process, status, is_expected: false } => Some(format!("{process}: {status}")),
             _ => None,
         };
+        let overflow_packet_count = at_end.network.overflow_packet_count - at_start.network.overflow_packet_count;
+        let late_fractions = LateFractions::new(&check, &measurements);
         Self {
             version: FORMAT_VERSION,
             protocol: facts.protocol,
@@ -117,8 +124,12 @@ impl BenchReport {
                 counters.inter_region_catch_up_bytes
             }),
             dropped_packet_count: at_end.network.dropped_packet_count - at_start.network.dropped_packet_count,
-            overflow_packet_count: at_end.network.overflow_packet_count - at_start.network.overflow_packet_count,
+            overflow_packet_count,
             emulator_error_ms: measurements.emulator_errors,
+            stolen_cpu_count: at_end.cpu_ticks.compute_stolen_cpu_count(&at_start.cpu_ticks, check.duration_s),
+            saturated_components: late_fractions.list_saturated_components(overflow_packet_count),
+            late_fractions,
+            signers_per_intent: divide_by_intents(measurements.vote_count),
             sign_us: facts.sign_us,
             executor_cpu_us_per_intent: find_cpu_us(ProcessRole::Executor),
             ledger_cpu_us_per_intent: find_cpu_us(ProcessRole::Ledger),
@@ -145,7 +156,10 @@ impl BenchReport {
         let errors = self.emulator_error_ms.iter().map(|(class, error)| {
             format!("{} {:.2} ({:.1})", format!("{class:?}").to_lowercase(), error.p99_ms, error.max_ms)
         });
+        let saturated =
+            if self.saturated_components.is_empty() { "none".to_owned() } else { self.saturated_components.join(", ") };
         let mut lines = vec![
+            format!("signers per intent: {:.2}", self.signers_per_intent),
             format!(
                 "between regions: {:.0} bytes per intent (peers {:.0}, clients {:.0}, catch-up {:.0}), {} packets dropped",
                 self.inter_region_bytes_per_intent,
@@ -168,6 +182,7 @@ impl BenchReport {
                 self.executor_disk_bytes as f64 / BYTES_PER_MIB
             ),
             format!("emulator error, p99 (max) in ms: {}", errors.collect::<Vec<_>>().join(", ")),
+            format!("testbed: {:.2} CPUs stolen by the host; saturated components: {saturated}", self.stolen_cpu_count),
         ];
         if self.overflow_packet_count > 0 {
             lines.push(format!("packets lost because the emulator's queues were full: {}", self.overflow_packet_count));

@@ -3,6 +3,7 @@
 mod cpu_plan;
 mod description;
 mod directory;
+mod http;
 mod injection;
 mod options;
 mod preload;

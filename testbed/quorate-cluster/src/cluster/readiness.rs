@@ -1,24 +1,13 @@
 //! Waits until processes serve.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use super::LocalCluster;
+use super::http::get_page;
 
 pub const POLLING_INTERVAL: Duration = Duration::from_millis(20);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-
-fn request_readiness(address: SocketAddr) -> std::io::Result<bool> {
-    let mut stream = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
-    stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
-    stream.write_all(format!("GET /readyz HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n").as_bytes())?;
-    let mut status_line = String::new();
-    BufReader::new(stream).read_line(&mut status_line)?;
-    Ok(status_line.split(' ').nth(1) == Some("200"))
-}
 
 impl LocalCluster {
     /// Returns the index of an executor that should serve and does not. An executor that a fault keeps down or paused
@@ -30,7 +19,7 @@ impl LocalCluster {
 
     /// Returns whether `/readyz` of this executor answers 200.
     pub fn is_executor_ready(&self, index: usize) -> bool {
-        request_readiness(self.configs[index].listen.api).unwrap_or(false)
+        get_page(self.configs[index].listen.api, "/readyz").is_ok()
     }
 
     /// Returns whether `/readyz` answers 200 on every executor that no fault keeps down or paused.

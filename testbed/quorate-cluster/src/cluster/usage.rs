@@ -1,13 +1,15 @@
-//! The resources that each process uses, as the operating system reports them.
+//! The resources that each process uses, as the operating system reports them, and the work that it has done.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use quorate_shim::list_tree;
+use quorate_simulated_ledger::VerdictCounts;
 use serde::Serialize;
 
 use super::LocalCluster;
+use super::http::{call_method, get_page};
 use super::supervisor::Supervisor;
 use crate::process::ManagedProcess;
 
@@ -64,5 +66,17 @@ impl LocalCluster {
             })
         };
         samples.into_iter().map(add_disk).collect()
+    }
+
+    /// Returns the transactions that the executor has built and signed since its start, or `None` if it does not answer.
+    pub fn get_vote_count(&self, index: usize) -> Option<u64> {
+        let metrics = get_page(self.configs[index].listen.api, "/metrics").ok()?;
+        metrics.lines().find_map(|line| line.strip_prefix("quorate_votes_total "))?.parse().ok()
+    }
+
+    /// It fails on a Solana validator.
+    pub fn get_verdict_counts(&self) -> Result<VerdictCounts> {
+        let address = self.lock_supervisor().network.ledger_rpc_address;
+        Ok(serde_json::from_value(call_method(address, "getVerdictCounts")?)?)
     }
 }

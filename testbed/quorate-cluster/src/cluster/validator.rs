@@ -1,19 +1,17 @@
 //! A `solana-test-validator` in the place of the simulated ledger.
 
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use quorate_config::{LedgerConfig, PublicKey, SolanaConfig};
-use serde_json::{Value, json};
 
+use super::http::call_method;
 use super::readiness::POLLING_INTERVAL;
 use super::supervisor::{Supervisor, resolve_program};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
-const RPC_TIMEOUT: Duration = Duration::from_secs(5);
 /// Slots then lead block heights, so that a program that confuses them fails here as it would on a public cluster.
 const WARP_SLOT: u64 = 1000;
 /// The validator has 160 ticks per second.
@@ -93,16 +91,4 @@ fn read_chain(address: SocketAddr) -> Result<(PublicKey, u64)> {
     let height = epoch["blockHeight"].as_u64().filter(|_| epoch["absoluteSlot"].as_u64() > Some(WARP_SLOT));
     let genesis_hash = serde_json::from_value(call_method(address, "getGenesisHash")?)?;
     Ok((genesis_hash, height.context("no block after the warp is final")?))
-}
-
-fn call_method(address: SocketAddr, method: &str) -> Result<Value> {
-    let mut stream = TcpStream::connect_timeout(&address, RPC_TIMEOUT)?;
-    stream.set_read_timeout(Some(RPC_TIMEOUT))?;
-    let body = json!({"jsonrpc": "2.0", "id": 1, "method": method}).to_string();
-    let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
-    stream.write_all(format!("POST / HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes())?;
-    let mut response = String::new();
-    stream.read_to_string(&mut response)?;
-    let (_, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
-    Ok(serde_json::from_str::<Value>(body)?["result"].take())
 }

@@ -11,11 +11,14 @@ use crate::emulator::clock::NS_PER_US;
 use crate::emulator::plan::TrafficClass;
 
 const MAX_LATENESS_US: u64 = 60_000_000;
+/// A later delivery shows that the emulator has fallen behind.
+const MAX_TIMELY_US: u64 = 3_000;
 
 /// The distribution of lateness over deliveries. One delivery may hold several packets.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Lateness {
     pub delivery_count: u64,
+    pub late_delivery_count: u64,
     pub p50_us: u64,
     pub p99_us: u64,
     pub p999_us: u64,
@@ -52,6 +55,7 @@ pub fn take_lateness(recorders: &[LatenessRecorder]) -> BTreeMap<TrafficClass, L
     }
     let summarize = |total: Histogram<u64>| Lateness {
         delivery_count: total.len(),
+        late_delivery_count: total.count_between(MAX_TIMELY_US, MAX_LATENESS_US),
         p50_us: total.value_at_quantile(0.5),
         p99_us: total.value_at_quantile(0.99),
         p999_us: total.value_at_quantile(0.999),

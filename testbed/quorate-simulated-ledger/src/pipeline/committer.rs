@@ -26,6 +26,25 @@ use crate::store::{Arrival, History, LogFrame, LogWriter};
 /// Bounds the size of a frame, and so the time for which a backlog can delay the end of a slot.
 const MAX_FRAME_ARRIVAL_COUNT: usize = 8192;
 
+/// A verdict that takes longer from its arrival to its sync shows that the ledger has fallen behind.
+const MAX_VERDICT_DELAY_NS: u64 = 25_000_000;
+
+/// Totals since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct VerdictCounts {
+    pub verdict_count: u64,
+    pub late_verdict_count: u64,
+}
+
+impl VerdictCounts {
+    fn add_arrivals(&mut self, arrivals: &[Arrival], synced_at_ns: u64) {
+        let is_late = |arrival: &&Arrival| arrival.arrived_at_ns + MAX_VERDICT_DELAY_NS < synced_at_ns;
+        self.verdict_count += arrivals.len() as u64;
+        self.late_verdict_count += arrivals.iter().filter(is_late).count() as u64;
+    }
+}
+
 /// The transactions of the block that is about to be abandoned. They are in no durable block.
 pub type AbandonedBlock = Arc<Mutex<HashSet<Signature>>>;
 
@@ -34,6 +53,7 @@ pub struct Committer {
     pub abandoned_block: AbandonedBlock,
     /// When the present slot ends, if its block will be abandoned.
     pub abandoned_at: Option<Instant>,
+    pub verdict_counts: Arc<Mutex<VerdictCounts>>,
     pub market: Arc<Market>,
     pub history: Arc<History>,
     pub socket: Arc<DatagramSocket>,
@@ -158,6 +178,7 @@ impl Committer {
         self.log.sync_frames()?;
         let log_offset = self.log.get_end_offset();
         self.history.set_synced_log_offset(log_offset);
+        self.verdict_counts.lock().add_arrivals(&commit.frame.arrivals, get_unix_time_ns());
 
         if let Some(ended_at_ns) = commit.frame.slot_ended_at_ns {
             let next_block = Vec::with_capacity(self.open_block.len() * 9 / 8);

@@ -93,6 +93,7 @@ impl RpcServer {
         match method {
             "getHealth" => Ok(json!("ok").to_string()),
             "getGenesisHash" => Ok(json!(view.hello.identity.genesis_hash.to_string()).to_string()),
+            "getVerdictCounts" => Ok(json!(*view.verdict_counts.lock()).to_string()),
             "getSlot" => state_methods::get_slot(view, &parameters),
             "getBlockHeight" => state_methods::get_block_height(view, &parameters),
             "getBlocks" => state_methods::get_blocks(view, &parameters),

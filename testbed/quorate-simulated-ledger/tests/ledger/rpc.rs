@@ -79,6 +79,7 @@ fn blockhash_validity_and_preflight_follow_the_age_rule() {
     }
     let arrivals = LedgerRecords::open(fixture.directory.path()).unwrap().read_arrivals().unwrap();
     assert_eq!(arrivals.map(|arrival| arrival.unwrap().sender_index).collect::<Vec<_>>(), [RPC_SENDER_INDEX; 4]);
+    assert_eq!(fixture.call_method("getVerdictCounts", json!([]))["result"]["verdictCount"], 4);
 }
 
 #[test]
