@@ -70,7 +70,7 @@ impl Engine for ExecutorEngine {
     }
 
     fn get_time_ms(&self) -> u64 {
-        self.node.get_cluster_time_us() / 1000
+        self.node.get_timestamp_us() / 1000
     }
 
     fn watch_state(&self) -> watch::Receiver<NodeState> {

@@ -13,7 +13,6 @@ import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../src/encoding.js";
 import { ProvisionalReplySchema, ServerStateSchema } from "../src/generated/quorate/v1/executor_pb.js";
 import { InDoubtError, RejectedError } from "../src/index.js";
 import { Call, type Kind } from "../src/routing/call.js";
-import { ClockOffset } from "../src/routing/clock.js";
 import { Router } from "../src/routing/router.js";
 import { ReconnectBackoff } from "../src/transport.js";
 import { REPOSITORY } from "./cluster.js";
@@ -210,14 +209,6 @@ test("batches stay within the limits of the server", () => {
     assert.ok(Buffer.concat(batch).length <= 256 << 10);
     sentCount += batch.length;
   }
-});
-
-test("the clock is corrected by the bound that cannot extend a deadline", () => {
-  const [clockOffset, clusterTimeMs] = [new ClockOffset(), 1_800_000_000_000];
-  // The executor read its clock 0 to 80 ms ago.
-  clockOffset.recordSample(clusterTimeMs, 0, 80);
-  const getCorrectionMs = (offsetMs: number) => clockOffset.getCorrectionMs(clusterTimeMs + offsetMs, 80);
-  assert.deepEqual([-500, -11, -10, 40, 91, 92, 3_000].map(getCorrectionMs), [500, 11, 0, 0, 0, -92, -3_000]);
 });
 
 test("the reconnect delay doubles to a limit, and is longer after a permanent error", () => {

@@ -111,6 +111,9 @@ fn check_quorum_match(history: &History, _: IntentKey, intent: &IntentHistory) -
 }
 
 fn check_deadline(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    if intent.deadline_extension_ms > 0 && history.skewed.len() < history.quorum_size {
+        return Err(format!("the SDK extended the deadline by {} ms", intent.deadline_extension_ms));
+    }
     for send in &intent.sends {
         let calls = intent.calls.iter().filter(|call| {
             let is_earlier_trigger =

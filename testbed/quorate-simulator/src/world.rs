@@ -98,6 +98,11 @@ impl World {
         self.find_active_executors() == all && all.iter().all(sees_all)
     }
 
+    /// Returns how far the time that a running executor gives its clients is ahead of the true time.
+    pub fn find_timestamp_error_us(&self, index: ExecutorIndex) -> Option<i64> {
+        Some(self.find_process(index)?.compute_timestamp_error_us(self.environment.now_us))
+    }
+
     /// Returns how far the cluster time of each running executor is behind the true time, at most.
     pub fn find_max_clock_lag_us(&self) -> i64 {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());

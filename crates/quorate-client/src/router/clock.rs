@@ -2,27 +2,123 @@
 
 /// A wall clock that may be this close to the cluster's is not corrected.
 const TOLERANCE_US: i64 = 10_000;
+/// Bounds widen by one microsecond per this many, because clocks drift and are slewed.
+const DRIFT_DIVISOR: u64 = 1_000;
 
-/// Bounds on the cluster's time minus the monotonic clock. A step of the wall clock does not affect them.
-#[derive(Default)]
+/// Bounds on a remote clock minus the monotonic clock. A step of the local wall clock does not affect them.
+#[derive(Clone, Copy)]
+struct Bounds {
+    lower_us: i64,
+    upper_us: i64,
+}
+
+const UNBOUNDED: Bounds = Bounds { lower_us: i64::MIN, upper_us: i64::MAX };
+
 pub(super) struct ClockOffset {
-    bounds_us: Option<(i64, i64)>,
+    /// By endpoint index.
+    executors: Vec<Bounds>,
+    widened_at_us: u64,
+    /// Each of these bounds holds for a majority of the executors, and never for only one.
+    cluster: Bounds,
 }
 
 impl ClockOffset {
-    /// An executor read `time_ms` between `sent_at_us` and `now_us`. A sample that contradicts the bounds replaces them.
-    pub fn record_sample(&mut self, time_ms: u64, sent_at_us: u64, now_us: u64) {
+    pub fn new(endpoint_count: usize) -> Self {
+        Self { executors: vec![UNBOUNDED; endpoint_count], widened_at_us: 0, cluster: UNBOUNDED }
+    }
+
+    /// The executor at `index` read `time_ms` between `sent_at_us` and `now_us`. A sample that contradicts that
+    /// executor's bounds replaces them.
+    pub fn record_sample(&mut self, index: usize, time_ms: u64, sent_at_us: u64, now_us: u64) {
+        self.widen_bounds(now_us);
         let time_us = (time_ms as i64).saturating_mul(1_000);
-        let (lower, upper) = (time_us - now_us as i64, time_us.saturating_add(1_000) - sent_at_us as i64);
-        let intersection = self.bounds_us.map(|bounds| (bounds.0.max(lower), bounds.1.min(upper)));
-        self.bounds_us = intersection.filter(|bounds| bounds.0 <= bounds.1).or(Some((lower, upper)));
+        let sample =
+            Bounds { lower_us: time_us - now_us as i64, upper_us: time_us.saturating_add(1_000) - sent_at_us as i64 };
+        let bounds = &mut self.executors[index];
+        bounds.lower_us = bounds.lower_us.max(sample.lower_us);
+        bounds.upper_us = bounds.upper_us.min(sample.upper_us);
+        if bounds.lower_us > bounds.upper_us {
+            *bounds = sample;
+        }
+        let (endpoint_count, majority_count) = (self.executors.len(), self.executors.len() / 2 + 1);
+        if majority_count > 1 {
+            self.cluster.lower_us = self.sort_bounds(|bounds| bounds.lower_us)[endpoint_count - majority_count];
+            self.cluster.upper_us = self.sort_bounds(|bounds| bounds.upper_us)[majority_count - 1];
+        }
     }
 
     /// Uses the lower bound, which cannot extend a deadline.
     pub fn get_correction_ms(&self, unix_time_us: u64, now_us: u64) -> i64 {
-        let Some((lower, upper)) = self.bounds_us else { return 0 };
+        let Bounds { lower_us, upper_us } = self.cluster;
         let wall_offset_us = unix_time_us as i64 - now_us as i64;
-        let (lower, upper) = (lower - wall_offset_us, upper - wall_offset_us);
-        if lower > TOLERANCE_US || upper < -TOLERANCE_US { lower.div_euclid(1_000) } else { 0 }
+        let is_wrong = wall_offset_us + TOLERANCE_US < lower_us || wall_offset_us - TOLERANCE_US > upper_us;
+        if is_wrong { (lower_us - wall_offset_us).div_euclid(1_000) } else { 0 }
+    }
+
+    fn widen_bounds(&mut self, now_us: u64) {
+        let drift_us = now_us.saturating_sub(self.widened_at_us) / DRIFT_DIVISOR;
+        self.widened_at_us += drift_us * DRIFT_DIVISOR;
+        for bounds in &mut self.executors {
+            bounds.lower_us = bounds.lower_us.saturating_sub_unsigned(drift_us);
+            bounds.upper_us = bounds.upper_us.saturating_add_unsigned(drift_us);
+        }
+    }
+
+    fn sort_bounds(&self, get_bound_us: fn(&Bounds) -> i64) -> Vec<i64> {
+        let mut bounds_us: Vec<_> = self.executors.iter().map(get_bound_us).collect();
+        bounds_us.sort_unstable();
+        bounds_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIME_MS: u64 = 1_800_000_000_000;
+
+    /// Each executor with an error reads its clock halfway through a round trip of 80 ms that starts at `start_ms`.
+    fn record_round(clock: &mut ClockOffset, start_ms: u64, errors_ms: &[i64]) {
+        for (index, &error_ms) in errors_ms.iter().enumerate() {
+            let time_ms = (TIME_MS + start_ms + 40).strict_add_signed(error_ms);
+            clock.record_sample(index, time_ms, start_ms * 1_000, (start_ms + 80) * 1_000);
+        }
+    }
+
+    fn get_correction_ms(clock: &ClockOffset, error_ms: i64) -> i64 {
+        clock.get_correction_ms(TIME_MS.strict_add_signed(error_ms) * 1_000, 0)
+    }
+
+    #[test]
+    fn clock_is_corrected_by_the_bound_that_cannot_extend_a_deadline() {
+        let mut clock = ClockOffset::new(5);
+        record_round(&mut clock, 0, &[0; 5]);
+        let corrections_ms = [-500, -51, -50, 0, 51, 52, 3_000].map(|error_ms| get_correction_ms(&clock, error_ms));
+        assert_eq!(corrections_ms, [460, 11, 0, 0, 0, -92, -3_040]);
+    }
+
+    #[test]
+    fn minority_of_executors_changes_no_deadline() {
+        let cases: [(usize, &[i64]); 6] = [
+            (5, &[0, 0, 0, 0, 350]),
+            (5, &[0, 0, 0, 350, 350]),
+            (5, &[0, 0, 0, -350, -350]),
+            (5, &[350, 350]),
+            (2, &[0, 350]),
+            (1, &[350]),
+        ];
+        for (endpoint_count, errors_ms) in cases {
+            let mut clock = ClockOffset::new(endpoint_count);
+            record_round(&mut clock, 0, errors_ms);
+            assert_eq!(get_correction_ms(&clock, 0), 0, "endpoint_count={endpoint_count}, errors_ms={errors_ms:?}");
+        }
+    }
+
+    #[test]
+    fn old_lower_bound_does_not_outlast_a_drift_within_the_round_trip() {
+        let mut clock = ClockOffset::new(3);
+        record_round(&mut clock, 0, &[0; 3]);
+        record_round(&mut clock, 100_000, &[-70; 3]);
+        assert_eq!(get_correction_ms(&clock, -500), 390);
     }
 }

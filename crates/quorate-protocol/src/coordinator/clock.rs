@@ -58,12 +58,14 @@ impl PeerClock {
         Some(low_us.midpoint(high_us).saturating_add(self.wall_offset_us))
     }
 
-    /// Returns the latest that this offset can be, if no packet is faster than half of `configured_round_trip_us`.
-    /// The estimate alone runs behind when queues delay only the peer's packets, and a deadline would then be missed.
-    pub fn bound_wall_offset_us(&self, configured_round_trip_us: u64) -> Option<i64> {
+    /// Returns the earliest and the latest that this offset can be, if no packet is faster than half of
+    /// `configured_round_trip_us`. The estimate alone runs behind when queues delay only the peer's packets, and a
+    /// deadline would then be missed.
+    pub fn bound_wall_offset_us(&self, configured_round_trip_us: u64) -> Option<(i64, i64)> {
         let width_us = self.bounds_us.map(|(low_us, high_us)| high_us.abs_diff(low_us))?;
         let uncertainty_us = width_us.saturating_sub(configured_round_trip_us) / 2;
-        Some(self.estimate_wall_offset_us()?.saturating_add_unsigned(uncertainty_us))
+        let estimate_us = self.estimate_wall_offset_us()?;
+        Some((estimate_us.saturating_sub_unsigned(uncertainty_us), estimate_us.saturating_add_unsigned(uncertainty_us)))
     }
 }
 
@@ -107,11 +109,11 @@ mod tests {
 
     #[test]
     fn bound_is_exact_at_the_configured_delay_and_never_behind_at_a_longer_one() {
-        assert_eq!(exchange_heartbeats(40_000, 40_000).bound_wall_offset_us(ROUND_TRIP_US), Some(0));
+        assert_eq!(exchange_heartbeats(40_000, 40_000).bound_wall_offset_us(ROUND_TRIP_US), Some((0, 0)));
         let queued = exchange_heartbeats(40_000, 140_000);
         assert_eq!(queued.estimate_wall_offset_us(), Some(-50_000));
-        assert_eq!(queued.bound_wall_offset_us(ROUND_TRIP_US), Some(0));
-        assert_eq!(exchange_heartbeats(140_000, 40_000).bound_wall_offset_us(ROUND_TRIP_US), Some(100_000));
+        assert_eq!(queued.bound_wall_offset_us(ROUND_TRIP_US), Some((-100_000, 0)));
+        assert_eq!(exchange_heartbeats(140_000, 40_000).bound_wall_offset_us(ROUND_TRIP_US), Some((0, 100_000)));
     }
 
     #[test]
@@ -121,7 +123,7 @@ mod tests {
             let sent_us = 1_040_000_u64.strict_add_signed(slew_us);
             let sample = ClockSample { sent_us, wall_offset_us: 0, echo: Some((1_000_000, sent_us)) };
             clock.add_sample(1_080_000, &sample, ROUND_TRIP_US);
-            assert_eq!(clock.bound_wall_offset_us(ROUND_TRIP_US), Some(slew_us));
+            assert_eq!(clock.bound_wall_offset_us(ROUND_TRIP_US), Some((slew_us, slew_us)));
         }
     }
 

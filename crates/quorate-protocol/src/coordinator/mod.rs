@@ -349,15 +349,19 @@ impl Coordinator {
             (all_peers - inactive).iter().map(|peer| (get_reply_time_us(peer), peer)).collect();
         reply_times_us.sort_unstable();
         let quorum_reply = reply_times_us.get(self.cluster.get_quorum_size() - 2);
-        let find_offset_us = |contributors: ExecutorSet| {
-            let offsets_us =
+        let own_offset_us = self.local.wall_offset_us;
+        let find_offset_us = |contributors: ExecutorSet, select_bound: fn((i64, i64)) -> i64| {
+            let bounds_us =
                 contributors.iter().filter_map(|peer| peers[peer].clock.bound_wall_offset_us(get_round_trip_us(peer)));
-            let offsets_us = offsets_us.chain([self.local.wall_offset_us]);
+            let offsets_us = bounds_us.map(select_bound).chain([own_offset_us]);
             clock::find_cluster_offset_us(offsets_us, self.clock_offset_us, self.cluster.get_quorum_size())
         };
         let recent = all_peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));
-        let bounded_offset_us = find_offset_us(recent).or_else(|| find_offset_us(all_peers));
+        let find_bound_us = |select| find_offset_us(recent, select).or_else(|| find_offset_us(all_peers, select));
+        let earliest_offset_us = find_bound_us(|(earliest_us, _)| earliest_us).unwrap_or(own_offset_us);
+        let bounded_offset_us = find_bound_us(|(_, latest_us)| latest_us);
         self.clock_offset_us = bounded_offset_us.or(self.clock_offset_us);
+        let clock_offset_us = self.clock_offset_us.unwrap_or(own_offset_us);
         self.view = View {
             inactive,
             slow: find_slow(0),
@@ -369,7 +373,8 @@ impl Coordinator {
             quorum_excess_us: quorum_reply
                 .map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000),
             retention_floor: self.progress.retention_floor,
-            clock_offset_us: self.clock_offset_us.unwrap_or(self.local.wall_offset_us),
+            clock_offset_us,
+            timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
         };
     }

@@ -30,8 +30,12 @@ pub struct View {
     pub quorum_excess_us: u64,
     /// Outcomes of slot-bound ids below this slot may have been dropped.
     pub retention_floor: Slot,
-    /// Cluster time minus the monotonic clock. Without a bound it is the last bounded value, or the wall clock's.
+    /// The upper bound of cluster time minus the monotonic clock, which ends windows. Without a bound it is the last
+    /// bounded value, or the wall clock's.
     pub clock_offset_us: i64,
+    /// The wall clock's offset, clamped to the bounds of cluster time. It starts windows, which the upper bound would
+    /// extend.
+    pub timestamp_offset_us: i64,
     pub is_clock_bounded: bool,
 }
 

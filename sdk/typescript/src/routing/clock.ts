@@ -2,24 +2,61 @@
 
 /** A wall clock that may be this close to the cluster's is not corrected. */
 const TOLERANCE_MS = 10;
+/** Bounds widen by one millisecond per this many, because clocks drift and are slewed. */
+const DRIFT_DIVISOR = 1_000;
 
-/** Bounds on the cluster's time minus the monotonic clock. A step of the wall clock does not affect them. */
+/** Bounds on a remote clock minus the monotonic clock. A step of the local wall clock does not affect them. */
+interface Bounds {
+  lowerMs: number;
+  upperMs: number;
+}
+
 export class ClockOffset {
-  #lowerMs = -Infinity;
-  #upperMs = Infinity;
+  /** By endpoint index. */
+  readonly #executors: Bounds[];
+  #widenedAt = 0;
+  /** Each of these bounds holds for a majority of the executors, and never for only one. */
+  readonly #cluster: Bounds = { lowerMs: -Infinity, upperMs: Infinity };
 
-  /** An executor read `timeMs` between `sentAt` and `now`. A sample that contradicts the bounds replaces them. */
-  recordSample(timeMs: number, sentAt: number, now: number): void {
-    const [lowerMs, upperMs] = [timeMs - now, timeMs + 1 - sentAt];
-    const isConsistent = lowerMs <= this.#upperMs && upperMs >= this.#lowerMs;
-    this.#lowerMs = isConsistent ? Math.max(lowerMs, this.#lowerMs) : lowerMs;
-    this.#upperMs = isConsistent ? Math.min(upperMs, this.#upperMs) : upperMs;
+  constructor(endpointCount: number) {
+    this.#executors = Array.from({ length: endpointCount }, () => ({ ...this.#cluster }));
+  }
+
+  /**
+   * The executor at `index` read `timeMs` between `sentAt` and `now`. A sample that contradicts that executor's bounds
+   * replaces them.
+   */
+  recordSample(index: number, timeMs: number, sentAt: number, now: number): void {
+    this.#widenBounds(now);
+    const sample = { lowerMs: timeMs - now, upperMs: timeMs + 1 - sentAt };
+    const lowerMs = Math.max(this.#executors[index]!.lowerMs, sample.lowerMs);
+    const upperMs = Math.min(this.#executors[index]!.upperMs, sample.upperMs);
+    this.#executors[index] = lowerMs <= upperMs ? { lowerMs, upperMs } : sample;
+    const majorityCount = Math.floor(this.#executors.length / 2) + 1;
+    if (majorityCount > 1) {
+      this.#cluster.lowerMs = this.#sortBounds("lowerMs").at(-majorityCount)!;
+      this.#cluster.upperMs = this.#sortBounds("upperMs")[majorityCount - 1]!;
+    }
   }
 
   /** Returns what to add to a time of the wall clock. It uses the lower bound, which cannot extend a deadline. */
   getCorrectionMs(unixTimeMs: number, now: number): number {
+    const { lowerMs, upperMs } = this.#cluster;
     const wallOffsetMs = unixTimeMs - now;
-    const isWrong = wallOffsetMs < this.#lowerMs - TOLERANCE_MS || wallOffsetMs > this.#upperMs + TOLERANCE_MS;
-    return isWrong ? Math.floor(this.#lowerMs - wallOffsetMs) : 0;
+    const isWrong = wallOffsetMs < lowerMs - TOLERANCE_MS || wallOffsetMs > upperMs + TOLERANCE_MS;
+    return isWrong ? Math.floor(lowerMs - wallOffsetMs) : 0;
+  }
+
+  #widenBounds(now: number): void {
+    const driftMs = (now - this.#widenedAt) / DRIFT_DIVISOR;
+    this.#widenedAt = now;
+    for (const bounds of this.#executors) {
+      bounds.lowerMs -= driftMs;
+      bounds.upperMs += driftMs;
+    }
+  }
+
+  #sortBounds(side: keyof Bounds): Float64Array {
+    return Float64Array.from(this.#executors, (bounds) => bounds[side]).sort();
   }
 }

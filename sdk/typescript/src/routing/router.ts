@@ -25,13 +25,14 @@ const MAX_PIN_LEAD_SLOTS = 16;
 export class Router {
   readonly table: LinkTable;
   readonly scheduler: Scheduler;
-  readonly clockOffset = new ClockOffset();
+  readonly clockOffset: ClockOffset;
   readonly #pingIntervalMs: number;
 
   /** `seed` sets the first endpoint and the interval between pings, which must differ between clients. */
   constructor(regions: string[], homeRegion: string | undefined, seed: number, onOutput: (index: number) => void) {
     this.table = new LinkTable(regions, homeRegion, seed);
     this.scheduler = new Scheduler(this.table, onOutput);
+    this.clockOffset = new ClockOffset(regions.length);
     this.#pingIntervalMs = 2_000 + (seed % 4_000);
   }
 
@@ -124,9 +125,8 @@ export class Router {
     if (link.getHealth(now) !== previousHealth) this.scheduler.reviewStrandedCalls(now);
   }
 
-  /** An executor without a quorum has only its own clock. */
   #recordClusterTime(link: Link, { timeMs }: DecodedBatch, sentAt: number, now: number): void {
-    if (timeMs !== undefined && link.isReady && link.hasQuorum) this.clockOffset.recordSample(timeMs, sentAt, now);
+    if (timeMs !== undefined) this.clockOffset.recordSample(link.index, timeMs, sentAt, now);
   }
 
   #handleAcknowledgement(link: Link, tag: number, now: number): void {

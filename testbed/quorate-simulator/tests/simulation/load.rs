@@ -8,7 +8,7 @@ use quorate_simulator::load::{Figures, LoadReport, LoadSettings, run_workload};
 
 const SETTINGS: LoadSettings = LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3 };
 
-fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
+pub fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
     let text = format!(
         "name = 'test'\nseed = 41\nwarmup_s = 1\nduration_s = {duration_s}\ntopology = '{topology}'\n\
          [load]\nclients_per_region = 8\nretry_fraction = 0.02\n{timeline}"

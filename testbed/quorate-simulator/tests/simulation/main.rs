@@ -3,6 +3,7 @@
 mod answers;
 mod chain;
 mod checkers;
+mod clocks;
 mod fixture;
 mod load;
 mod lost_skip;

@@ -4,20 +4,34 @@ from math import floor, inf
 
 # A wall clock that may be this close to the cluster's is not corrected.
 TOLERANCE_MS = 10
+# Bounds widen by one millisecond per this many, because clocks drift and are slewed.
+DRIFT_DIVISOR = 1_000
 
 
 class ClockOffset:
-    """Bounds on the cluster's time minus the monotonic clock. A step of the wall clock does not affect them."""
+    """Bounds on the cluster's time minus the monotonic clock. A step of the local wall clock does not affect them."""
 
-    def __init__(self) -> None:
+    def __init__(self, endpoint_count: int) -> None:
+        self._executor_bounds_ms = [(-inf, inf)] * endpoint_count
+        self._widened_at = 0.0
+        # Each of these bounds holds for a majority of the executors, and never for only one.
         self._lower_ms, self._upper_ms = -inf, inf
 
-    def record_sample(self, time_ms: int, sent_at: float, now: float) -> None:
-        """An executor read `time_ms` between `sent_at` and `now`. A contradicting sample replaces the bounds."""
-        lower_ms, upper_ms = time_ms - now, time_ms + 1 - sent_at
-        if lower_ms <= self._upper_ms and upper_ms >= self._lower_ms:
-            lower_ms, upper_ms = max(lower_ms, self._lower_ms), min(upper_ms, self._upper_ms)
-        self._lower_ms, self._upper_ms = lower_ms, upper_ms
+    def record_sample(self, index: int, time_ms: int, sent_at: float, now: float) -> None:
+        """The executor at `index` read `time_ms` between `sent_at` and `now`.
+
+        A sample that contradicts that executor's bounds replaces them.
+        """
+        drift_ms = (now - self._widened_at) / DRIFT_DIVISOR
+        bounds_ms = [(lower - drift_ms, upper + drift_ms) for lower, upper in self._executor_bounds_ms]
+        sample_ms = time_ms - now, time_ms + 1 - sent_at
+        lower_ms, upper_ms = max(bounds_ms[index][0], sample_ms[0]), min(bounds_ms[index][1], sample_ms[1])
+        bounds_ms[index] = (lower_ms, upper_ms) if lower_ms <= upper_ms else sample_ms
+        self._executor_bounds_ms, self._widened_at = bounds_ms, now
+        majority_count = len(bounds_ms) // 2 + 1
+        if majority_count > 1:
+            self._lower_ms = sorted(lower for lower, _ in bounds_ms)[-majority_count]
+            self._upper_ms = sorted(upper for _, upper in bounds_ms)[majority_count - 1]
 
     def get_correction_ms(self, unix_time_ms: float, now: float) -> int:
         """Returns what to add to a time of the wall clock. It uses the lower bound, which cannot extend a deadline."""

@@ -27,7 +27,7 @@ class Router:
         """`seed` sets the first endpoint and the interval between pings, which must differ between clients."""
         self.table = LinkTable(regions, home_region, seed)
         self.scheduler = Scheduler(self.table, on_output)
-        self.clock_offset = ClockOffset()
+        self.clock_offset = ClockOffset(len(regions))
         self._ping_interval_ms = 2_000 + seed % 4_000
 
     def take_batch(self, index: int, now: float) -> list[bytes]:
@@ -109,9 +109,8 @@ class Router:
             self.scheduler.review_stranded_calls(now)
 
     def _record_cluster_time(self, link: Link, batch: ReplyBatch, sent_at: float, now: float) -> None:
-        """An executor without a quorum has only its own clock."""
-        if batch.HasField("time_ms") and link.is_ready and link.has_quorum:
-            self.clock_offset.record_sample(batch.time_ms, sent_at, now)
+        if batch.HasField("time_ms"):
+            self.clock_offset.record_sample(link.index, batch.time_ms, sent_at, now)
 
     def _handle_acknowledgements(self, link: Link, batch: ReplyBatch, now: float) -> None:
         index, calls, send_times = link.index, self.scheduler.calls, []
