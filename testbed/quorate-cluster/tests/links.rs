@@ -238,6 +238,23 @@ fn first_request_pays_for_the_handshake_and_close_follows_the_data() {
 }
 
 #[test]
+fn client_link_carries_datagrams_under_the_conditions_of_its_streams() {
+    let network = Network::start();
+    let server = UdpSocket::bind(network.server.local_addr().unwrap()).unwrap();
+    server.set_read_timeout(Some(TIMEOUT)).unwrap();
+    network.set_forward_conditions(Conditions { is_blocked: true, ..Conditions::default() });
+    bind_socket().send_to(b"blocked", network.stream_relay).unwrap();
+    network.wait_for_packets(1);
+    network.set_forward_conditions(Conditions::default());
+    let start = Instant::now();
+    bind_socket().send_to(b"backup", network.stream_relay).unwrap();
+    assert_eq!(receive_datagram(&server).0, b"backup");
+    assert!(start.elapsed() >= DELAY);
+    let counters = network.emulator.get_counters()[0];
+    assert_eq!((counters.byte_count, counters.dropped_packet_count), (13 + 2 * 28, 1));
+}
+
+#[test]
 fn connection_to_a_closed_port_is_reset_after_one_round_trip() {
     let network = Network::start();
     drop(network.server);

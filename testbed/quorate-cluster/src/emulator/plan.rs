@@ -63,7 +63,8 @@ pub struct LedgerLink {
     pub pong_path: PathIndex,
 }
 
-/// TCP connections from clients of `relay_address` to `server_address`.
+/// TCP connections from clients of `relay_address` to `server_address`. A link of [`TrafficClass::Client`] also carries
+/// UDP between the same addresses, toward the server only.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StreamLink {
     pub class: TrafficClass,
@@ -81,7 +82,7 @@ pub enum TrafficClass {
     Peer,
     /// Submissions, receipts and pings.
     Ledger,
-    /// Streams between clients and executors.
+    /// Streams and datagrams between clients and executors.
     Client,
     /// The ledger's feed.
     Feed,

@@ -112,8 +112,16 @@ impl Emulator {
                     path: self.paths[link.ends[from].path].clone(),
                     probe_path: None,
                 };
-                datagrams.add_peer_port(sockets[from].clone(), route, poller)?;
+                datagrams.add_port(sockets[from].clone(), route, poller)?;
             }
+        }
+        for link in plan.stream_links.iter().filter(|link| link.class == TrafficClass::Client) {
+            let socket = bind_port(SocketAddr::new(link.relay_address.ip(), 0))?;
+            socket.connect(link.server_address)?;
+            let path = self.paths[link.to_server_path].clone();
+            let route = Route { class: link.class, socket, destination: None, path, probe_path: None };
+            let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
+            datagrams.add_port(bind_port(link.relay_address)?, route, poller)?;
         }
         Ok(())
     }

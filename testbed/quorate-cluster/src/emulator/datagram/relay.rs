@@ -81,7 +81,7 @@ impl DatagramRelay {
     }
 
     /// Relays everything that arrives on `socket` along `route`.
-    pub fn add_peer_port(&mut self, socket: Arc<UdpSocket>, route: Route, poller: &mut Poller) -> io::Result<()> {
+    pub fn add_port(&mut self, socket: Arc<UdpSocket>, route: Route, poller: &mut Poller) -> io::Result<()> {
         let delay_ns = route.path.base_delay_ns;
         let is_polled = delay_ns >= 2 * POLLING_INTERVAL_NS;
         let routing = Routing::Fixed(Arc::new(route));
