@@ -17,7 +17,7 @@ mod rules;
 mod shard;
 pub mod wire;
 
-pub use cluster::{Cluster, ClusterSettings};
+pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
 pub use coordinator::{
     CLOCK_TOLERANCE_US, CatchUpReply, CatchUpRequest, CatchUpScope, Coordinator, Effect, Heartbeat, LocalStatus,
     LogPosition, PeerStatus, Phase, Progress, StorePosition, View,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use quorate_protocol::LedgerDelay;
 
 /// The round trip with empty queues is the minimum over the present period and the one before. A route that has
-/// become longer counts as a queue for up to two periods, in which it can withhold every copy.
+/// become longer counts as a queue for up to two periods.
 const BASE_PERIOD_US: u64 = 2_000_000;
 /// A full queue has a constant delay too, but it drops pings. Periods with more losses than this keep the earlier
 /// minimums, up to `MAX_PERIOD_COUNT` periods.
@@ -14,8 +14,6 @@ const MAX_PERIOD_COUNT: usize = 16;
 const PEAK_HALF_LIFE_US: f64 = 100_000.0;
 /// A longer queue delay counts as this in the peak, so that the peak of an outage decays within a second.
 const MAX_PEAK_US: u64 = 200_000;
-/// The link is stalled once a ping is overdue by this long, and no pong has arrived for this long.
-const STALL_TIMEOUT_US: u64 = 25_000;
 const MAX_UNANSWERED_COUNT: usize = 1024;
 
 /// All times are on one monotonic clock.
@@ -24,7 +22,6 @@ pub struct DelayEstimator {
     /// The send times of the pings after the newest answered one.
     unanswered_times_us: VecDeque<u64>,
     newest_round_trip_us: u64,
-    newest_pong_us: u64,
     /// The minimum of each recent period, oldest first.
     min_round_trips_us: VecDeque<u64>,
     period_end_us: u64,
@@ -39,7 +36,6 @@ impl DelayEstimator {
             configured_round_trip_us,
             unanswered_times_us: VecDeque::new(),
             newest_round_trip_us: 0,
-            newest_pong_us: 0,
             min_round_trips_us: VecDeque::new(),
             lost_ping_count: 0,
             period_end_us: 0,
@@ -68,7 +64,7 @@ impl DelayEstimator {
             self.period_end_us = sent_us + BASE_PERIOD_US;
         }
         minimums_us.back_mut().into_iter().for_each(|minimum_us| *minimum_us = round_trip_us.min(*minimum_us));
-        (self.newest_round_trip_us, self.newest_pong_us) = (round_trip_us, sent_us + round_trip_us);
+        self.newest_round_trip_us = round_trip_us;
     }
 
     /// An overdue ping counts with its age, so a stalled link shows before its pongs arrive.
@@ -83,9 +79,7 @@ impl DelayEstimator {
             peak_queue_us = queue_us.min(MAX_PEAK_US);
             (self.peak_us, self.peak_time_us) = (peak_queue_us, now_us);
         }
-        let is_stalled =
-            unanswered_us > round_trip_us + STALL_TIMEOUT_US && now_us > self.newest_pong_us + STALL_TIMEOUT_US;
-        LedgerDelay { round_trip_us, queue_us, peak_queue_us, is_stalled, lacks_receipts: false }
+        LedgerDelay { round_trip_us, queue_us, peak_queue_us, lacks_receipts: false }
     }
 }
 
@@ -105,21 +99,19 @@ mod tests {
         exchange_ping(&mut estimator, 0, 2_000);
         estimator.record_ping(10_000);
         assert_eq!(estimator.update_estimate(12_000).queue_us, 0);
-        let delay = estimator.update_estimate(92_000);
-        assert_eq!((delay.queue_us, delay.is_stalled), (80_000, true));
+        assert_eq!(estimator.update_estimate(92_000).queue_us, 80_000);
         let expected = LedgerDelay { round_trip_us: 2_000, peak_queue_us: 40_000, ..LedgerDelay::default() };
         assert_eq!(exchange_ping(&mut estimator, 190_000, 2_000), expected);
     }
 
     #[test]
-    fn link_with_a_long_queue_that_moves_is_not_stalled() {
+    fn long_queue_that_moves_is_measured_by_its_newest_pong() {
         let mut estimator = DelayEstimator::new(2_000);
         exchange_ping(&mut estimator, 0, 2_000);
         estimator.record_ping(10_000);
         estimator.record_ping(14_000);
         estimator.record_pong(10_000, 90_000);
-        let delay = estimator.update_estimate(102_000);
-        assert_eq!((delay.queue_us, delay.is_stalled), (88_000, false));
+        assert_eq!(estimator.update_estimate(102_000).queue_us, 88_000);
     }
 
     #[test]

@@ -20,6 +20,7 @@ impl<H: Host> Shard<H> {
                 (check, CompactContent::Vote { round, follows_skips, excluded })
             }
             Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
+            Message::SendNotice { .. } => return self.handle_send_notice(sender, prefix),
             message => return self.handle_full_message(sender, message),
         };
         let compact = CompactMessage { sender, check, content, received_us: self.now_us };
@@ -29,6 +30,18 @@ impl<H: Host> Shard<H> {
         }
         for index in indexes {
             self.update_voting(index, |voting, _| voting.handle_compact_message(compact));
+        }
+    }
+
+    /// A notice only postpones a send, so the intent need not advance before its timer expires.
+    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix) {
+        if self.shared.view.unable_to_submit.contains(sender) {
+            return;
+        }
+        for index in self.list_by_prefix(prefix) {
+            if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
+                voting.handle_send_notice(self.now_us, sender);
+            }
         }
     }
 
@@ -93,7 +106,9 @@ impl<H: Host> Shard<H> {
                     self.update_intent(index, |intent, _| intent.handle_query(sender, true, false));
                 }
             }
-            Message::CompactVote { .. } | Message::CompactOutcome { .. } => unreachable!("message={message:?}"),
+            Message::CompactVote { .. } | Message::CompactOutcome { .. } | Message::SendNotice { .. } => {
+                unreachable!("message={message:?}")
+            }
         }
     }
 }

@@ -88,6 +88,8 @@ pub enum Message {
     Close { terms: IntentTerms, round_count: u8, close: Close, needs_reply: bool },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
+    /// The sender has sent the first copy of the certified bytes to the ledger.
+    SendNotice { prefix: KeyPrefix },
 }
 
 impl Message {
@@ -100,9 +102,10 @@ impl Message {
             Self::AcknowledgementRequest { key } | Self::Query { key, .. } | Self::NoRecord { key, .. } => {
                 key.to_prefix()
             }
-            Self::CompactVote { prefix, .. } | Self::CompactOutcome { prefix, .. } | Self::PrefixQuery { prefix } => {
-                *prefix
-            }
+            Self::CompactVote { prefix, .. }
+            | Self::CompactOutcome { prefix, .. }
+            | Self::PrefixQuery { prefix }
+            | Self::SendNotice { prefix } => *prefix,
         }
     }
 

@@ -80,6 +80,7 @@ pub fn list_frames() -> Vec<Frame> {
         Message::NoRecord { key, query_id: 7 },
         Message::Close { terms: TERMS, round_count: 2, close: create_record().close.unwrap(), needs_reply: true },
         Message::AcknowledgementRequest { key },
+        Message::SendNotice { prefix },
     ];
     let mut heartbeat = Heartbeat {
         phase: Phase::Active,

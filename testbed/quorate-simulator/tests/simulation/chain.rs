@@ -21,6 +21,10 @@ fn run_chain(chain: ChainSettings) -> RunReport {
         Settings { chain: Some(chain), slot_us: 50 * MS, lifetime_slots: LIFETIME_SLOTS, ..create_settings() };
     let mut scenario = Scenario::new(settings);
     (0..300).for_each(|number| scenario.add_trigger(number * 17 * MS, Trigger::new(number, 0)));
+    // These windows end before a dropped copy is sent again.
+    for number in 300..600 {
+        scenario.add_trigger((number - 300) * 17 * MS, Trigger { window_ms: 100, ..Trigger::new(number, 0) });
+    }
     scenario.run()
 }
 
