@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use quorate_config::{ConfigError, ConfigurationSummary, ExecutorConfig};
+use quorate_protocol::SpendingMeter;
 use quorate_transaction::{ActiveBuilder, StrategyRegistry};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,11 +38,11 @@ impl ActiveConfiguration {
         self.status.load_full()
     }
 
-    pub fn reload_continuously(&self, builder: &ActiveBuilder) -> ! {
+    pub fn reload_continuously(&self, builder: &ActiveBuilder, spending: &SpendingMeter) -> ! {
         loop {
             std::thread::sleep(RELOAD_INTERVAL);
             let previous = self.get_status();
-            let (config, reload_error) = match self.reload(&previous.config, builder) {
+            let (config, reload_error) = match self.reload(&previous.config, builder, spending) {
                 Ok((config, fixed_keys)) if fixed_keys.is_empty() => (config, None),
                 Ok((config, fixed_keys)) => {
                     (config, Some(format!("a change of {} needs a restart", fixed_keys.join(", "))))
@@ -66,10 +67,12 @@ impl ActiveConfiguration {
         &self,
         current: &ExecutorConfig,
         builder: &ActiveBuilder,
+        spending: &SpendingMeter,
     ) -> Result<(ExecutorConfig, Vec<String>), ConfigError> {
         let (config, fixed_keys) = current.merge_reloadable(ExecutorConfig::load(&self.path)?)?;
         if config != *current {
             builder.replace(config.create_transaction_builder(self.strategies.clone())?);
+            spending.set_caps(builder.load().get_message_builder().get_period_caps().clone());
         }
         Ok((config, fixed_keys))
     }

@@ -15,6 +15,8 @@ mod incarnation;
 pub mod node;
 mod rules;
 mod shard;
+mod spending;
+mod summary;
 pub mod wire;
 
 pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
@@ -37,3 +39,5 @@ pub use shard::{
     BuildResults, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, MAX_BUILD_BATCH_COUNT,
     OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, UnfinishedIntent,
 };
+pub use spending::{CapUsage, Counter, Counters, SpendingMeter};
+pub use summary::{RequestSummary, SignatureHead};

@@ -9,9 +9,16 @@ use super::{IntentKey, Slot, TokenId, hash_parts};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestHash(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// Identifies a request body, whatever its pinned slot. It is never zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ActionHash(pub u64);
+/// Identifies what a request does, whatever its pinned slot and its compute budget. It is never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ActionHash(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl ActionHash {
+    /// Hashes the body that is the concatenation of `parts`.
+    pub fn from_body(parts: &[&[u8]]) -> Self {
+        Self(u64::from_le_bytes(hash_parts(parts)).max(1))
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestFlags {
@@ -39,7 +46,8 @@ pub struct Request {
 impl Request {
     pub const MAX_BODY_BYTES: usize = 4096;
 
-    /// Returns the hash of the request and the hash of its body.
+    /// Returns the hash of the request and the hash of its body, which is that of the action unless the body sets a
+    /// compute budget.
     pub fn compute_hashes(&self) -> (RequestHash, ActionHash) {
         let body_hash: [u8; 16] = hash_parts(&[&self.body]);
         let request_hash = hash_parts(&[&self.key.0, &self.pinned_slot.to_le_bytes(), &body_hash]);

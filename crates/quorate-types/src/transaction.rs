@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{FeePayerId, RefusalReason, Slot, hash_parts};
+use super::{Charge, FeePayerId, RefusalReason, Slot, hash_parts};
 
 /// The first 16 bytes of the SHA-256 of a signed transaction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,6 +70,7 @@ pub struct BuiltTransaction {
     pub fee_payer: FeePayerId,
     /// What the ledger charges if `bytes` land.
     pub fee_lamports: u64,
+    pub charge: Charge,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]

@@ -45,9 +45,10 @@ impl Executor {
     pub fn new(driver: ReplayDriver, cluster: Cluster) -> Self {
         let nonce = cluster.get_own_index() as u64 + 1;
         let fee_payer = driver.builder.load().get_fee_payer_addresses()[0];
-        let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(1), &[]));
+        let replay = replay_log(Vec::new(), true, 0);
+        let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(1), &replay));
         let channel = ReplayChannel::new(Arc::clone(&node));
-        let mut control = Control::new(Arc::clone(&node), channel, replay_log(Vec::new(), true, 0), nonce);
+        let mut control = Control::new(Arc::clone(&node), channel, replay, nonce);
         control.set_fee_payers(&[fee_payer.to_bytes()]);
         Self {
             worker: ShardWorker::new(Arc::clone(&node), 0),

@@ -84,7 +84,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 builder.build_message(request, state).map(|unsigned| unsigned.attach_signature(Signature([0; 64])))
             }),
             measure_us(&requests, build_transaction),
-            measure_us(&batches, |batch| active_builder.build_batch(batch, &window, None)),
+            measure_us(&batches, |batch| active_builder.build_batch(batch, &window)),
         ];
         let transactions: Vec<_> = requests[..10 * BATCH_SIZE].iter().map(build_transaction).collect();
         let parse_us =

@@ -75,6 +75,7 @@ impl BuildInputs {
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
             fee_payer: FeePayerId::from_address(&FEE_PAYER),
             fee_lamports: 5_000,
+            charge: Vec::new(),
         })
     }
 }

@@ -37,7 +37,7 @@ impl Tasks {
         });
         tasks.spawn("reload", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
-            driver.configuration.reload_continuously(&driver.builder)
+            driver.configuration.reload_continuously(&driver.builder, tasks.node.get_spending())
         });
         tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
         tasks.spawn("balances", Placement::Any, |tasks| {

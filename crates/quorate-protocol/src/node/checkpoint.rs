@@ -10,6 +10,7 @@ impl<D: Driver> Node<D> {
             self.driver.sleep(self.settings.checkpoint_interval_us).await;
             let log_end = self.driver.get_log_end();
             self.ask_shards(ShardInput::StartLogEpoch).await;
+            self.append_spending_counters();
             let outcome_count = self.driver.sync_store().await;
             let retention_floor =
                 self.ask_control(|reply| ControlInput::AppendCheckpoint { outcome_count, reply }).await;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::wire::LogRecord;
-use crate::{Outcome, Progress, UnfinishedIntent};
+use crate::{Counters, Outcome, Progress, UnfinishedIntent};
 
 pub struct Replay {
     pub progress: Progress,
@@ -12,6 +12,7 @@ pub struct Replay {
     /// The driver adds these to the store before it creates the node.
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
+    pub spending: Counters,
     /// The length that the log expects, if the store is shorter. The store has then lost data, and the driver discards
     /// the log, so that the disk does not count as complete at a later start either.
     pub expected_outcome_count: Option<u64>,
@@ -21,17 +22,26 @@ pub struct Replay {
 pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u64) -> Replay {
     let mut progress = if is_formatted { Progress::from_init() } else { Progress::default() };
     let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
+    let mut spending = Counters::new();
     for record in records {
         match record {
             // A later record of an intent restates the earlier ones.
-            LogRecord::Intent { terms, record } => {
-                unfinished.insert(terms.key, UnfinishedIntent::from_record(terms, &record));
+            LogRecord::Intent { terms, record, requests } => {
+                let (max_expiry_slot, requests) = (record.get_max_expiry_slot(), requests.into_vec());
+                unfinished.insert(terms.key, UnfinishedIntent { terms, max_expiry_slot, requests });
             }
             LogRecord::Outcome(outcome) => {
                 unfinished.remove(&outcome.key);
                 outcomes.push(outcome);
             }
             LogRecord::Progress(newer) => progress = *newer,
+            // The shards append their records in another order than they count.
+            LogRecord::Spending(counters) => {
+                for (budget, counter) in counters {
+                    let known = spending.entry(budget).or_default();
+                    *known = counter.max(*known);
+                }
+            }
         }
     }
     let expected_outcome_count = Some(progress.outcome_count).filter(|&expected| outcome_count < expected);
@@ -40,6 +50,7 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
         initial_outcome_count: outcome_count,
         outcomes,
         unfinished: unfinished.into_values().collect(),
+        spending,
         expected_outcome_count,
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{PROTOCOL_VERSION, decode_value, encode_value};
-use crate::{CatchUpReply, CatchUpRequest, IntentKey, Outcome, UnfinishedIntent};
+use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, UnfinishedIntent};
 
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
@@ -18,11 +18,15 @@ pub enum CatchUpFrame {
     Reply(Box<CatchUpReply>),
     /// In a comparison of refusals: some of the peer's or, in return, those of them that the requester lacks.
     RefusedKeys(Vec<IntentKey>),
+    /// Precedes the `Reply` of a recovery, and counts only landings that the `Outcomes` hold.
+    Spending(Counters),
 }
 
 impl CatchUpFrame {
-    /// The most outcomes or intents in one frame.
+    /// The most outcomes or keys in one frame.
     pub const MAX_ITEM_COUNT: usize = 4096;
+    /// The most intents in one frame. Each has a summary of every request.
+    pub const MAX_INTENT_COUNT: usize = 256;
 
     pub fn write_to(&self, writer: &mut impl Write) -> io::Result<()> {
         let mut bytes = vec![0; 4];
@@ -63,10 +67,11 @@ mod tests {
         let frame = CatchUpFrame::Unfinished(vec![UnfinishedIntent {
             terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
             max_expiry_slot: 9,
+            requests: Vec::new(),
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("18000000020201{}0101ac0209", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("19000000030201{}0101ac020900", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

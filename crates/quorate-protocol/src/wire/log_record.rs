@@ -1,11 +1,12 @@
 //! The records of an executor's log.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
-use crate::{FeePayerTable, IntentKind, Outcome, Progress, Record};
+use crate::{Counters, FeePayerTable, IntentKind, Outcome, Progress, Record, RequestSummary};
 
-pub const LOG_FORMAT_VERSION: u8 = 2;
+pub const LOG_FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -13,10 +14,14 @@ pub enum LogRecord {
     Intent {
         terms: IntentTerms,
         record: Record,
+        /// The requests that were known then, among them that of each vote.
+        requests: SmallVec<[RequestSummary; 1]>,
     },
     Outcome(Outcome),
     /// Replaces every earlier `Progress`.
     Progress(Box<Progress>),
+    /// Some of the spending counters. The greatest value of each is the newest.
+    Spending(Counters),
 }
 
 impl LogRecord {
@@ -25,21 +30,32 @@ impl LogRecord {
     }
 
     pub fn decode(mut input: &[u8]) -> Result<Self, DecodeError> {
-        if let [1, rest @ ..] = input {
-            return Self::decode_version_1(rest);
+        match input {
+            [1, rest @ ..] => Self::decode_version_1(rest),
+            [2, rest @ ..] => Self::decode_version_2(rest),
+            _ => {
+                check_version(&mut input, LOG_FORMAT_VERSION)?;
+                decode_value(&mut input)
+            }
         }
-        check_version(&mut input, LOG_FORMAT_VERSION)?;
-        decode_value(&mut input)
     }
 
-    /// In version 1 an intent has no kind, and the progress ends before its table of fee payers.
+    /// In version 2 an intent has no requests.
+    fn decode_version_2(mut input: &[u8]) -> Result<Self, DecodeError> {
+        let [0, rest @ ..] = input else { return decode_value(&mut input) };
+        let (terms, record) = decode_value(&mut &rest[..])?;
+        Ok(Self::Intent { terms, record, requests: SmallVec::new() })
+    }
+
+    /// In version 1 an intent has no kind either, and the progress ends before its table of fee payers.
     fn decode_version_1(input: &[u8]) -> Result<Self, DecodeError> {
         if let [0, rest @ ..] = input {
             let (key, deadline_ms, record) = decode_value(&mut &rest[..])?;
-            return Ok(Self::Intent { terms: IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms }, record });
+            let terms = IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms };
+            return Ok(Self::Intent { terms, record, requests: SmallVec::new() });
         }
         let mut bytes = input.to_vec();
         encode_value(&FeePayerTable::default(), &mut bytes);
-        decode_value(&mut &bytes[..])
+        Self::decode_version_2(&bytes)
     }
 }

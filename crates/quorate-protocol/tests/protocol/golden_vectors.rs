@@ -6,9 +6,10 @@ use quorate_protocol::wire::{
     Frame, HeaderCodec, IntentTerms, LandingReport, LogRecord, Message, VoteCheck, decode_frame, encode_value,
 };
 use quorate_protocol::{
-    ActionHash, CatchUpReply, CatchUpRequest, CatchUpScope, Execution, ExecutionError, ExecutorSet, FeePayerId,
-    FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition, Outcome, OutcomeDetails,
-    OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags, Signature, StorePosition, TokenId,
+    ActionHash, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Counter, Execution, ExecutionError, ExecutorSet,
+    FeePayerId, FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition, Outcome,
+    OutcomeDetails, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags, RequestSummary,
+    Resource, Signature, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -99,7 +100,7 @@ pub fn list_frames() -> Vec<Frame> {
     messages.into_iter().map(Frame::Message).chain([Frame::Heartbeat(heartbeat), Frame::FeePayers(report)]).collect()
 }
 
-fn list_log_records() -> [LogRecord; 4] {
+fn list_log_records() -> [LogRecord; 5] {
     let progress = Progress {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -109,11 +110,20 @@ fn list_log_records() -> [LogRecord; 4] {
         retention_floor: 17,
         ..Progress::from_init()
     };
+    let (token, mint) = (OUTCOME.details.token, Resource::Mint([18; 32]));
+    let request = RequestSummary {
+        token,
+        pinned_slot: 300,
+        action_hash: ActionHash(6),
+        signature_head: OUTCOME.get_signature().map(Into::into),
+        charge: vec![(Resource::Fee, 5_000), (Resource::Transfer, 19), (mint, 20)],
+    };
     [
-        LogRecord::Intent { terms: TERMS, record: create_record() },
+        LogRecord::Intent { terms: TERMS, record: create_record(), requests: [request].into() },
         LogRecord::Outcome(OUTCOME),
         LogRecord::Outcome(Outcome { status: OutcomeStatus::Refused { reason: RefusalReason::StalePin }, ..OUTCOME }),
         LogRecord::Progress(Box::new(progress)),
+        LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
     ]
 }
 
@@ -173,15 +183,27 @@ fn intent_key_is_the_start_of_the_sha_256() {
     assert_eq!(IntentKey::from_intent_id("abc").to_string(), "ba7816bf8f01cfea414140de5dae2223");
 }
 
+fn decode_log_records(text: &str) -> Vec<LogRecord> {
+    text.lines().map(|line| LogRecord::decode(&hex::decode(line).unwrap()).unwrap()).collect()
+}
+
 #[test]
 fn log_records_of_format_version_1_decode() {
-    let lines = include_str!("version_1_log_records.txt").lines();
     let expected = list_log_records().map(|record| match record {
-        LogRecord::Intent { record, .. } => {
-            LogRecord::Intent { terms: IntentTerms { kind: IntentKind::Ordinary, ..TERMS }, record }
-        }
+        LogRecord::Intent { record, .. } => LogRecord::Intent {
+            terms: IntentTerms { kind: IntentKind::Ordinary, ..TERMS },
+            record,
+            requests: Default::default(),
+        },
         LogRecord::Outcome(outcome) => LogRecord::Outcome(Outcome { details: OutcomeDetails::default(), ..outcome }),
         progress => progress,
     });
-    assert_eq!(lines.map(|line| LogRecord::decode(&hex::decode(line).unwrap()).unwrap()).collect::<Vec<_>>(), expected);
+    assert_eq!(decode_log_records(include_str!("version_1_log_records.txt")), expected[..4]);
+}
+
+#[test]
+fn log_records_of_format_version_2_decode() {
+    let mut expected = list_log_records();
+    expected[0] = LogRecord::Intent { terms: TERMS, record: create_record(), requests: Default::default() };
+    assert_eq!(decode_log_records(include_str!("version_2_log_records.txt")), expected[..4]);
 }

@@ -7,6 +7,7 @@ mod health;
 mod packet;
 mod pin;
 mod recovery;
+mod spending;
 mod strategies;
 mod tally;
 mod wire;

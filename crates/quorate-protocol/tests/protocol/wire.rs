@@ -33,7 +33,7 @@ proptest! {
     #[test]
     fn records_and_outcomes_round_trip(record in generate_record(), outcome in generate_outcome(), deadline_ms: u64) {
         let terms = IntentTerms { key: outcome.key, kind: IntentKind::from_bound_slot(outcome.pinned_slot), deadline_ms };
-        for log_record in [LogRecord::Outcome(outcome), LogRecord::Intent { terms, record: record.clone() }] {
+        for log_record in [LogRecord::Outcome(outcome), LogRecord::Intent { terms, record: record.clone(), requests: Default::default() }] {
             let mut bytes = Vec::new();
             log_record.encode(&mut bytes);
             prop_assert_eq!(LogRecord::decode(&bytes), Ok(log_record));
@@ -57,9 +57,9 @@ proptest! {
     }
 
     #[test]
-    fn other_format_version_is_rejected(version in 3..=u8::MAX, mut bytes: Vec<u8>) {
+    fn other_format_version_is_rejected(version in 4..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        let error = DecodeError::Version { actual: version, expected: 2 };
+        let error = DecodeError::Version { actual: version, expected: 3 };
         prop_assert_eq!(LogRecord::decode(&bytes), Err(error.clone()));
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }

@@ -11,8 +11,17 @@ use crate::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGR
 use crate::wire::Reader;
 
 const TOKEN_PROGRAMS: [Address; 2] = [TOKEN_PROGRAM, TOKEN_2022_PROGRAM];
-/// The rent-exempt balance of a token account without extensions.
-const TOKEN_ACCOUNT_LAMPORTS: u64 = 2_039_280;
+/// The size of an account of the Token program.
+const TOKEN_ACCOUNT_BYTES: u64 = 165;
+/// The largest associated account of Token-2022. It has a type byte and each extension that a mint can require, with a
+/// header of four bytes: ImmutableOwner, TransferFeeAmount (8), NonTransferableAccount, TransferHookAccount (1) and
+/// PausableAccount.
+const MAX_TOKEN_2022_ACCOUNT_BYTES: u64 = TOKEN_ACCOUNT_BYTES + 1 + 5 * 4 + 8 + 1;
+/// The ledger's rent-exempt balance covers an account's data and this many bytes more.
+const ACCOUNT_OVERHEAD_BYTES: u64 = 128;
+const RENT_LAMPORTS_PER_BYTE: u64 = 6_960;
+/// The one instruction of the Associated Token Account program that creates no account.
+const RECOVER_NESTED_TAG: u8 = 2;
 
 mod system_tag {
     pub const CREATE_ACCOUNT: u32 = 0;
@@ -77,12 +86,14 @@ fn get_account(instruction: &Instruction, index: usize) -> Option<Address> {
 }
 
 /// Returns the lamports that `instruction` counts as a transfer.
-pub(super) fn count_lamports(instruction: &Instruction, is_own_key: &dyn Fn(&Address) -> bool) -> u64 {
+pub(super) fn count_lamports(instruction: &Instruction) -> u64 {
     if instruction.program_id == SYSTEM_PROGRAM {
         parse_lamport_move(&instruction.data).map_or(0, |lamport_move| lamport_move.lamports)
-    } else if instruction.program_id == ASSOCIATED_TOKEN_PROGRAM {
-        // The wallet of a new token account can close it and keep the rent.
-        if get_account(instruction, 2).is_some_and(|wallet| is_own_key(&wallet)) { 0 } else { TOKEN_ACCOUNT_LAMPORTS }
+    } else if instruction.program_id == ASSOCIATED_TOKEN_PROGRAM && instruction.data != [RECOVER_NESTED_TAG] {
+        // The mint determines the size of a Token-2022 account, and is not among the pinned accounts.
+        let is_plain = get_account(instruction, 5) == Some(TOKEN_PROGRAM);
+        let data_bytes = if is_plain { TOKEN_ACCOUNT_BYTES } else { MAX_TOKEN_2022_ACCOUNT_BYTES };
+        (ACCOUNT_OVERHEAD_BYTES + data_bytes) * RENT_LAMPORTS_PER_BYTE
     } else {
         0
     }

@@ -2,19 +2,15 @@
 
 mod instruction_rules;
 mod settings;
-mod spending;
 
 use std::collections::BTreeMap;
 
-use quorate_types::{RefusalReason, TokenId};
+use quorate_types::{Budget, Cap, Charge, PeriodCaps, RefusalReason, Resource, TokenId};
 pub use settings::{DataPrefix, InstructionPrefixes, Limits, MintLimits, TokenLimits};
 use solana_address::Address;
 use solana_instruction::Instruction;
-pub use spending::SpendingStore;
-pub(crate) use spending::{PeriodCap, Spending, SpendingMeter};
 
 use self::instruction_rules::{count_lamports, find_handover, find_token_amount};
-use self::spending::Resource;
 use crate::programs::COMPUTE_BUDGET_PROGRAM;
 use crate::{ComputeBudget, SettingsError, ValidationError};
 
@@ -23,8 +19,15 @@ use crate::{ComputeBudget, SettingsError, ValidationError};
 pub(crate) struct Policy {
     /// The cluster's limits, with the token's own values in place.
     limits: Limits,
-    /// The cluster's caps and the token's. It is empty unless one is configured.
-    pub period_caps: Vec<PeriodCap>,
+    /// Whether any token or the cluster has a cap. Every transaction then has a charge, so that a cap can be moved.
+    has_caps: bool,
+}
+
+/// What a transaction spends if it lands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Spending {
+    pub fee_lamports: u64,
+    pub charge: Charge,
 }
 
 /// The policy of every token.
@@ -32,6 +35,7 @@ pub(crate) struct Policy {
 pub(crate) struct PolicyTable {
     default_policy: Policy,
     token_policies: Vec<(TokenId, Policy)>,
+    pub period_caps: PeriodCaps,
 }
 
 impl PolicyTable {
@@ -40,39 +44,50 @@ impl PolicyTable {
             return Err(SettingsError("limits.period_s is 0; expected at least 1".into()));
         }
         let tokens = std::mem::take(&mut limits.tokens);
-        let list_caps = |token_name: Option<&str>, fee_cap, transfer_cap, mints: &BTreeMap<Address, MintLimits>| {
-            let mint_caps = mints.iter().map(|(mint, own)| (Resource::Mint(*mint), own.max_amount_per_period));
-            let caps = [(Resource::Fee, fee_cap), (Resource::Transfer, transfer_cap)].into_iter().chain(mint_caps);
-            Vec::from_iter(caps.filter_map(|(resource, maximum)| {
-                Some(PeriodCap {
-                    token: token_name.map(TokenId::from_name),
-                    table_name: token_name.map_or("limits".into(), |name| format!("limits.token.{name}")),
-                    period_s: limits.period_s,
-                    resource,
-                    maximum: maximum?,
-                })
-            }))
-        };
-        let cluster_caps =
+        let mut caps =
             list_caps(None, limits.max_fee_lamports_per_period, limits.max_transfer_lamports_per_period, &limits.mints);
-        let token_policies = tokens.into_iter().map(|(name, own)| {
-            let own_caps = list_caps(
-                Some(&name),
+        for (name, own) in &tokens {
+            caps.extend(list_caps(
+                Some(name),
                 own.max_fee_lamports_per_period,
                 own.max_transfer_lamports_per_period,
                 &own.mints,
-            );
-            let period_caps = cluster_caps.iter().cloned().chain(own_caps).collect();
-            (TokenId::from_name(&name), Policy { limits: own.apply_to(limits.clone()), period_caps })
-        });
-        let token_policies = token_policies.collect();
-        Ok(Self { default_policy: Policy { limits, period_caps: cluster_caps }, token_policies })
+            ));
+        }
+        let has_caps = !caps.is_empty();
+        let token_policies = tokens
+            .into_iter()
+            .map(|(name, own)| (TokenId::from_name(&name), Policy { limits: own.apply_to(limits.clone()), has_caps }))
+            .collect();
+        let period_caps = PeriodCaps { period_s: limits.period_s, caps };
+        Ok(Self { default_policy: Policy { limits, has_caps }, token_policies, period_caps })
     }
 
     pub fn get_policy(&self, token: Option<TokenId>) -> &Policy {
         let entry = self.token_policies.iter().find(|(id, _)| Some(*id) == token);
         entry.map_or(&self.default_policy, |(_, policy)| policy)
     }
+}
+
+/// Returns the caps that the table of `token_name`, or else of the cluster, sets.
+fn list_caps(
+    token_name: Option<&str>,
+    fee_cap: Option<u64>,
+    transfer_cap: Option<u64>,
+    mints: &BTreeMap<Address, MintLimits>,
+) -> Vec<Cap> {
+    let table_name = token_name.map_or("limits".into(), |name| format!("limits.token.{name}"));
+    let create_cap = |key: &str, resource, maximum: Option<u64>| {
+        let budget = Budget { token: token_name.map(TokenId::from_name), resource };
+        maximum.map(|maximum| Cap { name: format!("{table_name}.{key}"), budget, maximum })
+    };
+    let mut caps = Vec::from_iter(create_cap("max_fee_lamports_per_period", Resource::Fee, fee_cap));
+    caps.extend(create_cap("max_transfer_lamports_per_period", Resource::Transfer, transfer_cap));
+    for (mint, limits) in mints {
+        let key = format!("mint.{mint}.max_amount_per_period");
+        caps.extend(create_cap(&key, Resource::Mint(mint.to_bytes()), limits.max_amount_per_period));
+    }
+    caps
 }
 
 impl Policy {
@@ -100,7 +115,7 @@ impl Policy {
                 let message = format!("instructions[{index}].program_id is {}: {cause}", instruction.program_id);
                 ValidationError::new(RefusalReason::ProgramNotAllowed, message)
             })?;
-            transfer_lamports += u128::from(count_lamports(instruction, is_own_key));
+            transfer_lamports += u128::from(count_lamports(instruction));
         }
         if transfer_lamports > u128::from(max_transfer_lamports) {
             let message = format!(
@@ -120,7 +135,12 @@ impl Policy {
             return Err(ValidationError::new(RefusalReason::FeeLimitExceeded, message));
         }
         let mint_amounts = if self.limits.mints.is_empty() { BTreeMap::new() } else { self.check_mints(instructions)? };
-        Ok(Spending { fee_lamports, transfer_lamports: transfer_lamports as u64, mint_amounts })
+        let mut charge = Charge::new();
+        if self.has_caps {
+            charge.extend([(Resource::Fee, fee_lamports), (Resource::Transfer, transfer_lamports as u64)]);
+            charge.extend(mint_amounts.iter().map(|(mint, &amount)| (Resource::Mint(mint.to_bytes()), amount)));
+        }
+        Ok(Spending { fee_lamports, charge })
     }
 
     /// Returns the sum of `instructions` for each mint that has limits, unless one exceeds its `max_amount`.

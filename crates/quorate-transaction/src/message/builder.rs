@@ -1,7 +1,7 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, Fingerprint, RefusalReason, Request, Slot, TokenId};
+use quorate_types::{BuildError, Fingerprint, PeriodCaps, RefusalReason, Request, Slot, TokenId};
 use smallvec::SmallVec;
 use solana_address::Address;
 use xxhash_rust::xxh3::xxh3_64;
@@ -88,8 +88,8 @@ impl MessageBuilder {
         &self.signers.fee_payers
     }
 
-    pub(crate) fn get_policy(&self, token: Option<TokenId>) -> &Policy {
-        self.policies.get_policy(token)
+    pub fn get_period_caps(&self) -> &PeriodCaps {
+        &self.policies.period_caps
     }
 
     /// Applies every check that needs no ledger state, token or temporary signer, and returns the request body.
@@ -208,7 +208,7 @@ impl MessageBuilder {
             options: body.options,
             fee_payer: named_fee_payer.unwrap_or_else(|| self.signers.get_default_fee_payer(pinned_slot)),
             compute_unit_limit: cover_frame_cost(compute_unit_limit),
-            policy: self.get_policy(token),
+            policy: self.policies.get_policy(token),
             is_temporary_signer,
         })
     }

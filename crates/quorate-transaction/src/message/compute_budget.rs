@@ -2,8 +2,8 @@
 
 use solana_address::Address;
 
-use crate::ValidationError;
 use crate::programs::{COMPUTE_BUDGET_PROGRAM, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM};
+use crate::{Instruction, ValidationError};
 
 /// The ledger's maximum compute-unit limit of one transaction.
 pub const MAX_COMPUTE_UNIT_LIMIT: u32 = 1_400_000;
@@ -27,6 +27,12 @@ pub fn compute_fee_lamports(signature_count: u64, compute_unit_limit: u32, compu
     u64::try_from(priority_fee)
         .unwrap_or(u64::MAX)
         .saturating_add(signature_count.saturating_mul(LAMPORTS_PER_SIGNATURE))
+}
+
+/// Returns whether `instruction` sets the compute-unit price or limit.
+pub(crate) fn is_price_or_limit(instruction: &Instruction) -> bool {
+    instruction.program_id == COMPUTE_BUDGET_PROGRAM
+        && matches!(instruction.data.first(), Some(&(SET_COMPUTE_UNIT_LIMIT_TAG | SET_COMPUTE_UNIT_PRICE_TAG)))
 }
 
 /// Returns what the ledger grants to an instruction of `program` in a transaction that sets no limit.

@@ -3,8 +3,11 @@
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
-use quorate_transaction::{Action, Limits, TargetWeight, TransactionOptions, decode_body, encode_body};
-use quorate_types::Request;
+use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, build_transfer_instruction};
+use quorate_transaction::{
+    Action, Limits, TargetWeight, TransactionOptions, compute_action_hash, decode_body, encode_body,
+};
+use quorate_types::{ActionHash, Request};
 
 use crate::fixture::*;
 use crate::golden_vectors::list_golden_requests;
@@ -87,4 +90,35 @@ fn bodies_that_are_not_canonical_are_rejected() {
         let result = decode_body(&hex::decode(format!("{prefix}{suffix}")).unwrap());
         assert_eq!(result.map_err(|error| error.code), Err("invalid_action"), "case={case_name}");
     }
+}
+
+fn get_action_hash(action: &Action, options: &TransactionOptions) -> ActionHash {
+    let request = create_request(action, options);
+    compute_action_hash(&request.body).unwrap_or(request.compute_hashes().1)
+}
+
+#[test]
+fn action_hash_ignores_the_price_and_the_limit_wherever_they_are_set() {
+    let transfer = |lamports| build_transfer_instruction(get_fee_payer_address(0), OWNER, lamports);
+    let price = |value: u64| create_instruction(COMPUTE_BUDGET_PROGRAM, &[&[3], &value.to_le_bytes()[..]].concat());
+    let (limit, heap) =
+        [[2, 0, 0, 1, 0], [1, 0, 0, 1, 0]].map(|data| create_instruction(COMPUTE_BUDGET_PROGRAM, &data)).into();
+    let plain = TransactionOptions::default();
+    let priced = TransactionOptions { compute_unit_limit: Some(9), compute_unit_price: Some(700), fee_payer: None };
+    // The hash of a body without a compute budget is the one that earlier versions have stored.
+    let expected = create_request(&wrap_instructions(vec![transfer(1)]), &plain).compute_hashes().1;
+    let cases = [
+        (vec![transfer(1)], plain, true),
+        (vec![transfer(1)], priced, true),
+        (vec![price(1), transfer(1)], plain, true),
+        (vec![limit, transfer(1), price(2)], plain, true),
+        (vec![transfer(2)], priced, false),
+        (vec![price(1), transfer(2)], plain, false),
+        (vec![heap, transfer(1)], plain, false),
+        (vec![transfer(1)], TransactionOptions { fee_payer: Some(get_fee_payer_address(1)), ..priced }, false),
+    ];
+    for (index, (instructions, options, is_equal)) in cases.into_iter().enumerate() {
+        assert_eq!(get_action_hash(&wrap_instructions(instructions), &options) == expected, is_equal, "index={index}");
+    }
+    assert_eq!(get_action_hash(&create_liquidation(), &priced), get_action_hash(&create_liquidation(), &plain));
 }

@@ -131,9 +131,24 @@ fn every_move_of_lamports_counts_even_if_an_operator_names_it() {
             assert_eq!(find_violation_with(limits.clone(), &[call]), expected, "tag={tag}, lamports={lamports}");
         }
     }
-    for (wallet, expected) in [(get_authority_address(0), None), (STRANGER, Some(TransferLimitExceeded))] {
-        let creation = create_call(ASSOCIATED_TOKEN_PROGRAM, &[get_fee_payer_address(0), ACCOUNT, wallet], &[&[1]]);
-        assert_eq!(find_violation(&[creation.clone(), creation]), expected, "wallet={wallet}");
+}
+
+#[test]
+fn associated_token_account_counts_with_the_most_rent_that_its_program_can_need() {
+    // Token-2022 takes 2,157,600 lamports for a mint with a transfer fee.
+    for (program, rent_lamports) in [(TOKEN_PROGRAM, 2_039_280), (TOKEN_2022_PROGRAM, 2_248_080)] {
+        for wallet in [get_authority_address(0), STRANGER] {
+            let accounts = [get_fee_payer_address(0), ACCOUNT, wallet, STRANGER, SYSTEM_PROGRAM, program];
+            let action = wrap_instructions(vec![create_call(ASSOCIATED_TOKEN_PROGRAM, &accounts, &[&[1]])]);
+            for (maximum, expected) in [(rent_lamports, None), (rent_lamports - 1, Some(TransferLimitExceeded))] {
+                let builder = create_builder(Limits { max_transfer_lamports: maximum, ..create_token_limits() });
+                assert_eq!(
+                    find_token_violation(&builder, &action, "bot"),
+                    expected,
+                    "program={program}, wallet={wallet}"
+                );
+            }
+        }
     }
 }
 

@@ -54,7 +54,7 @@ fn create_active_builder() -> ActiveBuilder {
 fn build_refusal(request: &Request) -> (RefusalReason, String) {
     let (builder, valid_request) =
         (create_active_builder(), create_request(&create_liquidation(), &Default::default()));
-    let results = builder.build_batch(&[request, &valid_request], &create_window(&[]), None);
+    let results = builder.build_batch(&[request, &valid_request], &create_window(&[]));
     let [Err(BuildError::Refused(reason)), Ok(_)] = results[..] else { panic!("results={results:?}") };
     assert_eq!(builder.find_refusal_detail(request.key, QuorumTimeout), None);
     (reason, builder.find_refusal_detail(request.key, reason).unwrap())

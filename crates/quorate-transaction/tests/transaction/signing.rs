@@ -47,7 +47,7 @@ fn batch_equals_single_builds_whatever_fails_in_it() {
     let builder = ActiveBuilder::new(builder);
     for length in 0..=requests.len() {
         let batch: Vec<_> = requests[..length].iter().collect();
-        assert_eq!(builder.build_batch(&batch, &window, None)[..], expected[..length], "length={length}");
+        assert_eq!(builder.build_batch(&batch, &window)[..], expected[..length], "length={length}");
     }
 }
 

@@ -49,6 +49,7 @@ impl<D: Driver> Node<D> {
                     // An outcome that this store has dropped would otherwise appear in its stream a second time.
                     let retention_floor = self.get_view().retention_floor;
                     outcomes.retain(|outcome| outcome.is_retained(retention_floor));
+                    outcomes.iter_mut().for_each(|outcome| self.logged_requests.lock().complete_outcome(outcome));
                     counts.outcome_count += self.driver.import_outcomes(&outcomes).await
                 }
                 CatchUpFrame::Unfinished(intents) => {
@@ -56,6 +57,7 @@ impl<D: Driver> Node<D> {
                     self.ask_shards(ShardInput::Flush).await;
                     counts.unfinished_count += intents.len();
                 }
+                CatchUpFrame::Spending(counters) => self.logged_requests.lock().peer_counters.push(counters),
                 CatchUpFrame::Reply(reply) => {
                     self.driver.sync_store().await;
                     return Ok((*reply, counts));
@@ -70,6 +72,7 @@ impl<D: Driver> Node<D> {
         *self.is_import_allowed.write().await = false;
         self.driver.sync_store().await;
         self.note_refusal();
+        self.recover_spending().await;
         self.ask_shards(ShardInput::Activate).await;
         self.is_ready.store(true, Ordering::Release);
     }

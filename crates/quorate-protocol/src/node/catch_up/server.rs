@@ -31,12 +31,14 @@ impl<D: Driver> Node<D> {
         let next_sequence = self.send_outcomes(stream, first_sequence).await?;
         let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
         let reply = reply.ok_or_else(create_error)?;
+        let counters = self.spending.get_counters();
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
         self.send_outcomes(stream, next_sequence).await?;
-        for intents in unfinished.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
+        for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
+        stream.send_frame(CatchUpFrame::Spending(counters)).await?;
         stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await
     }
 

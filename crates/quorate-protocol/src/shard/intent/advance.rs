@@ -172,7 +172,8 @@ impl<W> Intent<W> {
         while let Some(client) = self.clients.get(index) {
             let answer = match answer {
                 Some(Answer::Final { outcome, .. }) => {
-                    let is_conflict = client.action_hash.zip(outcome.action_hash).is_some_and(|(own, ran)| own != ran);
+                    let is_conflict =
+                        client.action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
                     Answer::Final { outcome, is_conflict }
                 }
                 Some(answer) => answer,
@@ -207,7 +208,7 @@ impl<W> Intent<W> {
 
 fn create_refusal<H: Host>(context: &Context<H>, voting: &Voting, reason: RefusalReason) -> Outcome {
     let bound_slot = context.header.kind.get_bound_slot();
-    let first_pin = voting.get_candidates().as_slice().first().map(|candidate| candidate.request.pinned_slot);
+    let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
     Outcome {
         key: context.header.key,
         status: OutcomeStatus::Refused { reason },

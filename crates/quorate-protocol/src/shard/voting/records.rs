@@ -121,11 +121,20 @@ impl Records {
         self.unsynced.get_record().cloned().unwrap_or_else(|| self.tally.get_record(own_index))
     }
 
-    fn append_record<H: Host>(&mut self, context: &mut Context<H>, record: Record) -> LogSequence {
+    fn append_record<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        record: Record,
+    ) -> LogSequence {
         self.leave_log_epoch(context);
         self.log_epoch = Some(context.shared.log_epoch);
         context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
-        context.append_log(LogRecord::Intent { terms: context.header.get_terms(), record })
+        context.append_log(LogRecord::Intent {
+            terms: context.header.get_terms(),
+            record,
+            requests: candidates.list_summaries(),
+        })
     }
 
     pub fn leave_log_epoch<H: Host>(&mut self, context: &mut Context<H>) {
@@ -135,34 +144,49 @@ impl Records {
     }
 
     /// Appends this executor's record again if it is from an earlier epoch.
-    pub fn renew_log_record<H: Host>(&mut self, context: &mut Context<H>) {
+    pub fn renew_log_record<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates) {
         if self.log_epoch.is_some_and(|epoch| epoch < context.shared.log_epoch) {
-            self.append_record(context, self.get_own_record(context.shared.cluster.get_own_index()));
+            self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
         }
     }
 
-    fn write_record<H: Host>(&mut self, context: &mut Context<H>, record: Record) {
-        self.unsynced = UnsyncedRecord::new(self.append_record(context, record.clone()), record);
+    fn write_record<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, record: Record) {
+        self.unsynced = UnsyncedRecord::new(self.append_record(context, candidates, record.clone()), record);
     }
 
     /// # Panics
     /// If the rules do not permit `ballot`.
-    pub fn write_ballot<H: Host>(&mut self, context: &mut Context<H>, round: usize, ballot: Option<Vote>) {
+    pub fn write_ballot<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        round: usize,
+        ballot: Option<Vote>,
+    ) {
         let cluster = &context.shared.cluster;
         let record = self.tally.add_own_ballot(&cluster.quorums, cluster.get_own_index(), round, ballot);
-        self.write_record(context, record.expect("the policy chooses among the permitted versions"));
+        self.write_record(context, candidates, record.expect("the policy chooses among the permitted versions"));
     }
 
-    pub fn write_close<H: Host>(&mut self, context: &mut Context<H>, reason: RefusalReason) {
-        self.write_record(context, self.tally.get_record(context.shared.cluster.get_own_index()).with_close(reason));
+    pub fn write_close<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, reason: RefusalReason) {
+        self.write_record(
+            context,
+            candidates,
+            self.tally.get_record(context.shared.cluster.get_own_index()).with_close(reason),
+        );
     }
 
     /// Closes the intent during recovery, with every earlier vote of this executor unknown.
-    pub fn write_recovery_close<H: Host>(&mut self, context: &mut Context<H>, unfinished: &UnfinishedIntent) {
+    pub fn write_recovery_close<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        unfinished: &UnfinishedIntent,
+    ) {
         let own_index = context.shared.cluster.get_own_index();
         if !self.has_own_record() || unfinished.max_expiry_slot > self.get_own_record(own_index).get_max_expiry_slot() {
             self.tally.discard_record(own_index);
-            self.write_record(context, Record::from_recovery(unfinished.max_expiry_slot));
+            self.write_record(context, candidates, Record::from_recovery(unfinished.max_expiry_slot));
         }
     }
 

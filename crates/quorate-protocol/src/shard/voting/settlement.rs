@@ -5,6 +5,7 @@
 //! the ingress or, some slots after the bytes have expired, any executor with a record. Initiators take turns from the
 //! shard's settlement queue, which yields to the builds.
 
+use super::candidates::Candidates;
 use super::records::Records;
 use crate::shard::Host;
 use crate::shard::context::Context;
@@ -87,7 +88,13 @@ impl Settlement {
     }
 
     /// Takes the initiator's next step. `reason` is for this executor's own close.
-    pub fn collect_closes<H: Host>(&mut self, context: &mut Context<H>, records: &mut Records, reason: RefusalReason) {
+    pub fn collect_closes<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        candidates: &Candidates,
+        records: &mut Records,
+        reason: RefusalReason,
+    ) {
         let closed = records.get_tally().get_closed();
         let receivers = context.get_reachable_peers() - closed;
         match self.step {
@@ -100,7 +107,7 @@ impl Settlement {
                 context.shared.settlement_queue.push_back(context.index);
             }
             Step::Closing if records.can_write(context.shared.cluster.get_own_index()) => {
-                records.write_close(context, reason)
+                records.write_close(context, candidates, reason)
             }
             Step::Closing if closed.contains(context.shared.cluster.get_own_index()) => {
                 let repeated = receivers & self.asked;

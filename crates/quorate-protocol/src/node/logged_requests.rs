@@ -1,0 +1,72 @@
+//! The requests of the intents that the log left unfinished. Recovery copies outcomes into the store without the shards,
+//! so it completes those outcomes and counts their charges here.
+
+use std::collections::BTreeMap;
+
+use super::{Driver, Node};
+use crate::wire::LogRecord;
+use crate::{Counters, IntentKey, IntentKind, Outcome, RequestSummary, SpendingMeter, UnfinishedIntent};
+
+#[derive(Default)]
+pub(super) struct LoggedRequests {
+    by_intent: BTreeMap<IntentKey, Vec<RequestSummary>>,
+    /// The spending counters of the peers that have been copied.
+    pub peer_counters: Vec<Counters>,
+}
+
+impl LoggedRequests {
+    /// Reserves the charges of `unfinished` in `spending`.
+    pub fn new(unfinished: &[UnfinishedIntent], spending: &SpendingMeter) -> Self {
+        let mut by_intent = BTreeMap::new();
+        for intent in unfinished.iter().filter(|intent| intent.terms.kind != IntentKind::DryRun) {
+            intent.requests.iter().for_each(|request| spending.restore_charge(intent.terms.key, request));
+            by_intent.insert(intent.terms.key, intent.requests.clone());
+        }
+        Self { by_intent, peer_counters: Vec::new() }
+    }
+
+    /// Completes the copy of a peer that may know the landing from its block alone.
+    pub fn complete_outcome(&self, outcome: &mut Outcome) {
+        let mut requests = self.by_intent.get(&outcome.key).into_iter().flatten();
+        if let Some(request) = requests.find(|request| request.has_landed(outcome)) {
+            request.complete_outcome(outcome);
+        }
+    }
+}
+
+impl<D: Driver> Node<D> {
+    /// Counts the logged charges whose intents have an outcome by now, and then adopts the peers' counters. In the other
+    /// order a landing that a peer has counted would count twice.
+    pub(super) async fn recover_spending(&self) {
+        let logged = std::mem::take(&mut *self.logged_requests.lock());
+        self.update_spending_time();
+        for (&key, requests) in &logged.by_intent {
+            if self.spending.has_reservation(key)
+                && let Some(outcome) = self.driver.read_outcome(key).await
+            {
+                let counters = self.spending.count_outcome(&outcome, requests);
+                self.driver.append_log(&[LogRecord::Spending(counters), LogRecord::Outcome(outcome)]);
+            }
+        }
+        logged.peer_counters.iter().for_each(|counters| self.spending.merge_counters(counters));
+        self.append_spending_counters();
+    }
+
+    /// Appends every counter, so that none depends on an earlier log record.
+    pub(super) fn append_spending_counters(&self) {
+        let counters = self.spending.get_counters();
+        if !counters.is_empty() {
+            self.driver.append_log(&[LogRecord::Spending(counters)]);
+        }
+    }
+
+    fn update_spending_time(&self) {
+        self.spending.set_time(self.view.load().is_clock_bounded.then(|| self.get_cluster_time_us() / 1_000_000));
+    }
+
+    /// Returns the meter at the present time.
+    pub fn get_spending(&self) -> &SpendingMeter {
+        self.update_spending_time();
+        &self.spending
+    }
+}
