@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use quorate_protocol::node::{CatchUpStream, Driver, LinkQueues, Node, PeerChannel, Reply};
+use quorate_protocol::node::{CatchUpStream, Driver, Node, PeerChannel, Reply};
 use quorate_protocol::wire::{CatchUpFrame, Frame};
 use quorate_protocol::{Delivery, ExecutorIndex, ExecutorSet, Incarnations};
 use quorate_transport::{LinkSettings, PeerLinks};
@@ -41,8 +41,8 @@ impl PeerChannel<Waiter> for ReplayChannel {
         self.links.send_frame(now_us, receivers, frame, delivery);
     }
 
-    fn get_link_queues(&self, now_us: u64, peer: ExecutorIndex) -> LinkQueues {
-        self.links.get_link(peer).get_queues(now_us)
+    fn get_send_queue_us(&self, now_us: u64, peer: ExecutorIndex) -> u64 {
+        self.links.get_link(peer).get_send_queue_delay_us(now_us)
     }
 
     fn send_reply(&mut self, _: u64, waiter: Waiter, reply: Reply) {

@@ -25,6 +25,9 @@ pub struct SweepSettings {
     /// Makes two bots fire this share of the intents in every scenario.
     #[arg(long)]
     pub redundant_fraction: Option<f64>,
+    /// Skips the scenarios whose faults hit anything else.
+    #[arg(long, value_parser = ["one", "two", "region", "ledger"])]
+    pub class: Option<String>,
     /// Runs these seeds instead of the range.
     #[arg(long, value_delimiter = ',')]
     pub seeds: Vec<u64>,
@@ -49,9 +52,10 @@ pub fn run_sweep(settings: &SweepSettings) -> SweepReport {
         let mut scenario = GrayScenario::generate(seed, settings.max_rate);
         let load = &mut scenario.workload.load;
         load.redundant_fraction = settings.redundant_fraction.unwrap_or(load.redundant_fraction);
-        Run { seed, measurement: measure_scenario(&scenario, None), scenario }
+        let is_selected = settings.class.as_ref().is_none_or(|class| class == scenario.class);
+        is_selected.then(|| Run { seed, measurement: measure_scenario(&scenario, None), scenario })
     };
-    let runs: Vec<Run> = seeds.par_iter().with_max_len(1).map(run_seed).collect();
+    let runs: Vec<Run> = seeds.par_iter().with_max_len(1).filter_map(run_seed).collect();
     if let Some(percent) = settings.trace {
         runs.iter().for_each(|run| trace_miss(run, &settings.cause, percent.into()));
     }
