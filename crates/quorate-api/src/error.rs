@@ -68,6 +68,7 @@ define_error_codes! {
     Internal = 500, "internal", "The executor could not read or write its disk.";
     Overloaded = 503, "overloaded", "The executor could not have met the deadline.";
     Recovering = 503, "recovering", "The executor has not completed its recovery.";
+    Damaged = 503, "damaged", "This executor's copy of the outcome is damaged, and awaits its repair. Ask another executor.";
     StaleFeed = 503, "stale_feed", "The executors' state feeds are more than 3 slots behind the ledger.";
     Stopped = 503, "stopped", "An operator has applied the emergency stop.";
     Unreachable = 503, "unreachable", "Only in clients: the connection to the executor failed.";

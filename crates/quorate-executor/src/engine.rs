@@ -88,7 +88,7 @@ impl Engine for ExecutorEngine {
     }
 
     fn explain(&self, key: IntentKey) -> io::Result<(Explanation, Option<Outcome>)> {
-        let outcome = self.get_store().read(key).map_err(io::Error::other)?;
+        let outcome = self.get_store().read(key)?;
         Ok((explain_intent(self.node.get_driver(), &self.config, key), outcome))
     }
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
+use futures::executor::block_on;
 use quorate_protocol::IntentKey;
-use quorate_protocol::node::{ShardInput, ShardWorker};
+use quorate_protocol::node::{Driver, ShardWorker};
 use quorate_scheduling::{Placement, ThreadPacer};
 
 use crate::clock::get_monotonic_us;
@@ -48,11 +49,8 @@ fn run_shard(node: &Arc<ProcessNode>, shard_index: usize) -> ! {
 }
 
 fn run_lookups(node: &ProcessNode, receiver: Receiver<IntentKey>) -> anyhow::Result<()> {
-    let driver = node.get_driver();
     for key in receiver {
-        let stored = driver.disk.store.read(key)?.map(Box::new);
-        let shard_index = key.to_prefix().to_shard_index(driver.queues.shards.len());
-        driver.queues.shards[shard_index].push(ShardInput::Lookup { key, stored });
+        node.complete_lookup(key, block_on(node.get_driver().read_outcome(key)));
     }
     Ok(())
 }

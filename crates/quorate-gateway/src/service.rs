@@ -219,7 +219,9 @@ impl Service {
     }
 }
 
-pub(crate) fn report_disk_error(error: impl std::fmt::Display) -> ApiError {
+pub(crate) fn report_disk_error(error: impl Into<std::io::Error>) -> ApiError {
+    let error = error.into();
     tracing::error!(%error, "an API call failed on the disk");
-    ErrorCode::Internal.with_message(error)
+    let code = if error.kind() == std::io::ErrorKind::InvalidData { ErrorCode::Damaged } else { ErrorCode::Internal };
+    code.with_message(error)
 }

@@ -148,6 +148,7 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
     match rejection {
         Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
         Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
+        Rejection::Damaged => ErrorCode::Damaged.with_message("this executor's copy of the outcome is damaged"),
         Rejection::StaleFeed => ErrorCode::StaleFeed
             .with_message(format_args!("the state feeds are more than {MAX_FEED_LAG_SLOTS} slots behind the ledger")),
         Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),

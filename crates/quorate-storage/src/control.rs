@@ -11,8 +11,8 @@ use bytes::{Buf, BufMut};
 use crate::error::{DecodeError, Result, StorageError};
 use crate::file::StorageFile;
 
-/// The version of a data directory. Opening one of version 1 upgrades it.
-pub const FORMAT_VERSION: u32 = 2;
+/// The version of a data directory. Opening one of an earlier version upgrades it.
+pub const FORMAT_VERSION: u32 = 3;
 
 const COPY_BYTES: usize = 512;
 /// The offset of the second copy. Version 1 had it at [`COPY_BYTES`].
@@ -95,7 +95,7 @@ impl<const N: usize> ControlFile<N> {
             [Ok(record), Err(_)] | [Err(_), Ok(record)] => record,
             [Err(cause), Err(_)] => return Err(cause.into_corrupt(path, 0)),
         };
-        if record.version == 1 {
+        if (1..FORMAT_VERSION).contains(&record.version) {
             Self::create(path, magic, record.values)?;
             return Self::open(path, magic);
         }

@@ -19,7 +19,7 @@ const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DirectoryState {
-    /// The directory was created by [`DataDirectory::open`], or has discarded data since it was formatted. The log's
+    /// The directory was created by [`DataDirectory::open`], or has replaced its log since it was formatted. The log's
     /// progress record tells whether a recovery has completed since.
     Empty,
     /// [`DataDirectory::format`] created the directory for a new cluster.
@@ -125,13 +125,13 @@ impl DataDirectory {
 
     /// Sets the state to [`DirectoryState::Empty`] and replaces the log with an empty one. The log must be closed.
     pub fn discard_log(&self) -> Result<()> {
-        self.discard_subdirectories(&[LOG])
-    }
-
-    /// As [`DataDirectory::discard_log`], and empties the outcome store too. Both must be closed.
-    pub fn discard_all(&self) -> Result<()> {
-        // The log goes first: it must never describe outcomes that the store no longer holds.
-        self.discard_subdirectories(&[LOG, OUTCOMES])
+        self.write_state(DirectoryState::Empty)?;
+        self.remove_temporary_subdirectories()?;
+        let path = self.get_log_path();
+        if path.exists() {
+            rename_durably(&path, &path.with_extension("tmp"))?;
+        }
+        self.create_subdirectories()
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {
@@ -146,17 +146,6 @@ impl DataDirectory {
         let mut identity = self.0.identity.lock();
         let [low, high, executor_index, _] = identity.get_values();
         identity.write_values([low, high, executor_index, (state == DirectoryState::Formatted).into()])
-    }
-
-    fn discard_subdirectories(&self, subdirectories: &[Subdirectory]) -> Result<()> {
-        self.write_state(DirectoryState::Empty)?;
-        self.remove_temporary_subdirectories()?;
-        for path in subdirectories.iter().map(|subdirectory| self.0.path.join(subdirectory.name)) {
-            if path.exists() {
-                rename_durably(&path, &path.with_extension("tmp"))?;
-            }
-        }
-        self.create_subdirectories()
     }
 
     fn create_subdirectories(&self) -> Result<()> {

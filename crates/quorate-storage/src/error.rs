@@ -33,6 +33,13 @@ impl StorageError {
     }
 }
 
+/// A corruption has the kind [`io::ErrorKind::InvalidData`].
+impl From<StorageError> for io::Error {
+    fn from(error: StorageError) -> Self {
+        Self::new(if error.is_corrupt() { io::ErrorKind::InvalidData } else { io::ErrorKind::Other }, error)
+    }
+}
+
 /// Why stored bytes are invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -44,6 +51,10 @@ pub enum DecodeError {
     Truncated,
     #[error("file is missing")]
     Missing,
+    #[error("the device cannot read the data")]
+    Unreadable,
+    #[error("damaged records have lost their key hashes too: record_count={record_count}")]
+    UnknownKeys { record_count: u64 },
 }
 
 impl DecodeError {

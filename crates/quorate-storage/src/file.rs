@@ -29,6 +29,10 @@ impl StorageFile {
         Self::open_existing(path, OpenOptions::new().read(true).write(true).custom_flags(flags))
     }
 
+    pub fn open_or_create(path: &Path) -> Result<Self> {
+        Self::open_existing(path, OpenOptions::new().read(true).write(true).create(true).truncate(false))
+    }
+
     fn open_existing(path: &Path, options: &OpenOptions) -> Result<Self> {
         match options.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(DecodeError::Missing.into_corrupt(path, 0)),
@@ -68,11 +72,14 @@ impl StorageFile {
         self.file.set_len(length).add_context("truncate", &self.path)
     }
 
-    /// Fills `buffer`; a file that ends early is corruption.
+    /// Fills `buffer`; a file that ends early and a bad sector are corruption.
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         match self.file.read_exact_at(buffer, offset) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 Err(DecodeError::Truncated.into_corrupt(&self.path, offset))
+            }
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                Err(DecodeError::Unreadable.into_corrupt(&self.path, offset))
             }
             result => result.add_context("read", &self.path),
         }

@@ -14,7 +14,8 @@ mod store;
 pub use alarms::AlarmRecord;
 pub use directory::{DataDirectory, DirectoryState};
 pub use error::{DecodeError, StorageError};
-pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, Ticket};
+pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, SalvagedLog, Ticket, salvage_log};
+pub use store::page::compute_index_hash;
 pub use store::{OutcomeFilter, OutcomeStore, Probe, ScanPage, StoreOptions, StoreStatistics, VERSION_1_EPOCH};
 #[cfg(feature = "preload")]
 pub use store::{create_preloaded_outcome, preload, to_preloaded_intent_id};

@@ -31,12 +31,10 @@ fn missing_or_discarded_directory_stays_empty_across_restarts() {
     for _ in 0..2 {
         assert_eq!(open_directory("missing/data").get_state(), DirectoryState::Empty);
     }
-    for (name, discard) in ["log", "all"].into_iter().zip([DataDirectory::discard_log, DataDirectory::discard_all]) {
-        DataDirectory::format(&root.path().join(name), CLUSTER_ID, 0).unwrap();
-        assert_eq!(open_directory(name).get_state(), DirectoryState::Formatted);
-        discard(&open_directory(name)).unwrap();
-        assert_eq!(open_directory(name).get_state(), DirectoryState::Empty);
-    }
+    DataDirectory::format(&root.path().join("log"), CLUSTER_ID, 0).unwrap();
+    assert_eq!(open_directory("log").get_state(), DirectoryState::Formatted);
+    open_directory("log").discard_log().unwrap();
+    assert_eq!(open_directory("log").get_state(), DirectoryState::Empty);
 }
 
 #[test]
@@ -58,8 +56,8 @@ fn identity_survives_one_damaged_4_kib_sector_and_is_never_guessed() {
 #[test]
 fn another_format_version_is_not_corruption() {
     let root = tempfile::tempdir().unwrap();
-    let record = ControlRecord { magic: *b"QRID", version: 3, update_count: 0, values: [0; 4] };
+    let record = ControlRecord { magic: *b"QRID", version: 4, update_count: 0, values: [0; 4] };
     fs::write(root.path().join("identity"), record.encode().repeat(2)).unwrap();
     let result = DataDirectory::open(root.path(), CLUSTER_ID, 0);
-    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 2, actual: 3, .. })));
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 3, actual: 4, .. })));
 }

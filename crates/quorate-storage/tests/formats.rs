@@ -15,7 +15,7 @@ const FRAME_HEADER: FrameHeader =
 
 #[test]
 fn headers_match_their_golden_vectors() {
-    let control = ControlRecord { magic: *b"QROS", version: FORMAT_VERSION, update_count: 2, values: [3, 4] }.encode();
+    let control = ControlRecord { magic: *b"QROS", version: 2, update_count: 2, values: [3, 4] }.encode();
     let actual = [
         hex::encode([&control[..32], &control[508..]].concat()),
         hex::encode(FRAME_HEADER.encode(4096)),
@@ -46,7 +46,7 @@ fn files_match_their_golden_checksums() {
         ["identity", "log/000000000001.segment", "outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"];
     let actual =
         names.map(|name| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&fs::read(root.path().join(name)).unwrap())));
-    let expected = ["8fe21d023b74d446", "fc91161c322dcb83", "42911e5dbc9d21b2", "2686c489ba9a21a2"];
+    let expected = ["6f35471602ba445c", "fc91161c322dcb83", "42911e5dbc9d21b2", "2686c489ba9a21a2"];
     assert_eq!(actual, expected);
 }
 

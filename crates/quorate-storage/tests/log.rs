@@ -95,6 +95,17 @@ fn truncation_is_exact_and_bounds_the_segment_count() {
 }
 
 #[test]
+fn salvage_returns_the_records_on_both_sides_of_the_damage() {
+    let root = tempfile::tempdir().unwrap();
+    let frames = write_frames(root.path(), 60);
+    [20, 45].into_iter().for_each(|index| erase_frame(&frames[index]));
+    assert!(open_log(root.path()).err().unwrap().is_corrupt());
+    let salvaged = quorate_storage::salvage_log(&open_directory(root.path())).unwrap();
+    assert!(salvaged.before_gap.iter().eq((0..20).map(create_record)));
+    assert!(salvaged.after_gap.iter().eq((21..45).chain(46..60).map(create_record)));
+}
+
+#[test]
 fn flipped_bit_in_any_synced_frame_is_corruption() {
     let root = tempfile::tempdir().unwrap();
     let frames = write_frames(root.path(), 60);

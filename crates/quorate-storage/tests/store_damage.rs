@@ -3,11 +3,13 @@
 mod common;
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use common::*;
 use quorate_storage::format::{PAGE_BYTES, RECORD_BYTES, SEGMENT_HEADER_BYTES};
-use quorate_storage::{OutcomeStore, StorageError};
+use quorate_storage::{OutcomeStore, StorageError, StoreOptions, compute_index_hash};
+use quorate_types::Outcome;
 
 const COUNT: u64 = 1100;
 
@@ -24,73 +26,147 @@ fn get_record_offset(index: usize) -> usize {
     SEGMENT_HEADER_BYTES + index * RECORD_BYTES
 }
 
-/// Reads every key, asserts that no answer is wrong, and returns the number of errors.
-fn count_read_errors(store: &OutcomeStore) -> usize {
-    let mut error_count = 0;
-    for expected in (0..COUNT).map(create_outcome) {
-        match store.read(expected.key) {
-            Err(error) if error.is_corrupt() => error_count += 1,
-            result => assert_eq!(result.unwrap(), Some(expected)),
+/// Reads every key, asserts that no answer is wrong, and returns the outcomes whose reads fail.
+fn list_unreadable_outcomes(store: &OutcomeStore) -> Vec<Outcome> {
+    let is_unreadable = |expected: &Outcome| match store.read(expected.key) {
+        Err(error) if error.is_corrupt() => true,
+        result => {
+            assert_eq!(result.unwrap(), Some(*expected));
+            false
         }
+    };
+    (0..COUNT).map(create_outcome).filter(is_unreadable).collect()
+}
+
+/// Expects exactly the outcomes with `indexes` in the quarantine, repairs them, and expects a whole store afterwards.
+#[track_caller]
+fn check_repair(root: &Path, indexes: Range<u64>) {
+    let store = open_store(root).unwrap();
+    let damaged: Vec<_> = indexes.clone().map(create_outcome).collect();
+    assert_eq!(list_unreadable_outcomes(&store), damaged);
+    let hashes: Vec<_> = damaged.iter().map(|outcome| compute_index_hash(outcome.key)).collect();
+    wait_until(|| store.list_damaged_hashes(usize::MAX) == hashes);
+    assert!((0..COUNT).all(|index| store.is_quarantined(create_outcome(index).key) == indexes.contains(&index)));
+    assert_eq!(store.scan(0, usize::MAX).is_err_and(|error| error.is_corrupt()), !damaged.is_empty());
+    assert!(hashes.iter().all(|&hash| store.read_by_hash(hash).unwrap_err().is_corrupt()));
+    assert_eq!(store.import(&damaged).unwrap(), 0);
+    store.repair(&damaged, &[]).unwrap();
+    assert_eq!(store.get_statistics().damaged_count, 0);
+    check_whole_store(&store);
+    drop(store);
+    check_whole_store(&open_store(root).unwrap());
+}
+
+#[track_caller]
+fn check_whole_store(store: &OutcomeStore) {
+    let expected: Vec<_> = (0..COUNT).map(|index| (index, create_outcome(index))).collect();
+    assert!(store.scan(0, usize::MAX).unwrap().outcomes == expected);
+    assert_eq!(list_unreadable_outcomes(store), []);
+}
+
+/// Damages a file.
+type Damage = fn(&Path);
+
+#[test]
+fn damaged_records_are_quarantined_and_repaired_at_their_sequence_numbers() {
+    // The damage, and the range of the indexes that it affects. Segment 4 is the tail, which no run covers.
+    let damages: [(Damage, Range<u64>); 7] = [
+        (|path| modify_file(path, |bytes| bytes[get_record_offset(9) + 3] ^= 1), 9..10),
+        (|path| modify_file(path, |bytes| bytes[get_record_offset(9) + 20] ^= 1), 9..10),
+        (
+            |path| {
+                modify_file(path, |bytes| {
+                    bytes.copy_within(get_record_offset(3)..get_record_offset(4), get_record_offset(9))
+                })
+            },
+            9..10,
+        ),
+        (|path| modify_file(path, |bytes| bytes[4096..8192].fill(0)), 30..61),
+        (|path| modify_file(path, |bytes| bytes.truncate(get_record_offset(70) + 5)), 70..SEGMENT_CAPACITY),
+        (|path| modify_file(path, Vec::clear), 0..SEGMENT_CAPACITY),
+        (|path| fs::remove_file(path).unwrap(), 0..SEGMENT_CAPACITY),
+    ];
+    for (segment_number, (damage, indexes)) in
+        [1, 4].into_iter().flat_map(|number| damages.clone().map(|case| (number, case)))
+    {
+        let root = tempfile::tempdir().unwrap();
+        damage(&create_store(root.path()).0[segment_number as usize]);
+        let first_index = segment_number * SEGMENT_CAPACITY;
+        check_repair(root.path(), first_index + indexes.start..COUNT.min(first_index + indexes.end));
     }
-    error_count
 }
 
 #[test]
-fn missing_or_truncated_synced_data_is_corruption_until_discarded() {
-    let root = tempfile::tempdir().unwrap();
-    let (mut paths, _) = create_store(root.path());
-    paths.push(root.path().join("outcomes/control"));
-    for path in &paths {
-        let bytes = fs::read(path).unwrap();
-        for length in [None, Some(0), Some(5), Some(bytes.len() - RECORD_BYTES), Some(bytes.len() - 1)] {
-            length.map_or_else(|| fs::remove_file(path), |length| fs::write(path, &bytes[..length])).unwrap();
-            assert!(open_store(root.path()).err().unwrap().is_corrupt(), "path={path:?}, length={length:?}");
-        }
-        fs::write(path, bytes).unwrap();
-    }
-    assert_eq!(check_prefix(&open_store(root.path()).unwrap()), COUNT);
-    open_directory(root.path()).discard_all().unwrap();
-    assert_eq!(check_prefix(&open_store(root.path()).unwrap()), 0);
-}
-
-#[test]
-fn flipped_bit_in_the_synced_tail_is_reported_with_its_offset() {
+fn damage_outside_the_records_needs_no_peer() {
     let root = tempfile::tempdir().unwrap();
     let (segment_paths, _) = create_store(root.path());
-    modify_file(&segment_paths[4], |bytes| bytes[get_record_offset(75) + 20] ^= 1);
-    let error = open_store(root.path()).err().unwrap();
-    let StorageError::Corrupt { path, offset, .. } = &error else { panic!("error={error}") };
-    assert_eq!((path, *offset as usize), (&segment_paths[4], get_record_offset(75)));
+    for path in [&segment_paths[1], &segment_paths[4]] {
+        modify_file(path, |bytes| bytes[5] ^= 1);
+    }
+    fs::remove_file(root.path().join("outcomes/control")).unwrap();
+    let store = open_store(root.path()).unwrap();
+    wait_until(|| list_unreadable_outcomes(&store).is_empty());
+    assert_eq!(check_prefix(&store), COUNT);
 }
 
 #[test]
-fn damaged_old_record_fails_its_read_and_then_the_next_open() {
-    let flip_bit: fn(&mut Vec<u8>) = |bytes| bytes[get_record_offset(9) + 3] ^= 1;
-    let misdirect_write: fn(&mut Vec<u8>) =
-        |bytes| bytes.copy_within(get_record_offset(3)..get_record_offset(4), get_record_offset(9));
-    for damage in [flip_bit, misdirect_write] {
-        let root = tempfile::tempdir().unwrap();
-        let (segment_paths, _) = create_store(root.path());
-        let intact_bytes = fs::read(&segment_paths[1]).unwrap();
-        modify_file(&segment_paths[1], damage);
-        let store = open_store(root.path()).unwrap();
-        assert_eq!(count_read_errors(&store), 1);
-        assert!(store.scan(0, 1000).unwrap_err().is_corrupt());
-        assert!(store.import(&[create_outcome(SEGMENT_CAPACITY + 9)]).unwrap_err().is_corrupt());
-        drop(store);
-        assert!(open_store(root.path()).err().unwrap().is_corrupt());
-        fs::write(&segment_paths[1], intact_bytes).unwrap();
-        assert_eq!(check_prefix(&open_store(root.path()).unwrap()), COUNT);
+fn scrubber_finds_damage_that_nobody_reads() {
+    let root = tempfile::tempdir().unwrap();
+    let (segment_paths, run_paths) = create_store(root.path());
+    let intact_run = fs::read(&run_paths[0]).unwrap();
+    modify_file(&run_paths[0], |bytes| bytes[2 * PAGE_BYTES + 100] ^= 1);
+    let store = open_store(root.path()).unwrap();
+    wait_until(|| fs::read(&run_paths[0]).unwrap() == intact_run);
+    modify_file(&segment_paths[3], |bytes| bytes[get_record_offset(255)] ^= 1);
+    wait_until(|| store.is_quarantined(create_outcome(1023).key));
+}
+
+#[test]
+fn dropped_record_reads_as_absent_and_the_others_stay() {
+    let root = tempfile::tempdir().unwrap();
+    modify_file(&create_store(root.path()).0[0], |bytes| bytes[get_record_offset(9)] ^= 1);
+    let (store, key) = (open_store(root.path()).unwrap(), create_outcome(9).key);
+    wait_until(|| store.read(key).is_err() && store.is_quarantined(key));
+    store.repair(&[], &[compute_index_hash(key), compute_index_hash(create_outcome(10).key)]).unwrap();
+    assert_eq!(store.read(key).unwrap(), None);
+    assert_eq!(store.scan(0, usize::MAX).unwrap().outcomes.len() as u64, COUNT - 1);
+}
+
+#[test]
+fn outcomes_are_found_by_hash_in_memory_and_on_the_disk() {
+    let root = tempfile::tempdir().unwrap();
+    let store = open_store(root.path()).unwrap();
+    insert_outcomes(&store, 0..2 * COUNT);
+    wait_until(|| store.get_statistics().table_count == 3);
+    for (index, outcome) in (0..3 * COUNT).map(|index| (index, create_outcome(index))) {
+        let expected = Vec::from_iter((index < 2 * COUNT).then_some(outcome));
+        assert_eq!(store.read_by_hash(compute_index_hash(outcome.key)).unwrap(), expected, "index={index}");
+    }
+}
+
+#[test]
+fn record_that_has_lost_its_hash_too_is_dropped_only_on_request() {
+    let root = tempfile::tempdir().unwrap();
+    let (segment_paths, run_paths) = create_store(root.path());
+    let epoch = open_store(root.path()).unwrap().get_epoch();
+    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)] ^= 1);
+    fs::remove_file(&run_paths[0]).unwrap();
+    let error = open_store(root.path()).err().unwrap();
+    assert!(matches!(&error, StorageError::Corrupt { path, .. } if *path == segment_paths[0]), "error={error}");
+    let options = StoreOptions { drops_unknown_records: true, ..create_store_options() };
+    let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+    assert!(!store.has_kept_prefix(epoch, 500));
+    for (index, outcome) in (0..COUNT).map(|index| (index, create_outcome(index))) {
+        assert_eq!(store.read(outcome.key).unwrap(), (index != 9).then_some(outcome));
     }
 }
 
 #[test]
 fn damaged_run_is_rebuilt() {
     let root = tempfile::tempdir().unwrap();
-    let (_, run_paths) = create_store(root.path());
+    let (segment_paths, run_paths) = create_store(root.path());
     let [run_path] = &run_paths[..] else { panic!("run_paths={run_paths:?}") };
-    let damages: [fn(&Path); 4] = [
+    let damages: [Damage; 4] = [
         |path| fs::remove_file(path).unwrap(),
         |path| modify_file(path, |bytes| bytes.truncate(2 * PAGE_BYTES)),
         |path| modify_file(path, |bytes| bytes[25] ^= 1),
@@ -100,10 +176,15 @@ fn damaged_run_is_rebuilt() {
         damage(run_path);
         assert_eq!(check_prefix(&open_store(root.path()).unwrap()), COUNT);
     }
+    // The pages of a run with a corrupt filter still identify a damaged record.
+    modify_file(run_path, |bytes| bytes[PAGE_BYTES] ^= 1);
+    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)] ^= 1);
+    check_repair(root.path(), 9..10);
     // A start does not read the pages, so a look-up finds this damage first.
     modify_file(run_path, |bytes| bytes[2 * PAGE_BYTES + 100] ^= 1);
-    assert!(count_read_errors(&open_store(root.path()).unwrap()) > 0);
-    assert_eq!(check_prefix(&open_store(root.path()).unwrap()), COUNT);
+    let store = open_store(root.path()).unwrap();
+    assert_eq!(store.import(&Vec::from_iter((0..COUNT).map(create_outcome))).unwrap(), 0);
+    assert_eq!(check_prefix(&store), COUNT);
 }
 
 #[test]
@@ -134,7 +215,7 @@ fn unsynced_tail_ends_at_the_first_invalid_record_and_is_replaced() {
 }
 
 #[test]
-fn copy_of_a_live_store_is_a_valid_prefix_or_corrupt() {
+fn copy_of_a_live_store_has_no_wrong_or_absent_synced_outcome() {
     let root = tempfile::tempdir().unwrap();
     let store = open_store(&root.path().join("live")).unwrap();
     for seed in 0..20 {
@@ -147,7 +228,10 @@ fn copy_of_a_live_store_is_a_valid_prefix_or_corrupt() {
             }
         });
         match open_store(&copy_path) {
-            Ok(copy) => assert!(check_prefix(&copy) >= synced_count, "seed={seed}"),
+            Ok(copy) => (0..synced_count).map(create_outcome).for_each(|expected| match copy.read(expected.key) {
+                Ok(actual) => assert_eq!(actual, Some(expected), "seed={seed}"),
+                Err(error) => assert!(error.is_corrupt(), "error={error}"),
+            }),
             Err(error) => assert!(error.is_corrupt(), "error={error}"),
         }
         fs::remove_dir_all(copy_path).unwrap();

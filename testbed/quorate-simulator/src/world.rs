@@ -1,6 +1,7 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
-use quorate_protocol::{Answer, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome};
+use quorate_protocol::{Answer, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
+use rand::Rng;
 
 use crate::client::{CallId, Clients};
 use crate::environment::{Environment, Event, MachineIndex, ProcessId, to_executor_index};
@@ -235,10 +236,15 @@ impl World {
                 self.stop_process(target, fault.kind == FaultKind::PowerLoss);
             }
             let is_damaging = fault.kind.loses_synced_data() || matches!(fault.kind, FaultKind::Clone { .. });
-            let damaged = self.damaged | ExecutorSet::from_index(target);
-            if is_damaging && damaged.len() < self.environment.history.quorum_size {
-                self.damaged = damaged;
+            let is_tolerated = self.tolerates_disk_loss(target);
+            if is_damaging && is_tolerated {
+                self.damaged.insert(target);
                 self.damage_disk(target, fault.kind);
+            }
+            if let FaultKind::CorruptOutcomes { fraction } = fault.kind
+                && (is_tolerated || self.environment.settings.retention_slots.is_none())
+            {
+                self.damage_outcomes(target, fraction);
             }
             if let FaultKind::ClockSlew { offset_us } = fault.kind {
                 let machine = &mut self.machines[target];
@@ -255,13 +261,58 @@ impl World {
         FaultId(self.faults.len() - 1)
     }
 
+    /// Returns whether a quorum of intact disks remains without that of `target`. With a retention, a damaged outcome can
+    /// be the last copy, and only a quorum of peers then lets its disk serve a recovery again.
+    fn tolerates_disk_loss(&mut self, target: ExecutorIndex) -> bool {
+        let mut lost = self.damaged | ExecutorSet::from_index(target);
+        for index in 0..self.environment.clusters.len() {
+            let has_retention = self.environment.settings.retention_slots.is_some();
+            if has_retention && self.access_disk(index, |disk| !disk.store.damaged.is_empty()) {
+                lost.insert(index);
+            }
+        }
+        lost.len() < self.environment.history.quorum_size
+    }
+
     fn damage_disk(&mut self, target: ExecutorIndex, kind: FaultKind) {
         let Machine { disk, snapshots, .. } = &mut self.machines[target];
         match kind {
             FaultKind::Wipe => *disk = Disk::default(),
-            FaultKind::CorruptLog => disk.discard_log(),
+            FaultKind::CorruptLog => disk.log.damage_records(&mut self.environment.random),
             FaultKind::Rollback { snapshot_index, scope } => disk.restore_snapshot(&snapshots[snapshot_index], scope),
             _ => self.machines[MAX_EXECUTOR_COUNT + target].disk = self.copy_disk(target),
+        }
+    }
+
+    fn damage_outcomes(&mut self, target: ExecutorIndex, fraction: f64) {
+        let others = self.environment.settings.topology.get_all_executors() - ExecutorSet::from_index(target);
+        for outcome in self.access_disk(target, |disk| disk.store.outcomes.clone()) {
+            let has_copy =
+                |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome.key));
+            if others.iter().filter(has_copy).count() >= self.environment.history.quorum_size
+                && self.environment.random.random_bool(fraction)
+            {
+                self.damage_outcome(target, outcome.key);
+            }
+        }
+    }
+
+    /// Damages the record of `key` on the disk of `target`, if it is synced.
+    pub fn damage_outcome(&mut self, target: ExecutorIndex, key: IntentKey) {
+        self.access_disk(target, |disk| disk.store.damage_record(key));
+    }
+
+    /// Returns the number of damaged records, summed over the executors.
+    pub fn count_damaged_outcomes(&self) -> usize {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.map(|process| process.get_disk().store.damaged.len()).sum()
+    }
+
+    fn access_disk<R>(&mut self, machine: MachineIndex, access: impl FnOnce(&mut Disk) -> R) -> R {
+        let Machine { disk, process, .. } = &mut self.machines[machine];
+        match process {
+            Some(process) => access(&mut process.get_disk()),
+            None => access(disk),
         }
     }
 

@@ -113,7 +113,10 @@ impl LedgerState {
 
 fn find_newest_landing(store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
     for page_index in (0..store.get_count().div_ceil(SCAN_PAGE_COUNT)).rev() {
-        let page = store.scan(page_index * SCAN_PAGE_COUNT, SCAN_PAGE_COUNT as usize)?;
+        let page = match store.scan(page_index * SCAN_PAGE_COUNT, SCAN_PAGE_COUNT as usize) {
+            Err(error) if error.is_corrupt() => continue,
+            result => result?,
+        };
         let landing = page.outcomes.iter().rev().find_map(|(_, outcome)| match outcome.status {
             OutcomeStatus::Submitted { signature, slot, .. } => Some((slot, signature)),
             OutcomeStatus::Refused { .. } => None,

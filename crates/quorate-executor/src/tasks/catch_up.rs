@@ -52,9 +52,7 @@ impl CatchUpStream for FramedStream {
 impl Tasks {
     pub(super) fn fetch_state(&self, peer: ExecutorIndex, request: CatchUpRequest) {
         let started_at = Instant::now();
-        let stream = self.streams.connect(peer, READ_TIMEOUT).map_err(io::Error::other);
-        let stream = stream.and_then(|stream| self.start_stream(stream));
-        let result = block_on(self.node.fetch_state(peer, request, stream));
+        let result = block_on(self.node.fetch_state(peer, request, self.connect(peer)));
         let (peer, duration_ms) = (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
         match result {
             Ok((_, counts)) if request.scope != CatchUpScope::Recovery && counts.outcome_count == 0 => {}
@@ -63,6 +61,10 @@ impl Tasks {
             }
             Err(error) => tracing::info!(peer, "a copy from a peer ended early: {error}"),
         }
+    }
+
+    pub(super) fn run_repairs(&self) -> ! {
+        block_on(self.node.run_repairs(async |peer| self.connect(peer)))
     }
 
     pub(super) fn accept_catch_up_streams(self: &Arc<Self>, listener: &StreamListener) -> ! {
@@ -84,6 +86,10 @@ impl Tasks {
                 Ok(())
             });
         }
+    }
+
+    fn connect(&self, peer: ExecutorIndex) -> io::Result<FramedStream> {
+        self.start_stream(self.streams.connect(peer, READ_TIMEOUT).map_err(io::Error::other)?)
     }
 
     fn start_stream(&self, mut stream: PeerStream) -> io::Result<FramedStream> {

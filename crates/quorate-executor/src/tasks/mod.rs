@@ -45,6 +45,7 @@ impl Tasks {
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())
         });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
+        tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)
     }

@@ -1,6 +1,7 @@
 //! Keeps the log short by discarding records that the outcome store or a later record has replaced.
 
 use super::{ControlInput, Driver, Node, ShardInput};
+use crate::Slot;
 
 impl<D: Driver> Node<D> {
     /// Runs for the life of the executor.
@@ -12,15 +13,21 @@ impl<D: Driver> Node<D> {
             self.ask_shards(ShardInput::StartLogEpoch).await;
             self.append_spending_counters();
             let outcome_count = self.driver.sync_store().await;
-            let retention_floor =
-                self.ask_control(|reply| ControlInput::AppendCheckpoint { outcome_count, reply }).await;
+            let retention_floor = self.store_progress(outcome_count, 0).await;
             if let Some(ticket) = previous_log_end.replace(log_end) {
                 self.driver.truncate_log(ticket);
             }
-            self.driver.sync_log().await;
-            // Every shard then has the new floor, and so cannot take a dropped outcome for one that never was.
-            self.ask_shards(ShardInput::Flush).await;
             self.driver.set_retention_floor(retention_floor);
         }
+    }
+
+    /// Syncs the progress with at least these values, and returns its retention floor. Every shard then has that floor,
+    /// and so cannot take a dropped outcome for one that never was.
+    pub(super) async fn store_progress(&self, outcome_count: u64, retention_floor: Slot) -> Slot {
+        let create_input = |reply| ControlInput::AppendCheckpoint { outcome_count, retention_floor, reply };
+        let retention_floor = self.ask_control(create_input).await;
+        self.driver.sync_log().await;
+        self.ask_shards(ShardInput::Flush).await;
+        retention_floor
     }
 }

@@ -42,7 +42,7 @@ impl<D: Driver> Node<D> {
         self.update_spending_time();
         for (&key, requests) in &logged.by_intent {
             if self.spending.has_reservation(key)
-                && let Some(outcome) = self.driver.read_outcome(key).await
+                && let Some(outcome) = self.read_repaired_outcome(key).await
             {
                 let counters = self.spending.count_outcome(&outcome, requests);
                 self.driver.append_log(&[LogRecord::Spending(counters), LogRecord::Outcome(outcome)]);

@@ -13,9 +13,6 @@ pub struct Replay {
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
     pub spending: Counters,
-    /// The length that the log expects, if the store is shorter. The store has then lost data, and the driver discards
-    /// the log, so that the disk does not count as complete at a later start either.
-    pub expected_outcome_count: Option<u64>,
 }
 
 /// Replays `records` over a store of `outcome_count` outcomes. `is_formatted` says whether `init` created the directory.
@@ -44,13 +41,6 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
             }
         }
     }
-    let expected_outcome_count = Some(progress.outcome_count).filter(|&expected| outcome_count < expected);
-    Replay {
-        progress: if expected_outcome_count.is_some() { Progress::default() } else { progress },
-        initial_outcome_count: outcome_count,
-        outcomes,
-        unfinished: unfinished.into_values().collect(),
-        spending,
-        expected_outcome_count,
-    }
+    let unfinished = unfinished.into_values().collect();
+    Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending }
 }

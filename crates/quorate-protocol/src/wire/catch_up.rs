@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{PROTOCOL_VERSION, decode_value, encode_value};
-use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, UnfinishedIntent};
+use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, Slot, UnfinishedIntent};
 
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
@@ -20,6 +20,13 @@ pub enum CatchUpFrame {
     RefusedKeys(Vec<IntentKey>),
     /// Precedes the `Reply` of a recovery, and counts only landings that the `Outcomes` hold.
     Spending(Counters),
+    /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
+    RepairRequest(Vec<u64>),
+    /// The peer is active, has sent every outcome with one of `complete_hashes`, and has no unfinished intent with one.
+    RepairReply {
+        complete_hashes: Vec<u64>,
+        retention_floor: Slot,
+    },
 }
 
 impl CatchUpFrame {

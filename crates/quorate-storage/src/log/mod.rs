@@ -7,6 +7,7 @@
 
 pub(crate) mod frame;
 mod replay;
+mod salvage;
 mod segments;
 mod threads;
 
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 pub use frame::{MAX_RECORD_BYTES, RecordBatch};
 use parking_lot::Mutex;
+pub use salvage::{SalvagedLog, salvage_log};
 pub(crate) use segments::format_directory;
 use segments::{SegmentFiles, Truncation};
 use threads::{Queue, Segments, Shared};

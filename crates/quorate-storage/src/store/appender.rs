@@ -3,11 +3,14 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use quorate_types::IntentKey;
+
+use super::key_hashes::KeyHashFile;
 use super::segment::{Layout, encode_record, encode_segment_header};
 use super::table::MemoryTable;
 use crate::control::ControlFile;
-use crate::error::Result;
-use crate::file::{BACKGROUND_WRITE_BYTES, StorageFile};
+use crate::error::{IoContext, Result};
+use crate::file::{self, BACKGROUND_WRITE_BYTES, StorageFile};
 
 pub(super) const CONTROL_FILE_NAME: &str = "control";
 const CONTROL_MAGIC: [u8; 4] = *b"QROS";
@@ -27,9 +30,22 @@ pub(super) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// `segment_capacity` applies only to a store that was never opened.
+    /// `segment_capacity` applies only to a store that was never opened, or whose control file is lost.
     pub fn open(directory: &Path, segment_capacity: u64) -> Result<Self> {
-        let file = ControlFile::open(&directory.join(CONTROL_FILE_NAME), CONTROL_MAGIC)?;
+        let path = directory.join(CONTROL_FILE_NAME);
+        let file = match ControlFile::open(&path, CONTROL_MAGIC) {
+            Err(error) if error.is_corrupt() => {
+                tracing::error!(%error, "restoring the outcome store's control file from the segments");
+                std::fs::create_dir_all(directory).add_context("create", directory)?;
+                file::sync_parent(directory)?;
+                // A segment is created only after the previous one is synced.
+                let names = file::list_file_names(directory)?;
+                let full_count = names.iter().filter_map(|name| Layout::parse_segment_name(name)).max().unwrap_or(0);
+                ControlFile::create(&path, CONTROL_MAGIC, [full_count * segment_capacity, segment_capacity, 0])?;
+                ControlFile::open(&path, CONTROL_MAGIC)?
+            }
+            result => result?,
+        };
         let [synced_count, stored_capacity, retention_cursor] = file.get_values();
         let segment_capacity = if stored_capacity == 0 { segment_capacity } else { stored_capacity };
         Ok(Self { file, synced_count, segment_capacity, retention_cursor })
@@ -47,16 +63,22 @@ pub(super) struct Appender {
     /// The segment that holds sequence `written_count`, unless that is its first.
     file: Option<StorageFile>,
     buffer: Vec<u8>,
+    key_hashes: KeyHashFile,
+    /// The keys of the written records that are not synced.
+    unsynced_keys: Vec<IntentKey>,
 }
 
 impl Appender {
-    pub fn open(layout: Layout, checkpoint: Checkpoint) -> Result<Self> {
+    /// `tail_keys` are those of the last segment, unless that is full.
+    pub fn open(layout: Layout, checkpoint: Checkpoint, tail_keys: Vec<IntentKey>) -> Result<Self> {
         let written_count = checkpoint.synced_count;
+        let key_hashes = KeyHashFile::open(&layout)?;
+        key_hashes.write_hashes(written_count - tail_keys.len() as u64, tail_keys.into_iter())?;
         let file = match layout.split_sequence(written_count) {
             (_, 0) => None,
             (segment_number, _) => Some(StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?),
         };
-        Ok(Self { layout, checkpoint, written_count, file, buffer: Vec::new() })
+        Ok(Self { layout, checkpoint, written_count, file, buffer: Vec::new(), key_hashes, unsynced_keys: Vec::new() })
     }
 
     /// Writes the outcomes below sequence `end_count`. A full segment is synced before the next one is created.
@@ -70,6 +92,7 @@ impl Appender {
             self.buffer.clear();
             for (index, sequence) in (first_index..).zip(self.written_count..piece_end) {
                 self.buffer.extend_from_slice(&encode_record(&table.get_bytes(index), sequence));
+                self.unsynced_keys.push(table.get_key(index));
             }
             let file = match &self.file {
                 Some(file) => file,
@@ -90,6 +113,7 @@ impl Appender {
             && self.checkpoint.synced_count < self.written_count
         {
             file.sync()?;
+            self.key_hashes.write_hashes(self.checkpoint.synced_count, self.unsynced_keys.drain(..))?;
             self.checkpoint.synced_count = self.written_count;
             self.checkpoint.write()?;
         }

@@ -1,4 +1,4 @@
-//! The store's threads: the writer, the indexer with its merges, and retention.
+//! The store's threads: the writer, the indexer with its merges, retention and the scrubber.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 use super::memory::wait_until_unshared;
 use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
+use super::recovery::IndexRebuild;
 use super::retention::{RetentionResult, apply_retention};
 use super::run::Run;
 use super::run_builder::{EntryCollector, count_retained, merge_runs};
+use super::scrubber::Scrubber;
 use super::table::MemoryTable;
 use super::time_ranges::TimeRange;
 use super::{RETAINED_TABLE_COUNT, Shared};
@@ -31,6 +33,7 @@ pub(super) fn start_threads(shared: &Arc<Shared>) -> Vec<JoinHandle<()>> {
     let mut sync_time = Instant::now();
     let mut required_floor = 1;
     let mut merges = Merges::default();
+    let mut scrubber = Scrubber::new(shared);
     vec![
         start_polling("store-writer", shared, move |shared| {
             let is_sync_due = sync_time.elapsed() >= SYNC_INTERVAL;
@@ -46,6 +49,7 @@ pub(super) fn start_threads(shared: &Arc<Shared>) -> Vec<JoinHandle<()>> {
             Ok(has_indexed)
         }),
         start_polling("store-retention", shared, move |shared| shared.advance_retention(&mut required_floor)),
+        start_polling("store-scrubber", shared, move |shared| scrubber.run_step(shared).map(|()| false)),
     ]
 }
 
@@ -66,7 +70,7 @@ fn start_polling(
 }
 
 impl Shared {
-    fn get_pace(&self) -> Pace<'_> {
+    pub fn get_pace(&self) -> Pace<'_> {
         Pace::Limited { outcome_count: &self.count, is_closing: &self.is_closing }
     }
 
@@ -116,10 +120,13 @@ impl Shared {
         if segment_number >= self.index.get_segment_count() {
             return Ok(false);
         }
+        let _rewrite_guard = self.quarantine.rewrite_lock.lock();
         match apply_retention(&self.layout, segment_number, floor, self.get_pace())? {
             RetentionResult::Postponed { required_floor: slot } => *required_floor = slot,
             RetentionResult::Finished { dropped_count } => {
-                self.dropped_counts.lock()[segment_number as usize] = dropped_count;
+                if let Some(dropped_count) = dropped_count {
+                    self.dropped_counts.lock()[segment_number as usize] = dropped_count;
+                }
                 let checkpoint = &mut self.appender.lock().checkpoint;
                 self.check_failure()?;
                 checkpoint.retention_cursor += 1;
@@ -133,10 +140,37 @@ impl Shared {
         let all_runs: Vec<_> = self.index.runs.load().iter().map(|run| Arc::clone(&run.run)).collect();
         let inputs: Vec<_> = all_runs.into_iter().filter(|run| segments.contains(&run.header.segments.start)).collect();
         let dropped_counts = self.dropped_counts.lock()[segments.start as usize..segments.end as usize].to_vec();
-        let input_references: Vec<&Run> = inputs.iter().map(Arc::as_ref).collect();
-        let run = merge_runs(&self.layout, &input_references, &dropped_counts, self.get_pace())?;
+        let merged = match &inputs[..] {
+            [run] if run.is_corrupt() => Ok(self.rebuild_run(run, &dropped_counts)?),
+            _ => merge_runs(
+                &self.layout,
+                &inputs.iter().map(Arc::as_ref).collect::<Vec<_>>(),
+                &dropped_counts,
+                self.get_pace(),
+            ),
+        };
         drop(inputs);
-        self.index.publish_run(run)
+        match merged {
+            // That input is rebuilt next.
+            Err(error) if error.is_corrupt() => Ok(()),
+            result => self.index.publish_run(result?),
+        }
+    }
+
+    /// Returns a replacement of the corrupt `run`. If the segments alone cannot give one, the store fails, and the next
+    /// open reports the loss.
+    fn rebuild_run(&self, run: &Run, dropped_counts: &[u32]) -> Result<Run> {
+        let (layout, pace) = (&self.layout, self.get_pace());
+        let rebuild = IndexRebuild { layout, corrupt_run: Some(run), drops_unknown_records: false, pace };
+        let mut parts = match rebuild.write_runs(run.header.segments.clone()) {
+            Err(error) if error.is_corrupt() => return run.remove_file().and(Err(error)),
+            result => result?,
+        };
+        if parts.len() == 1 {
+            return Ok(parts.remove(0));
+        }
+        let merged = merge_runs(layout, &parts.iter().collect::<Vec<_>>(), dropped_counts, pace)?;
+        parts.iter().try_for_each(Run::remove_file).map(|()| merged)
     }
 }
 
@@ -156,7 +190,7 @@ impl Merges {
         }
     }
 
-    /// Returns the segments of the adjacent runs that should become one.
+    /// Returns the segments of a corrupt run, or of the adjacent runs that should become one.
     fn select_segments(&self, shared: &Shared) -> Option<Range<u64>> {
         let runs = shared.index.runs.load();
         let dropped_counts = shared.dropped_counts.lock();
@@ -166,6 +200,11 @@ impl Merges {
         let max_segment_count = (1 << MAX_OFFSET_BITS) / shared.layout.segment_capacity;
         let headers: Vec<_> = runs.iter().map(|run| &run.run.header).collect();
         let is_merging = |start: u64| self.0.iter().any(|(segments, _)| segments.contains(&start));
+        if let Some(corrupt) =
+            runs.iter().find(|run| run.run.is_corrupt() && !is_merging(run.run.header.segments.start))
+        {
+            return Some(corrupt.run.header.segments.clone());
+        }
         for idle_headers in headers.split(|header| is_merging(header.segments.start)) {
             for (index, header) in idle_headers.iter().enumerate() {
                 let (Range { start, end }, entry_count) = (header.segments.clone(), header.entry_count);

@@ -5,11 +5,13 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use quorate_types::{IntentKey, Outcome};
 
+use super::page::compute_index_hash;
 use super::segment::SegmentReader;
 use super::shared::Shared;
 use super::{Probe, RETAINED_TABLE_COUNT};
 use crate::error::Result;
 
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// An import checks for a backlog after this many outcomes.
 const CHUNK_COUNT: usize = 256;
 /// Peers hold outcomes in nearly the same order. When two consecutive duplicates lie in one aligned block of this many
@@ -36,7 +38,7 @@ impl<'a> Importer<'a> {
             while self.shared.spare_table.lock().is_none() || self.shared.tables.load().len() > RETAINED_TABLE_COUNT + 1
             {
                 self.shared.check_failure()?;
-                std::thread::sleep(Duration::from_millis(1));
+                std::thread::sleep(POLL_INTERVAL);
             }
             for outcome in chunk {
                 added_count += usize::from(self.import_outcome(outcome)?);
@@ -48,7 +50,18 @@ impl<'a> Importer<'a> {
     fn import_outcome(&mut self, outcome: &Outcome) -> Result<bool> {
         loop {
             let (searched_segment_number, _) = self.shared.layout.split_sequence(self.shared.get_count());
-            if let Some(known) = self.find_outcome(outcome.key)? {
+            let known = match self.find_outcome(outcome.key) {
+                // The outcome's own record is damaged. Its repair keeps the sequence number.
+                Err(error) if self.shared.quarantine.report_error(&error) => return Ok(false),
+                // The indexer is replacing a corrupt run.
+                Err(error) if error.is_corrupt() => {
+                    self.shared.check_failure()?;
+                    std::thread::sleep(POLL_INTERVAL);
+                    continue;
+                }
+                result => result?,
+            };
+            if let Some(known) = known {
                 if !known.agrees_with(outcome) {
                     tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
                 }
@@ -71,18 +84,25 @@ impl<'a> Importer<'a> {
             Probe::Found(outcome) => return Ok(Some(outcome)),
             Probe::NeedsRead => {}
         }
-        let Some((sequence, outcome)) = self.shared.read_indexed(key, &mut self.reader)? else { return Ok(None) };
+        let candidates = self.shared.read_indexed(compute_index_hash(key), &mut self.reader)?;
+        let Some(&(sequence, outcome)) = candidates.iter().find(|(_, outcome)| outcome.key == key) else {
+            return Ok(None);
+        };
         let block_number = sequence / READ_AHEAD_COUNT as u64;
-        if self.previous_block_number.replace(block_number) == Some(block_number)
-            && let Some(reader) = &self.reader
-        {
+        if self.previous_block_number.replace(block_number) == Some(block_number) {
             if self.cached_outcomes.len() >= MAX_CACHED_COUNT {
                 self.cached_outcomes.clear();
             }
-            let (_, first_index) = self.shared.layout.split_sequence(block_number * READ_AHEAD_COUNT as u64);
-            reader.read_records(first_index..first_index + READ_AHEAD_COUNT, |_, neighbor| {
-                self.cached_outcomes.insert(neighbor.key, neighbor);
-            })?;
+            let (segment_number, start) = self.shared.layout.split_sequence(block_number * READ_AHEAD_COUNT as u64);
+            let mut neighbors = Vec::new();
+            // A damaged neighbor only ends the read-ahead.
+            _ = self.shared.read_segment(
+                segment_number,
+                start..start + READ_AHEAD_COUNT,
+                &mut self.reader,
+                &mut neighbors,
+            );
+            self.cached_outcomes.extend(neighbors.into_iter().map(|(_, neighbor)| (neighbor.key, neighbor)));
         }
         Ok(Some(outcome))
     }

@@ -43,6 +43,12 @@ impl Index {
         self.runs.load().last().map_or(0, |last| last.run.header.segments.end)
     }
 
+    /// Returns the run that covers `segment_number`, which must be indexed.
+    pub fn get_run(&self, segment_number: u64) -> Arc<Run> {
+        let runs = self.runs.load();
+        Arc::clone(&runs[runs.partition_point(|run| run.run.header.segments.end <= segment_number)].run)
+    }
+
     /// Returns the sequence numbers of the outcomes whose key may have `hash`.
     pub fn find_sequences(&self, hash: u64) -> Result<Vec<u64>> {
         let (masks, mut sequences) = (filter::compute_masks(hash), Vec::new());

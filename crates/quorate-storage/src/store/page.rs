@@ -5,7 +5,9 @@
 //! first one, shifted left by the offset width, plus its offset.
 
 use bytes::{Buf, BufMut};
+use quorate_types::IntentKey;
 
+use super::table::compute_key_hash;
 use crate::control::{verify_checksum, write_checksum};
 use crate::error::DecodeError;
 
@@ -18,6 +20,11 @@ pub const MAX_OFFSET_BITS: u32 = 32;
 /// Returns the index hash that corresponds to a 64-bit key hash.
 pub(super) fn to_index_hash(key_hash: u64) -> u64 {
     key_hash >> (64 - HASH_BITS)
+}
+
+/// Returns the hash by which every store's index knows `key`.
+pub fn compute_index_hash(key: IntentKey) -> u64 {
+    to_index_hash(compute_key_hash(key))
 }
 
 /// Maps an index hash to `0..count`, preserving order.

@@ -12,7 +12,7 @@ use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
 use super::recovery::recover_runs;
 use super::run_builder::merge_runs;
-use super::segment::Layout;
+use super::segment::{Layout, Record};
 use crate::DataDirectory;
 use crate::error::{IoContext, Result, StorageError};
 use crate::file;
@@ -70,7 +70,7 @@ pub fn preload(
         let threads: Vec<_> = (0..THREAD_COUNT).map(|_| scope.spawn(write_full_segments)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("create_outcome does not panic"))
     })?;
-    let runs = recover_runs(first_layout, full_segment_count)?;
+    let runs = recover_runs(first_layout, full_segment_count, false)?;
     if runs.len() > 1 && outcome_count <= 1 << MAX_OFFSET_BITS {
         let dropped_counts = vec![0; full_segment_count as usize];
         merge_runs(first_layout, &runs.iter().collect::<Vec<_>>(), &dropped_counts, Pace::Unlimited)?;
@@ -101,5 +101,6 @@ fn write_segment(
     create_outcome: impl Fn(u64) -> Outcome,
 ) -> Result<()> {
     let sequences = number * layout.segment_capacity..outcome_count.min((number + 1) * layout.segment_capacity);
-    super::segment::write_segment(layout, number, sequences.map(create_outcome))
+    let records: Vec<_> = sequences.map(create_outcome).map(Record::Intact).collect();
+    super::segment::write_segment(layout, number, &records, Pace::Unlimited).map(drop)
 }

@@ -2,62 +2,51 @@
 //! outcomes, apart from one `stat` per segment, unless an index run must be rebuilt.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use quorate_types::Outcome;
 
 use super::appender::Checkpoint;
+use super::key_hashes::KeyHashFile;
 use super::output::Pace;
 use super::run::Run;
 use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
-use super::segment::{Layout, RECORD_BYTES, SEGMENT_HEADER_BYTES, SegmentReader, write_segment};
-use crate::error::{DecodeError, Result, StorageError};
+use super::segment::{
+    Layout, RECORD_BYTES, Record, SegmentReader, list_damaged_sequences, salvage_segment, verify_full_segment,
+    write_segment,
+};
+use crate::error::{DecodeError, Result};
 use crate::file::{self, StorageFile};
-
-const DAMAGE_MARKER_EXTENSION: &str = "damaged";
-
-/// If `error` reports a corrupt segment, leaves a marker that makes the next start verify that segment. A start does
-/// not read old segments otherwise, so the damage would survive it.
-pub(super) fn mark_damaged_segment(error: &StorageError) {
-    if let StorageError::Corrupt { path, .. } = error
-        && path.extension().is_some_and(|extension| extension == "segment")
-        && let Err(cause) = std::fs::write(path.with_extension(DAMAGE_MARKER_EXTENSION), [])
-    {
-        tracing::warn!(%error, %cause, "cannot mark a damaged segment");
-    }
-}
-
-fn verify_marked_segments(layout: &Layout, full_segment_count: u64) -> Result<()> {
-    for name in file::list_file_names(&layout.directory)? {
-        let Some(stem) = name.strip_suffix(DAMAGE_MARKER_EXTENSION) else { continue };
-        if let Some(number) = Layout::parse_segment_name(&format!("{stem}segment")).filter(|&n| n < full_segment_count)
-        {
-            SegmentReader::open(layout, number)?.read_records(0..layout.segment_capacity as usize, |_, _| {})?;
-        }
-        file::remove_file(&layout.directory.join(name))?;
-    }
-    Ok(())
-}
 
 pub(super) struct RecoveredSegments {
     /// One element per full segment.
     pub dropped_counts: Vec<u32>,
+    /// The full segments that are known to be damaged.
+    pub suspect_segments: BTreeSet<u64>,
     /// The outcomes after the full segments.
     pub tail: Vec<Outcome>,
 }
 
-/// Keeps the longest valid prefix of the sequence, makes it durable, and removes everything after it.
+/// Keeps every synced record and the valid ones that follow, makes them durable, and removes everything after them.
 pub(super) fn recover_segments(layout: &Layout, checkpoint: &mut Checkpoint) -> Result<RecoveredSegments> {
     let synced_segment_count = checkpoint.synced_count / layout.segment_capacity;
-    verify_marked_segments(layout, synced_segment_count)?;
-    let mut dropped_counts =
-        (0..synced_segment_count).map(|number| check_full_segment(layout, number)).collect::<Result<Vec<_>>>()?;
+    let (mut dropped_counts, mut suspect_segments) = (Vec::new(), BTreeSet::new());
     let tail = loop {
-        let outcomes = recover_tail(layout, dropped_counts.len() as u64, checkpoint.synced_count)?;
-        if (outcomes.len() as u64) < layout.segment_capacity {
-            break outcomes;
+        let number = dropped_counts.len() as u64;
+        if number >= synced_segment_count {
+            match recover_tail(layout, number, checkpoint.synced_count)? {
+                Some(outcomes) => break outcomes,
+                None => suspect_segments.insert(number),
+            };
         }
-        dropped_counts.push(0);
+        match count_dropped_records(layout, number) {
+            Err(error) if error.is_corrupt() => {
+                suspect_segments.insert(number);
+                dropped_counts.push(0);
+            }
+            result => dropped_counts.push(result?),
+        }
     };
     checkpoint.synced_count = dropped_counts.len() as u64 * layout.segment_capacity + tail.len() as u64;
     let segment_count = checkpoint.synced_count.div_ceil(layout.segment_capacity);
@@ -71,53 +60,48 @@ pub(super) fn recover_segments(layout: &Layout, checkpoint: &mut Checkpoint) -> 
     }
     file::sync_directory(&layout.directory)?;
     checkpoint.write()?;
-    Ok(RecoveredSegments { dropped_counts, tail })
+    Ok(RecoveredSegments { dropped_counts, suspect_segments, tail })
 }
 
-/// Checks the length of a full segment, and returns its number of dropped records.
-fn check_full_segment(layout: &Layout, segment_number: u64) -> Result<u32> {
+/// Returns the number of dropped records of a full segment. It opens no segment that has the length of a dense one.
+fn count_dropped_records(layout: &Layout, segment_number: u64) -> Result<u32> {
     let dense_length = Layout::get_record_offset(layout.segment_capacity as usize);
     if layout.get_segment_path(segment_number).metadata().is_ok_and(|metadata| metadata.len() == dense_length) {
         return Ok(0);
     }
-    let reader = SegmentReader::open(layout, segment_number)?;
-    reader.check_full_length(layout).map(|()| reader.dropped_count)
+    verify_full_segment(layout, segment_number)
 }
 
-/// Returns the valid records at the start of a segment that may be partly written, and truncates it after them.
-fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Result<Vec<Outcome>> {
-    let path = layout.get_segment_path(segment_number);
-    let required_count = synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
-    let (mut outcomes, mut record_bytes) = (Vec::new(), RECORD_BYTES);
-    let result = SegmentReader::open(layout, segment_number).and_then(|reader| {
-        DecodeError::check_equal("dropped count", 0, reader.dropped_count.into())
-            .map_err(|cause| cause.into_corrupt(&path, 0))?;
-        record_bytes = reader.record_bytes;
-        let stored_count = reader.file.get_length()?.saturating_sub(SEGMENT_HEADER_BYTES as u64) / record_bytes as u64;
-        reader.read_records(0..stored_count.min(layout.segment_capacity) as usize, |_, outcome| outcomes.push(outcome))
-    });
-    let valid_length = (SEGMENT_HEADER_BYTES + outcomes.len() * record_bytes) as u64;
-    match result {
-        Err(error) if !error.is_corrupt() || outcomes.len() < required_count => return Err(error),
-        Ok(()) if outcomes.len() < required_count => {
-            return Err(DecodeError::Truncated.into_corrupt(&path, valid_length));
-        }
-        _ => {}
+/// Returns the outcomes of a segment that may be partly written, and truncates it after them. Returns `None` if the
+/// segment is full. One with a damaged record is made full by dropping its unused indexes, so that only the index of the
+/// full segments ever refers to damage.
+fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Result<Option<Vec<Outcome>>> {
+    let mut records = salvage_segment(layout, segment_number)?;
+    let synced_length = synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
+    let length =
+        synced_length + records[synced_length..].iter().take_while(|&&record| record != Record::Damaged).count();
+    let to_outcome = |record: &Record| if let Record::Intact(outcome) = record { Some(*outcome) } else { None };
+    let Some(outcomes) = records[..length].iter().map(to_outcome).collect::<Option<Vec<_>>>() else {
+        records[length..].fill(Record::Dropped);
+        return write_segment(layout, segment_number, &records, Pace::Unlimited).map(|_| None);
+    };
+    if length == 0 {
+        return Ok(Some(outcomes));
     }
-    if record_bytes != RECORD_BYTES {
-        // New outcomes are appended in the present format.
-        write_segment(layout, segment_number, outcomes.iter().copied())?;
-    } else if !outcomes.is_empty() {
-        let file = StorageFile::open_writable(&path, 0)?;
-        file.truncate(valid_length)?;
+    if SegmentReader::open(layout, segment_number).is_ok_and(|reader| reader.record_bytes == RECORD_BYTES) {
+        let file = StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?;
+        file.truncate(Layout::get_record_offset(length))?;
         file.sync()?;
+    } else {
+        // New outcomes are appended behind a valid header of the present format.
+        write_segment(layout, segment_number, &records[..length], Pace::Unlimited)?;
     }
-    Ok(outcomes)
+    Ok((length < records.len()).then_some(outcomes))
 }
 
 /// Returns runs that cover `segment_count` segments. It prefers the widest runs on disk, removes those that an
 /// interrupted merge left, and rebuilds missing and corrupt ones from the segments.
-pub(super) fn recover_runs(layout: &Layout, segment_count: u64) -> Result<Vec<Run>> {
+pub(super) fn recover_runs(layout: &Layout, segment_count: u64, drops_unknown_records: bool) -> Result<Vec<Run>> {
     let names = file::list_file_names(&layout.directory)?;
     let mut ranges: Vec<_> = names.iter().filter_map(|name| Layout::parse_run_name(name)).collect();
     ranges.sort_by_key(|range| (range.start, Reverse(range.end)));
@@ -137,22 +121,68 @@ pub(super) fn recover_runs(layout: &Layout, segment_count: u64) -> Result<Vec<Ru
         }
         file::remove_file(&layout.get_run_path(&range))?;
     }
-    let segments_per_run = (1 << COLLECTED_OFFSET_BITS) / layout.segment_capacity;
+    let rebuild = IndexRebuild { layout, corrupt_run: None, drops_unknown_records, pace: Pace::Unlimited };
     for gap in gaps.into_iter().chain(std::iter::once(covered_count..segment_count)) {
-        for start in gap.clone().step_by(segments_per_run as usize) {
-            runs.push(rebuild_run(layout, start..gap.end.min(start + segments_per_run))?);
-        }
+        runs.extend(rebuild.write_runs(gap)?);
     }
     runs.sort_by_key(|run| run.header.segments.start);
     Ok(runs)
 }
 
-fn rebuild_run(layout: &Layout, segments: Range<u64>) -> Result<Run> {
-    let first_sequence = segments.start * layout.segment_capacity;
-    let mut collector = EntryCollector::default();
-    for segment_number in segments.clone() {
-        let add_outcome = |sequence, outcome| collector.add_outcome(sequence - first_sequence, &outcome);
-        SegmentReader::open(layout, segment_number)?.read_records(0..layout.segment_capacity as usize, add_outcome)?;
+/// Builds index runs from the segments.
+pub(super) struct IndexRebuild<'a> {
+    pub layout: &'a Layout,
+    /// The run that is replaced. Its intact pages have the key hashes of damaged records.
+    pub corrupt_run: Option<&'a Run>,
+    /// Whether a damaged record whose key hash is lost too is dropped. Otherwise it is an error.
+    pub drops_unknown_records: bool,
+    pub pace: Pace<'a>,
+}
+
+impl IndexRebuild<'_> {
+    /// Returns adjacent runs that cover `segments`.
+    pub fn write_runs(&self, segments: Range<u64>) -> Result<Vec<Run>> {
+        let segments_per_run = (1 << COLLECTED_OFFSET_BITS) / self.layout.segment_capacity;
+        let starts = segments.clone().step_by(segments_per_run as usize);
+        starts.map(|start| self.write_run(start..segments.end.min(start + segments_per_run))).collect()
     }
-    collector.write_run(layout, segments, Pace::Unlimited)
+
+    fn write_run(&self, segments: Range<u64>) -> Result<Run> {
+        let mut collector = EntryCollector::default();
+        for (segment_index, segment_number) in (0..).zip(segments.clone()) {
+            let mut records = salvage_segment(self.layout, segment_number)?;
+            let hashes = self.find_hashes(segment_number, &records)?;
+            let mut unknown_count = 0;
+            for (index, record) in (0..).zip(&mut records) {
+                let offset = segment_index * self.layout.segment_capacity + index;
+                match record {
+                    Record::Intact(outcome) => collector.add_outcome(offset, outcome),
+                    Record::Dropped => {}
+                    Record::Damaged => match hashes.get(&(segment_number * self.layout.segment_capacity + index)) {
+                        Some(&hash) => collector.add_hash(offset, hash),
+                        None => (*record, unknown_count) = (Record::Dropped, unknown_count + 1),
+                    },
+                }
+            }
+            if unknown_count > 0 && !self.drops_unknown_records {
+                let path = self.layout.get_segment_path(segment_number);
+                return Err(DecodeError::UnknownKeys { record_count: unknown_count }.into_corrupt(&path, 0));
+            } else if unknown_count > 0 {
+                write_segment(self.layout, segment_number, &records, self.pace)?;
+            }
+        }
+        collector.write_run(self.layout, segments, self.pace)
+    }
+
+    /// Returns the key hashes of the damaged `records` by sequence number, as far as they are known.
+    fn find_hashes(&self, segment_number: u64, records: &[Record]) -> Result<HashMap<u64, u64>> {
+        let sequences = list_damaged_sequences(self.layout, segment_number, records);
+        if sequences.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let mut hashes = self.corrupt_run.map_or(Ok(HashMap::new()), |run| run.find_hashes(&sequences))?;
+        let file = KeyHashFile::open(self.layout)?;
+        hashes.extend(sequences.into_iter().filter_map(|sequence| Some((sequence, file.find_hash(sequence)?))));
+        Ok(hashes)
+    }
 }

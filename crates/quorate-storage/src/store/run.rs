@@ -3,7 +3,9 @@
 //! The file is a header page, the filter, padding to a page, and the index pages. The hash selects the page, so a
 //! look-up takes one read and no directory in memory. A run is derived from the segments and can be rebuilt.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 
@@ -71,6 +73,7 @@ pub(super) struct Run {
     pub header: RunHeader,
     pub first_sequence: u64,
     file: StorageFile,
+    is_corrupt: AtomicBool,
 }
 
 impl Run {
@@ -86,11 +89,16 @@ impl Run {
             })
             .map_err(|cause| cause.into_corrupt(&path, 0))?;
         file.check_length(header.get_page_offset(header.page_count))?;
-        Ok(Self { header, first_sequence: segments.start * layout.segment_capacity, file })
+        Ok(Self { header, first_sequence: segments.start * layout.segment_capacity, file, is_corrupt: false.into() })
     }
 
     pub fn remove_file(&self) -> Result<()> {
         file::remove_file(self.file.get_path())
+    }
+
+    /// Returns whether a read has found damage. The indexer then replaces the run.
+    pub fn is_corrupt(&self) -> bool {
+        self.is_corrupt.load(Ordering::Relaxed)
     }
 
     pub fn get_filter_shape(&self) -> FilterShape {
@@ -98,7 +106,19 @@ impl Run {
         FilterShape { entry_count, block_count, word_count: WORDS_PER_BLOCK }
     }
 
+    /// Returns the stored filter or, if that is corrupt, one that matches every hash.
     pub fn load_filter(&self, shape: FilterShape) -> Result<Filter> {
+        match self.read_filter(shape) {
+            Err(error) if error.is_corrupt() => {
+                let mut filter = Filter::new(shape);
+                (0..shape.block_count).for_each(|_| filter.push_block(std::iter::repeat(u64::MAX)));
+                Ok(filter)
+            }
+            result => result,
+        }
+    }
+
+    fn read_filter(&self, shape: FilterShape) -> Result<Filter> {
         let (mut filter, mut hasher) = (Filter::new(shape), crc32fast::Hasher::new());
         let mut buffer = vec![0; SEQUENTIAL_READ_BYTES];
         let filter_bytes = shape.block_count as usize * FILTER_BLOCK_BYTES;
@@ -111,7 +131,7 @@ impl Run {
             }
         }
         DecodeError::check_equal("filter checksum", self.header.filter_checksum.into(), hasher.finalize().into())
-            .map_err(|cause| self.discard_on_corruption(cause.into_corrupt(self.file.get_path(), PAGE_BYTES as u64)))?;
+            .map_err(|cause| self.report_error(cause.into_corrupt(self.file.get_path(), PAGE_BYTES as u64)))?;
         Ok(filter)
     }
 
@@ -119,8 +139,7 @@ impl Run {
     pub fn find_sequences(&self, hash: u64, sequences: &mut Vec<u64>) -> Result<()> {
         let mut bytes = [0; PAGE_BYTES];
         for page_number in scale_hash(hash, self.header.home_page_count)..self.header.page_count {
-            self.read_at(&mut bytes, self.header.get_page_offset(page_number))?;
-            let page = self.decode_page(&bytes, page_number)?;
+            let page = self.read_page(&mut bytes, page_number)?;
             for entry in page.iterate_from(hash) {
                 if entry.hash > hash {
                     return Ok(());
@@ -134,20 +153,49 @@ impl Run {
         Ok(())
     }
 
+    /// Returns the hash of each of `sequences` that has an entry in an intact page. It reads the whole run.
+    pub fn find_hashes(&self, sequences: &BTreeSet<u64>) -> Result<HashMap<u64, u64>> {
+        let (mut bytes, mut hashes) = ([0; PAGE_BYTES], HashMap::new());
+        for page_number in 0..self.header.page_count {
+            let page = match self.read_page(&mut bytes, page_number) {
+                Err(error) if error.is_corrupt() => continue,
+                result => result?,
+            };
+            let entries = page.iterate_from(0).map(|entry| (self.first_sequence + entry.offset, entry.hash));
+            hashes.extend(entries.filter(|(sequence, _)| sequences.contains(sequence)));
+        }
+        Ok(hashes)
+    }
+
+    /// Verifies the same share of the pages as `sequences` is of the run's sequence numbers.
+    pub fn verify_pages(&self, layout: &Layout, sequences: Range<u64>) -> Result<()> {
+        let sequence_count = (self.header.segments.end - self.header.segments.start) * layout.segment_capacity;
+        let to_page_number = |sequence| (sequence - self.first_sequence) * self.header.page_count / sequence_count;
+        let mut page_numbers = to_page_number(sequences.start)..to_page_number(sequences.end);
+        page_numbers.try_for_each(|page_number| self.read_page(&mut [0; PAGE_BYTES], page_number).map(drop))
+    }
+
+    fn read_page<'a>(&self, bytes: &'a mut [u8; PAGE_BYTES], page_number: u64) -> Result<Page<'a>> {
+        self.read_at(bytes, self.header.get_page_offset(page_number))?;
+        self.decode_page(bytes, page_number)
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
-        self.file.read_at(buffer, offset).map_err(|error| self.discard_on_corruption(error))
+        self.file.read_at(buffer, offset).map_err(|error| self.report_error(error))
     }
 
     fn decode_page<'a>(&self, bytes: &'a [u8], page_number: u64) -> Result<Page<'a>> {
         Page::decode(bytes, page_number).map_err(|cause| {
             let offset = self.header.get_page_offset(page_number);
-            self.discard_on_corruption(cause.into_corrupt(self.file.get_path(), offset))
+            self.report_error(cause.into_corrupt(self.file.get_path(), offset))
         })
     }
 
-    /// Unlinks a corrupt run, so that the next start rebuilds it.
-    fn discard_on_corruption(&self, error: StorageError) -> StorageError {
-        if error.is_corrupt() { self.remove_file().err().unwrap_or(error) } else { error }
+    fn report_error(&self, error: StorageError) -> StorageError {
+        if error.is_corrupt() && !self.is_corrupt.swap(true, Ordering::Relaxed) {
+            tracing::error!(%error, "rebuilding a corrupt index run");
+        }
+        error
     }
 }
 

@@ -6,10 +6,9 @@ use quorate_types::{Outcome, OutcomeStatus};
 
 use super::filter::{self, WORDS_PER_BLOCK};
 use super::output::{FileOutput, Pace};
-use super::page::{HASH_BITS, IndexEntry, PAGE_BYTES, PAGE_CAPACITY, encode_page, scale_hash, to_index_hash};
+use super::page::{HASH_BITS, IndexEntry, PAGE_BYTES, PAGE_CAPACITY, compute_index_hash, encode_page, scale_hash};
 use super::run::{Run, RunCursor, RunHeader};
 use super::segment::{Layout, RetainedSet, SegmentReader};
-use super::table::compute_key_hash;
 use crate::error::Result;
 use crate::file::StorageFile;
 
@@ -34,8 +33,12 @@ pub(super) struct EntryCollector {
 
 impl EntryCollector {
     pub fn add_outcome(&mut self, offset: u64, outcome: &Outcome) {
-        self.packed_entries.push(to_index_hash(compute_key_hash(outcome.key)) << COLLECTED_OFFSET_BITS | offset);
+        self.add_hash(offset, compute_index_hash(outcome.key));
         self.highest_slot = self.highest_slot.max(get_landing_slot(outcome));
+    }
+
+    pub fn add_hash(&mut self, offset: u64, hash: u64) {
+        self.packed_entries.push(hash << COLLECTED_OFFSET_BITS | offset);
     }
 
     pub fn write_run(mut self, layout: &Layout, segments: Range<u64>, pace: Pace) -> Result<Run> {
@@ -54,10 +57,11 @@ impl EntryCollector {
 pub(super) fn merge_runs(layout: &Layout, runs: &[&Run], dropped_counts: &[u32], pace: Pace) -> Result<Run> {
     let segments = runs[0].header.segments.start..runs[runs.len() - 1].header.segments.end;
     let open_retained_set = |(number, &dropped_count)| match dropped_count {
-        0 => Ok(RetainedSet::All),
-        _ => SegmentReader::open(layout, number).map(|reader| reader.retained),
+        0 => RetainedSet::All,
+        // An entry of a dropped record is only wasted space.
+        _ => SegmentReader::open(layout, number).map_or(RetainedSet::All, |reader| reader.retained),
     };
-    let retained_sets = segments.clone().zip(dropped_counts).map(open_retained_set).collect::<Result<Vec<_>>>()?;
+    let retained_sets: Vec<_> = segments.clone().zip(dropped_counts).map(open_retained_set).collect();
     let entry_count = count_retained(layout, dropped_counts);
     let highest_slot = runs.iter().map(|run| run.header.highest_slot).max().unwrap_or(0);
     write_run(layout, segments, entry_count, highest_slot, pace, |builder| {

@@ -44,7 +44,7 @@ impl OutcomeStore {
         {
             let (segment_number, _) = layout.split_sequence(page.next_sequence);
             let segment_end = (segment_number + 1) * layout.segment_capacity;
-            if segment_end <= end_sequence && self.can_skip_segment(segment_number, filter)? {
+            if segment_end <= end_sequence && self.can_skip_segment(segment_number, filter) {
                 page.next_sequence = segment_end;
                 continue;
             }
@@ -60,16 +60,17 @@ impl OutcomeStore {
     }
 
     /// Returns whether a full segment is known to hold no match.
-    fn can_skip_segment(&self, segment_number: u64, filter: &OutcomeFilter) -> Result<bool> {
+    fn can_skip_segment(&self, segment_number: u64, filter: &OutcomeFilter) -> bool {
         if *filter == OutcomeFilter::default() {
-            return Ok(false);
+            return false;
         }
-        Ok(match self.shared.time_ranges.find_range(segment_number) {
+        match self.shared.time_ranges.find_range(segment_number) {
             Some(range) => {
                 filter.since_ms.is_some_and(|since_ms| range.last_ms < since_ms)
                     || filter.until_ms.is_some_and(|until_ms| range.first_ms >= until_ms)
             }
-            None => SegmentReader::open(&self.shared.layout, segment_number)?.record_bytes != RECORD_BYTES,
-        })
+            None => SegmentReader::open(&self.shared.layout, segment_number)
+                .is_ok_and(|reader| reader.record_bytes != RECORD_BYTES),
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! Segment files: the outcomes in sequence order, as fixed-size records.
 //!
 //! Segment `n` covers the sequence numbers from `n * capacity`. A full segment never changes, except that retention
-//! replaces it with a sparse one, which has a bitmap of the retained records in front of them.
+//! or a repair replaces it. A sparse segment lacks some records, and has a bitmap of the others in front of them.
 //!
 //! The magic tells the format version. Full segments of version 1, whose records are shorter, are read as they are.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -63,17 +64,80 @@ pub fn decode_segment_header(bytes: &[u8], segment_number: u64) -> Result<(u32, 
     Ok((dropped_count, RECORD_BYTES))
 }
 
-/// Atomically replaces a segment with one that holds `outcomes` from its first index on.
-pub(super) fn write_segment(layout: &Layout, number: u64, outcomes: impl Iterator<Item = Outcome>) -> Result<()> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Record {
+    Intact(Outcome),
+    Dropped,
+    /// It is written as zeros, which fail the checksum.
+    Damaged,
+}
+
+/// Atomically replaces a segment with one that holds `records` from its first index on. Returns the dropped count.
+pub(super) fn write_segment(layout: &Layout, number: u64, records: &[Record], pace: Pace) -> Result<u32> {
     let path = layout.get_segment_path(number);
     let file = StorageFile::create_temporary(&path)?;
-    let mut output = FileOutput::new(&file, 0, Pace::Unlimited);
-    output.write(&encode_segment_header(0, number))?;
-    for (sequence, outcome) in (number * layout.segment_capacity..).zip(outcomes) {
-        output.write(&encode_record(&outcome.to_bytes(), sequence))?;
+    let mut output = FileOutput::new(&file, 0, pace);
+    let dropped_count = records.iter().filter(|record| matches!(record, Record::Dropped)).count();
+    output.write(&encode_segment_header(dropped_count as u32, number))?;
+    if (1..records.len()).contains(&dropped_count) {
+        let mut bitmap = vec![0; layout.get_bitmap_bytes()];
+        for (index, record) in records.iter().enumerate() {
+            bitmap[index / 8] |= u8::from(!matches!(record, Record::Dropped)) << (index % 8);
+        }
+        write_checksum(&mut bitmap, number);
+        output.write(&bitmap)?;
+    }
+    for (sequence, record) in (number * layout.segment_capacity..).zip(records) {
+        match record {
+            Record::Intact(outcome) => output.write(&encode_record(&outcome.to_bytes(), sequence))?,
+            Record::Damaged => output.write(&[0; RECORD_BYTES])?,
+            Record::Dropped => {}
+        }
     }
     output.finish()?;
-    file.publish(&path)
+    file.publish(&path).map(|()| dropped_count as u32)
+}
+
+/// Returns one record for each index of a segment. Those that the file lacks count as damaged.
+pub(super) fn salvage_segment(layout: &Layout, number: u64) -> Result<Vec<Record>> {
+    let mut records = vec![Record::Damaged; layout.segment_capacity as usize];
+    let reader = match SegmentReader::open(layout, number) {
+        Err(error) if error.is_corrupt() && !layout.get_segment_path(number).exists() => return Ok(records),
+        // A record verifies only at its own offset, so a wrong guess of the layout yields no wrong outcome.
+        Err(error) if error.is_corrupt() => SegmentReader::open_as_dense(layout, number)?,
+        result => result?,
+    };
+    for (index, record) in records.iter_mut().enumerate() {
+        if !reader.retained.contains(index) {
+            *record = Record::Dropped;
+        }
+    }
+    let stored_count = reader.file.get_length()? as usize / reader.record_bytes;
+    let end_index = records.len().min(stored_count + reader.dropped_count as usize);
+    let mut pieces: Vec<_> =
+        (0..end_index).step_by(READ_RECORD_COUNT).map(|i| i..end_index.min(i + READ_RECORD_COUNT)).collect();
+    while let Some(piece) = pieces.pop() {
+        let store_outcome = |sequence, outcome| records[layout.split_sequence(sequence).1] = Record::Intact(outcome);
+        match reader.read_records(piece.clone(), store_outcome) {
+            Err(error) if error.is_corrupt() && piece.len() > 1 => pieces.extend(piece.map(|index| index..index + 1)),
+            Err(error) if error.is_corrupt() => {}
+            result => result?,
+        }
+    }
+    Ok(records)
+}
+
+pub(super) fn list_damaged_sequences(layout: &Layout, number: u64, records: &[Record]) -> BTreeSet<u64> {
+    let numbered_records = (number * layout.segment_capacity..).zip(records);
+    numbered_records.filter(|(_, record)| matches!(record, Record::Damaged)).map(|(sequence, _)| sequence).collect()
+}
+
+/// Verifies the header and the length of a full segment, and returns its number of dropped records.
+pub(super) fn verify_full_segment(layout: &Layout, number: u64) -> Result<u32> {
+    let reader = SegmentReader::open(layout, number)?;
+    let record_count = layout.segment_capacity - u64::from(reader.dropped_count);
+    reader.file.check_length(reader.records_offset + record_count * reader.record_bytes as u64)?;
+    Ok(reader.dropped_count)
 }
 
 /// Where the store's files are, and how sequence numbers map to them.
@@ -105,6 +169,11 @@ impl Layout {
     /// Returns the segment number of `sequence` and its index in that segment.
     pub fn split_sequence(&self, sequence: u64) -> (u64, usize) {
         (sequence >> self.segment_capacity.trailing_zeros(), (sequence & (self.segment_capacity - 1)) as usize)
+    }
+
+    /// Returns the length of a sparse segment's bitmap with its checksum.
+    fn get_bitmap_bytes(&self) -> usize {
+        self.segment_capacity as usize / 8 + 4
     }
 
     /// Returns the offset of record `index` in a segment of the present version without dropped records.
@@ -168,7 +237,7 @@ impl SegmentReader {
             0 => RetainedSet::All,
             count if count == layout.segment_capacity => RetainedSet::None,
             _ => {
-                let mut bitmap = vec![0; layout.segment_capacity as usize / 8 + 4];
+                let mut bitmap = vec![0; layout.get_bitmap_bytes()];
                 file.read_at(&mut bitmap, records_offset)?;
                 verify_checksum(&bitmap, segment_number).map_err(|cause| cause.into_corrupt(&path, records_offset))?;
                 records_offset += bitmap.len() as u64;
@@ -179,10 +248,15 @@ impl SegmentReader {
         Ok(Self { file, segment_number, dropped_count, retained, record_bytes, first_sequence, records_offset })
     }
 
-    /// Reports corruption unless the file has the length of a full segment.
-    pub fn check_full_length(&self, layout: &Layout) -> Result<()> {
-        let record_count = layout.segment_capacity - u64::from(self.dropped_count);
-        self.file.check_length(self.records_offset + record_count * self.record_bytes as u64)
+    /// Opens a segment without reading its header. The file's length tells a full segment of version 1.
+    fn open_as_dense(layout: &Layout, segment_number: u64) -> Result<Self> {
+        let file = StorageFile::open_read_only(&layout.get_segment_path(segment_number))?;
+        let (first_sequence, records_offset) = (segment_number * layout.segment_capacity, SEGMENT_HEADER_BYTES as u64);
+        let is_version_1 =
+            file.get_length()? == records_offset + layout.segment_capacity * VERSION_1_RECORD_BYTES as u64;
+        let record_bytes = if is_version_1 { VERSION_1_RECORD_BYTES } else { RECORD_BYTES };
+        let retained = RetainedSet::All;
+        Ok(Self { file, segment_number, dropped_count: 0, retained, record_bytes, first_sequence, records_offset })
     }
 
     /// Verifies the retained records among `indexes`, and calls `visit` with the sequence number and outcome of each.

@@ -4,14 +4,12 @@
 //! The file has one entry per segment: both times (8 bytes each) and a CRC-32 that starts from the segment's number. It
 //! is never synced, since a segment without a valid entry is only scanned needlessly.
 
-use std::fs::OpenOptions;
-
 use bytes::{Buf, BufMut};
 use quorate_types::Outcome;
 
 use super::segment::Layout;
 use crate::control::{verify_checksum, write_checksum};
-use crate::error::{IoContext, Result};
+use crate::error::Result;
 use crate::file::StorageFile;
 
 const FILE_NAME: &str = "times";
@@ -31,6 +29,8 @@ impl Default for TimeRange {
 }
 
 impl TimeRange {
+    pub const UNBOUNDED: Self = Self { first_ms: 0, last_ms: u64::MAX };
+
     pub fn add_outcome(&mut self, outcome: &Outcome) {
         if let Some(time_ms) = outcome.details.time_ms {
             (self.first_ms, self.last_ms) = (self.first_ms.min(time_ms.get()), self.last_ms.max(time_ms.get()));
@@ -43,9 +43,7 @@ pub(super) struct TimeRangeFile(StorageFile);
 impl TimeRangeFile {
     /// Durably removes the entries from `segment_count` on, whose segments will be written anew.
     pub fn open(layout: &Layout, segment_count: u64) -> Result<Self> {
-        let path = layout.directory.join(FILE_NAME);
-        OpenOptions::new().append(true).create(true).open(&path).add_context("create", &path)?;
-        let file = StorageFile::open_writable(&path, 0)?;
+        let file = StorageFile::open_or_create(&layout.directory.join(FILE_NAME))?;
         if file.get_length()? > segment_count * ENTRY_BYTES {
             file.truncate(segment_count * ENTRY_BYTES)?;
             file.sync()?;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod commands;
+mod damage;
 mod fee_payers;
 mod health;
 mod intents;

@@ -1,8 +1,9 @@
 //! A data directory: a log and an outcome store, each of which keeps only a prefix in a crash.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use quorate_protocol::node::Damaged;
 use quorate_protocol::wire::LogRecord;
 use quorate_protocol::{IntentKey, Outcome, OutcomeStatus, Slot};
 use rand::Rng;
@@ -17,6 +18,8 @@ pub(crate) struct Log {
     synced_count: usize,
     /// A truncation, and the number of records that must be durable before it takes effect.
     pending_truncation: Option<(usize, usize)>,
+    /// The records that fail their checksum.
+    damaged: Option<Range<usize>>,
 }
 
 impl Log {
@@ -52,8 +55,20 @@ impl Log {
         }
     }
 
-    pub fn read_records(&self) -> Vec<LogRecord> {
-        decode_records(&self.records[self.truncated_count..])
+    /// Returns the intact records, and the index from which some are lost.
+    pub fn read_records(&self) -> (Vec<LogRecord>, Option<usize>) {
+        let Some(damaged) = &self.damaged else { return (decode_records(&self.records[self.truncated_count..]), None) };
+        let before_gap = &self.records[self.truncated_count..damaged.start];
+        (decode_records(&[before_gap, &self.records[damaged.end..]].concat()), Some(before_gap.len()))
+    }
+
+    /// Damages a few synced records or, less often, many.
+    pub fn damage_records(&mut self, random: &mut impl Rng) {
+        if self.damaged.is_none() && self.truncated_count < self.synced_count {
+            let start = random.random_range(self.truncated_count..self.synced_count);
+            let max_count = if random.random_bool(0.8) { 4 } else { self.synced_count };
+            self.damaged = Some(start..self.synced_count.min(start + random.random_range(1..=max_count)));
+        }
     }
 }
 
@@ -67,11 +82,63 @@ pub(crate) struct Store {
     pub synced_count: usize,
     indexes: HashMap<IntentKey, usize>,
     pub highest_slot: Slot,
+    /// The sequence numbers of the damaged records, and whether a read has found each.
+    pub damaged: BTreeMap<usize, bool>,
+}
+
+/// Returns a hash of as many bits as the process's store has.
+pub(crate) fn hash_key(key: IntentKey) -> u64 {
+    (u128::from_le_bytes(key.0) >> 88) as u64
 }
 
 impl Store {
+    /// Returns the outcome even if its record is damaged.
     pub fn find_outcome(&self, key: IntentKey) -> Option<Outcome> {
         self.indexes.get(&key).map(|&index| self.outcomes[index])
+    }
+
+    pub fn read_outcome(&mut self, key: IntentKey) -> Result<Option<Outcome>, Damaged> {
+        let Some(&index) = self.indexes.get(&key) else { return Ok(None) };
+        self.verify_records(index..index + 1).map(|()| Some(self.outcomes[index]))
+    }
+
+    pub fn read_by_hash(&mut self, hash: u64) -> Result<Vec<Outcome>, Damaged> {
+        let keys: Vec<_> = self.indexes.keys().copied().filter(|&key| hash_key(key) == hash).collect();
+        keys.into_iter().filter_map(|key| self.read_outcome(key).transpose()).collect()
+    }
+
+    /// Quarantines the damaged records among `sequences`, and fails if there is one.
+    pub fn verify_records(&mut self, sequences: Range<usize>) -> Result<(), Damaged> {
+        let count = self.damaged.range_mut(sequences).map(|(_, is_found)| *is_found = true).count();
+        if count == 0 { Ok(()) } else { Err(Damaged) }
+    }
+
+    pub fn list_quarantined_hashes(&self) -> impl Iterator<Item = u64> {
+        self.damaged.iter().filter(|(_, is_found)| **is_found).map(|(&index, _)| hash_key(self.outcomes[index].key))
+    }
+
+    /// Damages the record of `key` if it is synced.
+    pub fn damage_record(&mut self, key: IntentKey) {
+        if let Some(&index) = self.indexes.get(&key).filter(|&&index| index < self.synced_count) {
+            self.damaged.entry(index).or_insert(false);
+        }
+    }
+
+    pub fn has_synced_copy(&self, key: IntentKey) -> bool {
+        self.indexes.get(&key).is_some_and(|index| *index < self.synced_count && !self.damaged.contains_key(index))
+    }
+
+    pub fn repair_outcomes(&mut self, outcomes: &[Outcome], dropped_hashes: &[u64]) {
+        for index in Vec::from_iter(self.damaged.keys().copied()) {
+            let key = self.outcomes[index].key;
+            if let Some(outcome) = outcomes.iter().find(|outcome| outcome.key == key) {
+                self.outcomes[index] = *outcome;
+                self.damaged.remove(&index);
+            } else if dropped_hashes.contains(&hash_key(key)) {
+                self.indexes.remove(&key);
+                self.damaged.remove(&index);
+            }
+        }
     }
 
     /// Returns false, and changes nothing, if the key is known.
@@ -87,10 +154,14 @@ impl Store {
         true
     }
 
-    /// Returns the outcomes with `sequences` that the retention has kept.
+    /// Returns the intact outcomes with `sequences` that the retention has kept.
     pub fn read_outcomes(&self, sequences: Range<usize>) -> Vec<Outcome> {
         let is_kept = |&index: &usize| self.indexes.get(&self.outcomes[index].key) == Some(&index);
-        sequences.filter(is_kept).map(|index| self.outcomes[index]).collect()
+        sequences
+            .filter(is_kept)
+            .filter(|index| !self.damaged.contains_key(index))
+            .map(|index| self.outcomes[index])
+            .collect()
     }
 
     /// Drops the synced outcomes of slot-bound ids below `floor`.
@@ -100,7 +171,8 @@ impl Store {
         }
         self.indexes.retain(|_, &mut index| {
             let Outcome { is_slot_bound, pinned_slot, .. } = self.outcomes[index];
-            index >= self.synced_count || !is_slot_bound || pinned_slot.is_none_or(|slot| slot >= floor)
+            let is_readable = index < self.synced_count && !self.damaged.contains_key(&index);
+            !is_readable || !is_slot_bound || pinned_slot.is_none_or(|slot| slot >= floor)
         });
     }
 
@@ -132,6 +204,7 @@ impl Disk {
         let outcome_count = draw_count(self.store.synced_count, self.store.outcomes.len());
         self.store.outcomes.truncate(outcome_count);
         self.store.indexes.retain(|_, index| *index < outcome_count);
+        self.store.damaged.values_mut().for_each(|is_found| *is_found = false);
     }
 
     pub fn discard_log(&mut self) {

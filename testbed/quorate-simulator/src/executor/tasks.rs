@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
+use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
-use quorate_protocol::node::Task;
+use quorate_protocol::node::{Driver, Task};
 use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
 
+use super::driver::Output;
 use super::stream::{SimulatedStream, Socket};
 use super::{Input, Process, SimulatedNode};
 use crate::environment::{Environment, Event, to_executor_index};
@@ -37,14 +39,33 @@ impl Process {
         }
     }
 
-    fn fetch_state(&self, environment: &mut Environment, peer: ExecutorIndex, request: CatchUpRequest) {
+    pub(super) fn start_repairs(&self) {
+        self.spawn(async |node| {
+            let driver = node.get_driver();
+            let connect = async |peer| {
+                let (sender, receiver) = oneshot::channel();
+                driver.push_output(Output::Connect(peer, sender));
+                // The process answers in the present step, but polls its tasks only with its next input.
+                driver.sleep(1).await;
+                let socket = receiver.await.expect("a request is dropped only with its process");
+                Ok(SimulatedStream(socket.ok_or(io::ErrorKind::HostUnreachable)?, driver.clone()))
+            };
+            node.run_repairs(connect).await
+        });
+    }
+
+    pub(super) fn open_connection(&self, environment: &mut Environment, peer: ExecutorIndex) -> Option<Socket> {
         // TCP and TLS take a round trip each before the request.
         let delay_us = 5 * environment.clusters[self.index].get_delay_us(self.index, peer);
-        let socket = environment.find_route(self.id.machine, peer).map(|machine| {
+        environment.find_route(self.id.machine, peer).map(|machine| {
             let (client, server) = Socket::create_pair(self.id.machine, machine, environment.now_us + delay_us);
             environment.schedule_event(delay_us, Event::Machine(machine, Input::Connection(Box::new(server))));
             client
-        });
+        })
+    }
+
+    fn fetch_state(&self, environment: &mut Environment, peer: ExecutorIndex, request: CatchUpRequest) {
+        let socket = self.open_connection(environment, peer);
         let sources: Rc<Cell<RecoverySources>> = Rc::clone(&self.recovery_sources);
         self.spawn(async move |node| {
             let stream = socket.map(|socket| SimulatedStream(socket, node.get_driver().clone()));

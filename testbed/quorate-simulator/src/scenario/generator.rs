@@ -31,7 +31,7 @@ const LAYOUTS: [&[usize]; 12] = [
 /// Every seed that is a multiple of this number runs on a chain.
 const CHAIN_SEED_PERIOD: u64 = 5;
 const SNAPSHOT_COUNT: usize = 3;
-const FAULT_KIND_COUNT: usize = 31;
+const FAULT_KIND_COUNT: usize = 33;
 /// The fault kinds with a number below this one restart their targets.
 const RESTART_KIND_COUNT: usize = 6;
 
@@ -293,6 +293,7 @@ impl Generator {
             },
             28 => FaultKind::ClockSlew { offset_us: choose(&mut self.random, &[-60_000, -10_000, 60_000]) },
             29 => FaultKind::ForeignLedger,
+            30 | 31 => FaultKind::CorruptOutcomes { fraction },
             _ => FaultKind::LedgerDelay { delay_us: self.random.random_range(0..2 * SECOND) },
         }
     }

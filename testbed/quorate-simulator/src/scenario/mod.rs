@@ -116,6 +116,9 @@ impl Scenario {
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));
         }
+        if !world.wait_until(15 * SECOND, |world| world.count_damaged_outcomes() == 0) {
+            return Err(format!("damaged_count={} records stay unrepaired", world.count_damaged_outcomes()));
+        }
         if world.get_history().slewed_us.iter().any(|&slewed_us| slewed_us > 0) {
             // The longest slew takes 720 ms, and its last heartbeats a one-way delay more.
             world.run_for(SECOND);

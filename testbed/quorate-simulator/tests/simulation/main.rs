@@ -4,6 +4,7 @@ mod answers;
 mod chain;
 mod checkers;
 mod clocks;
+mod damage;
 mod fixture;
 mod load;
 mod lost_skip;

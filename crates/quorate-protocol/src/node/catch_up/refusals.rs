@@ -35,7 +35,8 @@ impl<D: Driver> Node<D> {
                     (CatchUpFrame::MAX_ITEM_COUNT - refusals.len()).min(end_sequence.saturating_sub(sequence) as usize);
                 if limit > 0 {
                     let outcomes;
-                    (outcomes, sequence) = self.driver.scan_outcomes(sequence, limit).await;
+                    (outcomes, sequence) =
+                        self.driver.scan_outcomes(sequence, limit).await.map_err(io::Error::other)?;
                     refusals.extend(outcomes.into_iter().filter(is_offered));
                 }
             }
@@ -84,7 +85,7 @@ impl<D: Driver> Node<D> {
     async fn find_missing_keys(&self, keys: Vec<IntentKey>) -> Vec<IntentKey> {
         let mut missing = Vec::new();
         for key in keys {
-            if self.driver.read_outcome(key).await.is_none() {
+            if self.driver.read_outcome(key).await == Ok(None) {
                 missing.push(key);
             }
         }

@@ -10,8 +10,10 @@ use crate::{CatchUpScope, ExecutorIndex};
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened.
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let CatchUpFrame::Request(request) = stream.receive_frame().await? else {
-            return Err(io::Error::other("expected a request frame"));
+        let request = match stream.receive_frame().await? {
+            CatchUpFrame::Request(request) => request,
+            CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(stream, hashes).await,
+            _ => return Err(io::Error::other("expected a request frame")),
         };
         let scope = request.scope;
         let create_error = || io::Error::other("this executor's disk is no source");
@@ -43,12 +45,14 @@ impl<D: Driver> Node<D> {
     }
 
     /// Sends the outcomes from `sequence` to the store's present end, and returns the sequence number that follows them.
+    /// It fails at a damaged record, since the requester would take that outcome for one that never was.
     async fn send_outcomes(&self, stream: &mut impl CatchUpStream, mut sequence: u64) -> io::Result<u64> {
         let end_sequence = self.driver.get_store_status().outcome_count;
         sequence = sequence.min(end_sequence);
         while sequence < end_sequence {
             let outcomes;
-            (outcomes, sequence) = self.driver.scan_outcomes(sequence, CatchUpFrame::MAX_ITEM_COUNT).await;
+            (outcomes, sequence) =
+                self.driver.scan_outcomes(sequence, CatchUpFrame::MAX_ITEM_COUNT).await.map_err(io::Error::other)?;
             stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
         }
         Ok(sequence)

@@ -1,0 +1,51 @@
+//! Decides how far a starting executor trusts a disk that has lost data. Every intact record is kept.
+
+use crate::Progress;
+use crate::wire::LogRecord;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskDamage {
+    #[error("the log has lost records; a cold start now needs every executor")]
+    LogGap,
+    #[error("the disk has lost data that it cannot name; the recovery needs a quorum of active peers")]
+    UnknownLoss,
+}
+
+/// Replaces the progress in `records` if the disk has lost data. The driver then appends and syncs all of them, before
+/// it changes the outcome store.
+///
+/// The log has lost records from `gap_index` on. `outcome_count` is the store's length, or `None` if the store has lost
+/// outcomes that it cannot quarantine.
+pub fn assess_disk_damage(
+    records: &mut Vec<LogRecord>,
+    gap_index: Option<usize>,
+    outcome_count: Option<u64>,
+) -> Option<DiskDamage> {
+    let newest = find_newest_progress(records);
+    let is_store_whole = outcome_count.is_some_and(|count| newest.is_none_or(|newest| newest.outcome_count <= count));
+    if is_store_whole && gap_index.is_none() {
+        return None;
+    }
+    let before_gap = gap_index.and_then(|index| find_newest_progress(&records[..index]));
+    let (damage, progress) = match (newest, before_gap) {
+        (Some(newest), Some(before_gap)) if is_store_whole => {
+            // The lost records may be outcomes, on which the later positions rely, or votes, as on an old disk.
+            let (followed_slot, copy_positions) = (before_gap.followed_slot, before_gap.copy_positions);
+            (
+                DiskDamage::LogGap,
+                Progress { followed_slot, copy_positions, has_unknown_landing: true, ..newest.clone() },
+            )
+        }
+        _ => (DiskDamage::UnknownLoss, Progress::default()),
+    };
+    records.retain(|record| !matches!(record, LogRecord::Progress(_)));
+    records.push(LogRecord::Progress(Box::new(progress)));
+    Some(damage)
+}
+
+fn find_newest_progress(records: &[LogRecord]) -> Option<&Progress> {
+    records
+        .iter()
+        .rev()
+        .find_map(|record| if let LogRecord::Progress(progress) = record { Some(&**progress) } else { None })
+}

@@ -1,0 +1,49 @@
+//! A second copy of the newest outcomes' key hashes, which identifies a damaged record that no index run covers yet.
+//!
+//! The file is a ring of two segments' entries: the index hash (8 bytes) and a CRC-32 that starts from the sequence
+//! number. An entry is written after its record is synced, so a valid one is never stale. The file is not synced.
+
+use quorate_types::IntentKey;
+
+use super::page::compute_index_hash;
+use super::segment::Layout;
+use crate::control::{verify_checksum, write_checksum};
+use crate::error::Result;
+use crate::file::StorageFile;
+
+const FILE_NAME: &str = "key-hashes";
+const ENTRY_BYTES: usize = 12;
+
+pub(super) struct KeyHashFile {
+    file: StorageFile,
+    entry_count: u64,
+}
+
+impl KeyHashFile {
+    pub fn open(layout: &Layout) -> Result<Self> {
+        let file = StorageFile::open_or_create(&layout.directory.join(FILE_NAME))?;
+        Ok(Self { file, entry_count: 2 * layout.segment_capacity })
+    }
+
+    /// Writes the hashes of `keys`, whose records are consecutive in one segment from `first_sequence` on.
+    pub fn write_hashes(&self, first_sequence: u64, keys: impl Iterator<Item = IntentKey>) -> Result<()> {
+        let mut bytes = Vec::new();
+        for (sequence, key) in (first_sequence..).zip(keys) {
+            let mut entry = [0; ENTRY_BYTES];
+            entry[..8].copy_from_slice(&compute_index_hash(key).to_le_bytes());
+            write_checksum(&mut entry, sequence);
+            bytes.extend(entry);
+        }
+        self.file.write_paced_at(&bytes, self.get_offset(first_sequence))
+    }
+
+    pub fn find_hash(&self, sequence: u64) -> Option<u64> {
+        let mut entry = [0; ENTRY_BYTES];
+        self.file.read_at(&mut entry, self.get_offset(sequence)).ok()?;
+        Some(u64::from_le_bytes(verify_checksum(&entry, sequence).ok()?.try_into().ok()?))
+    }
+
+    fn get_offset(&self, sequence: u64) -> u64 {
+        sequence % self.entry_count * ENTRY_BYTES as u64
+    }
+}

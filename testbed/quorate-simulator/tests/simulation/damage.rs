@@ -1,0 +1,89 @@
+//! Damaged outcomes and log records.
+
+use quorate_protocol::{Answer, Outcome, RequestFlags};
+use quorate_simulator::{FaultKind, SECOND, Settings, Trigger, World};
+
+use crate::fixture::*;
+
+/// Lands the intents numbered from 0 to `count`, and waits until every store has synced them.
+fn land_intents(world: &mut World, count: u64) -> Vec<Outcome> {
+    let calls: Vec<_> =
+        (0..count).map(|intent_number| world.fire_trigger(&Trigger { intent_number, ..create_trigger(A) })).collect();
+    let outcomes: Vec<_> = calls.into_iter().map(|call| await_outcome(world, call)).collect();
+    assert!(outcomes.iter().all(|outcome| outcome.get_signature().is_some()));
+    world.run_for(3 * SECOND);
+    outcomes
+}
+
+fn check_answers(world: &mut World, outcomes: &[Outcome]) {
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready() && world.count_damaged_outcomes() == 0));
+    for (intent_number, expected) in (0..).zip(outcomes) {
+        for index in ALL {
+            let call = world.fire_trigger(&Trigger { intent_number, ..create_trigger(index) });
+            assert_eq!(await_outcome(world, call).status, expected.status);
+        }
+    }
+    finish_run(world);
+}
+
+#[test]
+fn three_damaged_disks_are_repaired_without_a_restart() {
+    let mut world = start_world(create_settings());
+    let outcomes = land_intents(&mut world, 3);
+    [A, B, C].into_iter().for_each(|index| world.damage_outcome(index, outcomes[index].key));
+    let call = world.fire_trigger(&Trigger { is_query: true, ..create_trigger(A) });
+    assert_eq!(await_outcome(&mut world, call).status, outcomes[0].status);
+    assert!(!world.wait_until(5 * SECOND, |world| !world.is_ready()));
+    check_answers(&mut world, &outcomes);
+}
+
+#[test]
+fn cold_start_repairs_every_disk_and_serves_an_empty_one() {
+    let mut world = start_world(create_settings());
+    let outcomes = land_intents(&mut world, 5);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets(ALL));
+    ALL.into_iter().for_each(|index| world.damage_outcome(index, outcomes[index].key));
+    restart_executor(&mut world, E, FaultKind::Wipe);
+    world.undo_fault(outage);
+    check_answers(&mut world, &outcomes);
+}
+
+#[test]
+fn majority_with_one_damaged_outcome_neither_votes_nor_denies_it() {
+    let mut world = start_world(create_settings());
+    let outcomes = land_intents(&mut world, 1);
+    world.run_for(10 * SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    [A, B, C].into_iter().for_each(|index| world.damage_outcome(index, get_key()));
+    let calls = [false, true].map(|is_query| world.fire_trigger(&Trigger { is_query, ..create_trigger(A) }));
+    world.run_for(10 * SECOND);
+    assert_eq!((count_landings(&world), calls.map(|call| world.get_result(call))), (1, [None, None]));
+    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(B) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    world.undo_fault(outage);
+    check_answers(&mut world, &outcomes);
+}
+
+#[test]
+fn damaged_outcome_past_the_peers_retention_is_dropped() {
+    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
+    let trigger =
+        Trigger { flags: RequestFlags { is_slot_bound: true, ..RequestFlags::default() }, ..create_trigger(A) };
+    let call = world.fire_trigger(&trigger);
+    let key = await_outcome(&mut world, call).key;
+    world.run_for(3 * SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([A]));
+    world.damage_outcome(A, key);
+    assert!(
+        world.wait_until(TIMEOUT_US, |world| [B, C, D, E].iter().all(|&peer| world.list_outcomes(peer).is_empty()))
+    );
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([D, E]));
+    world.undo_fault(outage);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.count_damaged_outcomes(), 1, "two peers are no quorum");
+    world.undo_fault(partition);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready() && world.count_damaged_outcomes() == 0));
+    let call = world.fire_trigger(&trigger);
+    finish_run(&mut world);
+    assert_eq!(world.get_result(call), Some(Answer::OutsideRetention));
+}
