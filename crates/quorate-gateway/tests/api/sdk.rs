@@ -100,11 +100,13 @@ async fn trigger_time_is_corrected_to_the_clusters_clock_without_extending_the_d
     for clock_lead_ms in [5_000, -5_000] {
         let fixture = Fixture::start();
         *fixture.engine.clock_lead_ms.lock() = clock_lead_ms;
-        let client = Client::connect(fixture.get_client_options()).await.unwrap();
+        // One endpoint alone corrects nothing.
+        let endpoints = vec![fixture.get_endpoint(); 2];
+        let client = Client::connect(ClientOptions { endpoints, ..fixture.get_client_options() }).await.unwrap();
         let earliest_ms = fixture.engine.get_time_ms();
         let fired = client.fire(&create_intent("a"), FireOptions::default()).unwrap();
         assert!((earliest_ms - 2_000..=fixture.engine.get_time_ms()).contains(&fired.triggered_at_ms), "{fired:?}");
-        wait_until(async || fixture.engine.list_requests().len() == 1).await;
+        wait_until(async || !fixture.engine.list_requests().is_empty()).await;
         assert_eq!(fixture.engine.list_requests()[0].deadline_ms, fired.triggered_at_ms + 300);
     }
 }
