@@ -563,8 +563,12 @@ components:
     FoundOutcomes:
       type: object
       additionalProperties: false
-      required: [outcomes]
+      required: [outcomes, outside_retention_ids]
       properties:
+        outside_retention_ids:
+          description: The slot-bound ids without an outcome here that may have had one, which the retention has dropped.
+          type: array
+          items: { type: string }
         outcomes: { type: array, items: { $ref: "#/components/schemas/StoredOutcome" } }
     StoredOutcome:
       type: object
@@ -689,6 +693,9 @@ components:
         open_intent_count: { type: integer, minimum: 0 }
         outcome_count: { type: integer, minimum: 0 }
         submitted_count: { type: integer, minimum: 0 }
+        failed_count: { type: integer, minimum: 0 }
+        retained_since_ms: { type: [integer, "null"], minimum: 0 }
+        token_names: { type: array, items: { type: string } }
         refusal_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         vote_count: { type: integer, minimum: 0 }
         ledger_send_count: { type: integer, minimum: 0 }
@@ -733,6 +740,16 @@ components:
         keys: { type: array, items: { type: string } }
         strategies: { type: array, items: { type: string } }
         reload_error: { type: [string, "null"] }
+        fee_payers: { type: array, items: { $ref: "#/components/schemas/FeePayerStatus" } }
+    FeePayerStatus:
+      type: object
+      additionalProperties: false
+      required: [address, is_pending, default_from_slot, is_funded]
+      properties:
+        address: { type: string }
+        is_pending: { type: boolean }
+        default_from_slot: { type: [integer, "null"], minimum: 0 }
+        is_funded: { type: [boolean, "null"] }
     HistorySample:
       type: object
       additionalProperties: false
@@ -741,6 +758,7 @@ components:
         time_ms: { type: integer, minimum: 0 }
         submitted_count: { type: integer, minimum: 0 }
         refusal_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+        failed_count: { type: integer, minimum: 0 }
         answer_counts:
           description: The count of each bucket of ExecutorStatus.answer_latency.
           type: array
@@ -777,6 +795,7 @@ components:
         last_mismatch_field: { type: [string, "null"] }
         handshake_error: { type: [string, "null"] }
         configuration_hash: { type: [string, "null"] }
+        compared_outcome_count: { type: integer, minimum: 0 }
     LatencyBucket:
       type: object
       additionalProperties: false

@@ -13,6 +13,8 @@ from market import Market, Position
 from quorate import Client, ClientOptions, InDoubtError, Intent, Liquidation, Refused, RejectedError, Submitted
 
 POLL_INTERVAL_S = 0.05
+# Each failed transaction costs a fee. After this many, a position waits until its account changes.
+MAX_FAILURE_COUNT = 10
 DEFAULT_POSITIONS = [
     "7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC",  # Always unhealthy.
     "7enLeNHf8WQEyjvZ8uiyY6fohgJAFFAZQBYDpVUjyPsW",  # Always healthy.
@@ -26,12 +28,14 @@ class Opportunity:
 
     data: bytes
     attempt_index: int = 0
-    has_landed: bool = False
+    failure_count: int = 0
+    has_succeeded: bool = False
     task: asyncio.Task[None] | None = None
     fired_slot: int = 0
 
     def is_ready_to_fire(self, slot: int) -> bool:
-        return not self.has_landed and slot > self.fired_slot and (self.task is None or self.task.done())
+        is_open = not self.has_succeeded and self.failure_count < MAX_FAILURE_COUNT
+        return is_open and slot > self.fired_slot and (self.task is None or self.task.done())
 
 
 def derive_intent_id(position: Position, attempt_index: int) -> str:
@@ -49,11 +53,16 @@ async def fire_liquidation(client: Client, position: Position, opportunity: Oppo
         print(f"{intent_id}: {error}", file=sys.stderr)
         return
     match answer:
+        case Submitted(has_failed=True, execution_error=execution_error):
+            # The transaction paid its fee and changed nothing. Like a refusal, that is final and equal for every bot.
+            opportunity.attempt_index += 1
+            opportunity.failure_count += 1
+            print(json.dumps({"intent_id": intent_id, "execution_error": execution_error}), flush=True)
         case Submitted(signature=signature):
-            opportunity.has_landed = True
+            opportunity.has_succeeded = True
             print(json.dumps({"intent_id": intent_id, "signature": signature}), flush=True)
         case Refused(reason=reason):
-            # Only a refusal, which is final and the same for every bot, permits a new id.
+            # A refusal is final and equal for every bot, so it permits a new id.
             opportunity.attempt_index += 1
             print(json.dumps({"intent_id": intent_id, "refusal": reason}), flush=True)
 

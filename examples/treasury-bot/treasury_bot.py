@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from quorate import Client, ClientOptions, ExecutorClient, Instructions, Intent, Refused
+from quorate import Client, ClientOptions, ExecutorClient, FinalAnswer, Instructions, Intent, Submitted
 from solders.instruction import AccountMeta, Instruction
 from solders.pubkey import Pubkey
 from solders.system_program import create_account_with_seed
@@ -25,6 +25,10 @@ PAYOUT_AMOUNTS = [100, 200, 300, 400]
 MAX_ATTEMPT_COUNT = 5
 WINDOW_MS = 2_000
 TIMEOUT_MS = 120_000
+
+
+def has_succeeded(answer: FinalAnswer) -> bool:
+    return isinstance(answer, Submitted) and not answer.has_failed
 
 
 class Journal:
@@ -97,12 +101,12 @@ class Treasury:
         }
 
     async def run_step(self, client: Client, step: str, instructions: list[Instruction]) -> None:
-        """Lands `step` once. A new id is fired only after the last one is refused, which is final."""
+        """Executes `step` once. A new id is fired only after the last one is refused or has failed, which is final."""
         if intent_ids := self.journal.list_ids(step):
             # The id may have been sent before a crash. Settling it never starts it.
             answer = await client.settle(intent_ids[-1])
             print(f"recovered {intent_ids[-1]}: {answer}")
-            if not isinstance(answer, Refused):
+            if has_succeeded(answer):
                 return
         for attempt in range(len(intent_ids), len(intent_ids) + MAX_ATTEMPT_COUNT):
             intent_id = f"treasury/{self.arguments.day}/{step}/{attempt}"
@@ -113,9 +117,9 @@ class Treasury:
                 os._exit(9)
             answer = await client.submit(Intent(intent_id, Instructions(instructions), window_ms=WINDOW_MS))
             print(f"fired {intent_id}: {answer}")
-            if not isinstance(answer, Refused):
+            if has_succeeded(answer):
                 return
-        raise RuntimeError(f"step={step} was refused {MAX_ATTEMPT_COUNT} times")
+        raise RuntimeError(f"step={step} was refused or failed {MAX_ATTEMPT_COUNT} times")
 
     async def reconcile_day(self, executor: ExecutorClient) -> bool:
         """Returns whether every step succeeded once, and the outcomes explain each balance to the unit."""

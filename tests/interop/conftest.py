@@ -38,8 +38,8 @@ def post_json(url: str, body: Any, headers: dict[str, str]) -> Any:
 
 
 @contextlib.contextmanager
-def run_cluster(binary: Path, data_directory: Path) -> Iterator[Cluster]:
-    arguments = [str(binary), "dev", "--data-dir", str(data_directory), "--account-count", "100"]
+def run_cluster(binary: Path, data_directory: Path, *options: str) -> Iterator[Cluster]:
+    arguments = [str(binary), "dev", "--data-dir", str(data_directory), "--account-count", "100", *options]
     with subprocess.Popen(arguments) as process:
         try:
             description_path = data_directory / "cluster.json"
@@ -60,4 +60,12 @@ def get_binary_path() -> Path:
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with run_cluster(get_binary_path(), tmp_path_factory.mktemp("cluster")) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def failing_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A cluster whose ledger executes every transaction with an error."""
+    option = "--ledger-argument=--failed-transaction-percent=100"
+    with run_cluster(get_binary_path(), tmp_path_factory.mktemp("cluster"), option) as running_cluster:
         yield running_cluster

@@ -61,3 +61,10 @@ def test_bots_agree_on_ids_and_one_transaction_lands(cluster: Cluster) -> None:
         time.sleep(0.1)
     landed = cluster.call_ledger("getSignaturesForAddress", cluster.description["fee_payer"])
     assert [entry["signature"] for entry in landed] == [history[-1]["signature"]]
+
+
+def test_bot_fires_the_next_id_after_a_failed_transaction(failing_cluster: Cluster) -> None:
+    with run_bot(failing_cluster, "us-east", 2_500) as answers:
+        first, second = next(answers), next(answers)
+    assert "execution_error" in first and "execution_error" in second
+    assert first["intent_id"] != second["intent_id"]

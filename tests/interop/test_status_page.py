@@ -57,8 +57,8 @@ def run_quorate(cluster: Cluster, subcommand: str, *arguments: str) -> subproces
     )
     command = [str(get_binary_path()), subcommand, "--data-dir", str(data_directory), *arguments]
     result = subprocess.run(command, capture_output=True, text=True)
-    # `submit` exits with 3 after a refusal.
-    assert result.returncode in (0, 3), result.stderr
+    # `submit` exits with 3 after a refusal, and with 6 after a failed transaction.
+    assert result.returncode in (0, 3, 6), result.stderr
     return result
 
 
@@ -224,3 +224,14 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     run_quorate(cluster, "heal")
     expect(verdict).to_have_text("Serving")
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_page_shows_a_failed_transaction_as_an_error(browser: Browser, failing_cluster: Cluster) -> None:
+    answer = submit_example(failing_cluster, "failing")
+    with browser.new_page() as page:
+        page.goto(failing_cluster.description["executors"][0]["http_url"])
+        sign_in(page, failing_cluster.description["api_token"])
+        explanation = look_up_intent(page, "failing")
+        expect(explanation.locator("strong.error")).to_have_text("landed and failed")
+        expect(explanation).to_contain_text(answer["execution_error"])
+        expect(page.locator("#ledger tr", has_text="Landed and failed").locator("td").last).to_have_text("1")

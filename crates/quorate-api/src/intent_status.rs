@@ -1,6 +1,7 @@
 //! An executor's answer about one intent, and its Protobuf and JSON forms.
 
 use std::borrow::Cow;
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use quorate_types::{Answer, Execution, ExecutorSet, Outcome, OutcomeStatus, Signature, Slot};
@@ -9,6 +10,9 @@ use serde_json::{Value, json};
 use crate::error::{ApiError, ErrorCode};
 use crate::proto;
 use crate::proto::intent_answer::Status;
+
+/// No token's name and no address starts with it.
+pub const UNNAMED_ID_PREFIX: char = '#';
 
 /// Reasons are the codes of `docs/refusals.md`. They are text, so that an older client passes on a newer code.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,8 +24,8 @@ pub enum IntentStatus {
         pinned_slot: Option<Slot>,
         slot: Slot,
         voters: ExecutorSet,
-        /// The action that ran differs from this request's. Without a `pinned_slot` that is unknown, and it is false.
-        is_conflict: bool,
+        /// The action that ran differs from this request's. `None` if that is unknown, like `pinned_slot`.
+        is_conflict: Option<bool>,
         /// If the ledger executed the transaction with an error: the JSON text of Solana's `meta.err`.
         execution_error: Option<String>,
         fee_lamports: Option<u64>,
@@ -61,11 +65,11 @@ impl IntentStatus {
                         let execution_error = error.map(|error| error.to_string());
                         Self::Submitted {
                             signature,
-                            // A slot-bound id always has a pin, but clients trust `is_conflict` beside one.
+                            // A block names neither the pin nor the action.
                             pinned_slot: action_hash.and(pinned_slot),
                             slot,
                             voters,
-                            is_conflict,
+                            is_conflict: action_hash.and(pinned_slot).map(|_| is_conflict),
                             execution_error,
                             fee_lamports,
                             solana_slot,
@@ -120,8 +124,7 @@ impl IntentStatus {
                 "pinned_slot": pinned_slot,
                 "slot": slot,
                 "voters": list_names(*voters, executor_names),
-                // A block names neither the pin nor the action.
-                "conflict": pinned_slot.map(|_| is_conflict),
+                "conflict": is_conflict,
                 "has_failed": execution_error.is_some(),
                 "execution_error": execution_error,
                 "fee_lamports": fee_lamports,
@@ -149,6 +152,11 @@ pub fn format_signature(signature: &Signature) -> String {
 /// Returns the names of `executors`. `executor_names` is in the order of the cluster's configuration.
 pub fn list_names(executors: ExecutorSet, executor_names: &[String]) -> Vec<String> {
     executors.iter().filter_map(|index| executor_names.get(index).cloned()).collect()
+}
+
+/// Returns what stands for a token or a fee payer whose name an executor does not know.
+pub fn format_unnamed_id(id: NonZeroU32) -> String {
+    format!("{UNNAMED_ID_PREFIX}{id:08x}")
 }
 
 impl proto::StoredOutcome {

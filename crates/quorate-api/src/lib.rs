@@ -16,7 +16,7 @@ pub use error::{ApiError, ErrorCode};
 pub use intent::{Intent, check_intent_size};
 pub use intent_id::parse_intent_id;
 pub use intent_json::{format_intent_json, parse_action_json, parse_instruction_json, parse_intent_json};
-pub use intent_status::{IntentStatus, format_signature, list_names};
+pub use intent_status::{IntentStatus, UNNAMED_ID_PREFIX, format_signature, format_unnamed_id, list_names};
 
 /// The messages and the service that `proto/quorate/v1` defines.
 pub mod proto {

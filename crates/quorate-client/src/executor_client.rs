@@ -7,8 +7,8 @@ use quorate_api::config::Endpoint;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
     ClearAlarmsRequest, ClearedAlarms, ExecutorStatus, ExplainIntentRequest, Explanation, FindOutcomesRequest,
-    GetStatusRequest, GetTemporarySignerRequest, OutcomePage, SetStoppedRequest, StopState, StoredOutcome,
-    StreamOutcomesRequest, executor_client,
+    FoundOutcomes, GetStatusRequest, GetTemporarySignerRequest, OutcomePage, SetStoppedRequest, StopState,
+    StoredOutcome, StreamOutcomesRequest, executor_client,
 };
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::Address;
@@ -148,27 +148,37 @@ impl ExecutorClient {
         OutcomeSubscription { executor: self.clone(), request, pages: None }
     }
 
-    /// Returns the outcomes that this executor has stored for `intent_ids`, in their order.
+    /// Returns the outcomes that this executor has stored for `intent_ids`, in their order. Fails with
+    /// `outside_retention` if the outcome of one may have been dropped.
     pub async fn find_outcomes(&self, intent_ids: &[String]) -> Result<Vec<StoredOutcome>, ApiError> {
+        let FoundOutcomes { outcomes, outside_retention_ids } = self.find_retained_outcomes(intent_ids).await?;
+        let Some(intent_id) = outside_retention_ids.first() else { return Ok(outcomes) };
+        Err(ErrorCode::OutsideRetention.with_message(format_args!("intent_id {intent_id:?} has left the retention")))
+    }
+
+    /// As [`Self::find_outcomes`], but it lists the ids that have left the retention.
+    pub async fn find_retained_outcomes(&self, intent_ids: &[String]) -> Result<FoundOutcomes, ApiError> {
         self.find_in_chunks(intent_ids, |intent_ids| FindOutcomesRequest { intent_ids, ..Default::default() }).await
     }
 
     /// As [`Self::find_outcomes`], for values of `StoredOutcome::intent_key`.
     pub async fn find_outcomes_by_key(&self, intent_keys: &[String]) -> Result<Vec<StoredOutcome>, ApiError> {
-        self.find_in_chunks(intent_keys, |intent_keys| FindOutcomesRequest { intent_keys, ..Default::default() }).await
+        let create_request = |intent_keys| FindOutcomesRequest { intent_keys, ..Default::default() };
+        Ok(self.find_in_chunks(intent_keys, create_request).await?.outcomes)
     }
 
     async fn find_in_chunks(
         &self,
         values: &[String],
         create_request: fn(Vec<String>) -> FindOutcomesRequest,
-    ) -> Result<Vec<StoredOutcome>, ApiError> {
-        let (mut client, mut outcomes) = (self.connect().await?, Vec::new());
+    ) -> Result<FoundOutcomes, ApiError> {
+        let (mut client, mut found) = (self.connect().await?, FoundOutcomes::default());
         for chunk in values.chunks(MAX_OUTCOME_PAGE_LENGTH) {
-            let request = create_request(chunk.to_vec());
-            outcomes.extend(client.find_outcomes(request).await?.into_inner().outcomes);
+            let part = client.find_outcomes(create_request(chunk.to_vec())).await?.into_inner();
+            found.outcomes.extend(part.outcomes);
+            found.outside_retention_ids.extend(part.outside_retention_ids);
         }
-        Ok(outcomes)
+        Ok(found)
     }
 }
 

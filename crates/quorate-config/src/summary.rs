@@ -13,6 +13,8 @@ pub struct ConfigurationSummary {
     pub limits_hash: [u8; 4],
     /// Each key with its role.
     pub keys: Vec<(PublicKey, String)>,
+    /// The fee payers among `keys`, each with the slot from which it is the default.
+    pub fee_payers: Vec<(PublicKey, Option<u64>)>,
     /// Each is `NAME/VERSION`.
     pub strategies: Vec<String>,
     /// Covers the fields above.
@@ -35,7 +37,10 @@ impl ConfigurationSummary {
         strategies.sort();
         let key_lines: String = keys.iter().map(|(address, role)| format!("{address} {role}\n")).collect();
         let hash = hash_text(&format!("{}\n{key_lines}{}", hex::encode(limits_hash), strategies.join("\n")));
-        Self { limits_hash, keys, strategies, hash }
+        let mut fee_payers: Vec<_> =
+            config.fee_payers.iter().map(|entry| (entry.address, entry.default_from_slot)).collect();
+        fee_payers.sort_by_key(|(address, _)| address.0);
+        Self { limits_hash, keys, fee_payers, strategies, hash }
     }
 }
 

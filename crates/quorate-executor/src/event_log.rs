@@ -23,6 +23,7 @@ pub struct TimedEvent {
 #[derive(Clone, Debug, Default)]
 pub struct Counters {
     pub submitted_count: u64,
+    pub failed_count: u64,
     pub refusal_counts: BTreeMap<RefusalReason, u64>,
     pub vote_counts: [u64; MAX_EXECUTOR_COUNT],
     pub send_count: u64,
@@ -38,7 +39,10 @@ impl Counters {
         match timed.event {
             Event::VoteCounted { voter, .. } => self.vote_counts[usize::from(voter)] += 1,
             Event::Sent => self.send_count += 1,
-            Event::Finished { refusal: None, .. } => self.submitted_count += 1,
+            Event::Finished { refusal: None, has_failed, .. } => {
+                self.submitted_count += 1;
+                self.failed_count += u64::from(has_failed);
+            }
             Event::Finished { refusal: Some(reason), .. } => {
                 *self.refusal_counts.entry(reason).or_default() += 1;
                 return true;
@@ -60,6 +64,7 @@ impl Counters {
 
     pub fn add(mut self, other: Self) -> Self {
         self.submitted_count += other.submitted_count;
+        self.failed_count += other.failed_count;
         self.send_count += other.send_count;
         self.outvoted_count += other.outvoted_count;
         other

@@ -45,9 +45,12 @@ pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: Inte
             }
             Event::Sent => ("sent", "to the ledger".to_owned()),
             Event::NotSent { cause } => ("not_sent", cause.to_owned()),
-            Event::Finished { source, refusal } => {
-                let status =
-                    refusal.map_or("submitted".to_owned(), |reason| format!("refused ({})", describe_refusal(reason)));
+            Event::Finished { source, refusal, has_failed } => {
+                let status = match refusal {
+                    Some(reason) => format!("refused ({})", describe_refusal(reason)),
+                    None if has_failed => "submitted and failed".to_owned(),
+                    None => "submitted".to_owned(),
+                };
                 ("final", format!("{status}, from {}", describe_source(source)))
             }
             Event::Mismatch { executor, field } => {

@@ -67,7 +67,7 @@ impl HealthPublisher {
                 .get_fee_payers()
                 .usable
                 .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
-            is_fee_payer_unfunded: report.is_unfunded(&default_fee_payer),
+            is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
             accepts_submissions: report.link.accepts_submissions,
             ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),
             ledger_slot: driver.ledger.get_ledger_slot(),

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use quorate_api::proto::FeePayerStatus;
 use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
@@ -44,6 +45,8 @@ impl StatusSources<'_> {
             open_intent_count: self.node.get_unfinished_count(),
             outcome_count: driver.disk.store.get_count(),
             submitted_count: counters.submitted_count,
+            failed_count: counters.failed_count,
+            retained_since_ms: self.estimate_retained_since_ms(),
             refusal_counts: counters
                 .refusal_counts
                 .iter()
@@ -59,6 +62,14 @@ impl StatusSources<'_> {
             peers: cluster.peers.iter().map(|peer| self.collect_peer_status(&counters, peer)).collect(),
             ..ExecutorStatus::default()
         }
+    }
+
+    /// An id that is bound to a slot below the floor got its outcome within `lifetime_slots` of that slot.
+    fn estimate_retained_since_ms(&self) -> Option<u64> {
+        let (settings, floor) = (&self.config.settings, self.state.retention_floor);
+        let retained_slot_count = self.followed_slot.saturating_sub(floor + settings.lifetime_slots);
+        (floor > 0)
+            .then(|| (self.node.get_timestamp_us() / 1000).saturating_sub(retained_slot_count * settings.slot_ms))
     }
 
     /// Returns the newest slot that the ledger or any executor has reported.
@@ -90,10 +101,16 @@ impl StatusSources<'_> {
 
     fn collect_configuration(&self) -> Configuration {
         let status = self.node.get_driver().configuration.get_status();
-        let (builder, usable) = (self.node.get_driver().builder.load(), &self.node.get_fee_payers().usable);
+        let (usable, report) = (&self.node.get_fee_payers().usable, self.node.get_driver().ledger.get_report());
+        let describe_fee_payer = |&(address, default_from_slot): &(PublicKey, Option<Slot>)| FeePayerStatus {
+            address: address.to_string(),
+            is_pending: !usable.contains(&FeePayerId::from_address(&address.0)),
+            default_from_slot,
+            is_funded: report.is_funded(&address.0.into()),
+        };
+        let fee_payers: Vec<_> = status.summary.fee_payers.iter().map(describe_fee_payer).collect();
         let describe_key = |(address, role): &(PublicKey, String)| {
-            let is_fee_payer = builder.get_fee_payer_addresses().contains(&address.0.into());
-            let is_pending = is_fee_payer && !usable.contains(&FeePayerId::from_address(&address.0));
+            let is_pending = fee_payers.iter().any(|key| key.is_pending && key.address == address.to_string());
             format!("{address} ({role}){}", if is_pending { " pending" } else { "" })
         };
         Configuration {
@@ -102,6 +119,7 @@ impl StatusSources<'_> {
             keys: status.summary.keys.iter().map(describe_key).collect(),
             strategies: status.summary.strategies.clone(),
             reload_error: status.reload_error.clone(),
+            fee_payers,
         }
     }
 
@@ -120,6 +138,7 @@ impl StatusSources<'_> {
                 .round_trip_us
                 .filter(|_| !status.is_silent)
                 .map(|round_trip_us| to_ms(round_trip_us as i64)),
+            compared_outcome_count: status.compared_outcome_count,
             mismatch_count: counters.mismatch_counts[peer],
             last_mismatch_field: counters.last_mismatches[peer].map(|(_, field)| field.to_owned()),
             handshake_error: self.links.get_link(peer).get_statistics(get_monotonic_us()).rejection,

@@ -18,6 +18,7 @@ const MAX_SAMPLE_COUNT: usize = 61;
 pub(crate) struct Sample {
     time_ms: u64,
     submitted_count: u64,
+    failed_count: u64,
     refusal_counts: BTreeMap<String, u64>,
     /// The count of each bucket of `answer_latency`.
     answer_counts: Vec<u64>,
@@ -46,6 +47,7 @@ pub(crate) async fn record_history(service: Arc<Service>) {
         samples.push_back(Sample {
             time_ms: status.time_ms,
             submitted_count: status.submitted_count,
+            failed_count: status.failed_count,
             refusal_counts: status.refusal_counts,
             answer_counts: status.answer_latency.iter().map(|bucket| bucket.count).collect(),
         });

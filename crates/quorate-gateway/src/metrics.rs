@@ -152,6 +152,7 @@ fn add_executor_metrics(scrape: &Scrape, status: &ExecutorStatus) {
         ("quorate_open_intents", "Intents without an outcome.", status.open_intent_count),
         ("quorate_stored_outcomes", "Outcomes in the store.", status.outcome_count),
         ("quorate_submitted_intents_total", "Intents that ended as submitted.", status.submitted_count),
+        ("quorate_failed_transactions_total", "Submitted intents that the ledger executed with an error.", status.failed_count),
         ("quorate_votes_total", "Votes that this executor cast.", status.vote_count),
         ("quorate_ledger_sends_total", "Transactions sent to the ledger, resends included.", status.ledger_send_count),
         ("quorate_log_syncs_total", "Syncs of the log.", status.log_sync_count),

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_api::format_unnamed_id;
 use quorate_api::proto::StoredOutcome;
 use quorate_protocol::{FeePayerId, Outcome, TokenId};
 use quorate_transaction::Address;
@@ -31,9 +32,13 @@ impl Names {
         Self { tokens, fee_payers: fee_payers.collect(), lines }
     }
 
+    pub fn list_token_names(&self) -> Vec<String> {
+        self.lines.iter().filter_map(|line| line.strip_prefix(TOKEN_PREFIX)).map(str::to_owned).collect()
+    }
+
     /// An id without a name appears as `#` and eight hex digits.
     pub fn describe_outcome(&self, outcome: &Outcome, executor_names: &[String]) -> StoredOutcome {
-        let format_name = |name: Option<&String>, id| name.cloned().unwrap_or_else(|| format!("#{id:08x}"));
+        let format_name = |name: Option<&String>, id| name.cloned().unwrap_or_else(|| format_unnamed_id(id));
         StoredOutcome {
             token: outcome.details.token.map(|id| format_name(self.tokens.get(&id), id.0)),
             fee_payer: outcome.details.fee_payer.map(|id| format_name(self.fee_payers.get(&id), id.0)),

@@ -109,23 +109,26 @@ impl Service {
                 format_args!("intent_ids and intent_keys: expected at most {MAX_OUTCOME_PAGE_LENGTH}, got {count}");
             return Err(ErrorCode::RequestTooLarge.with_message(message));
         }
-        let parse_id = |id: String| parse_intent_id(&id).map(|_| (IntentKey::from_intent_id(&id), Some(id)));
+        let parse_id = |id: String| Ok((IntentKey::from_intent_id(&id), parse_intent_id(&id)?, Some(id)));
         let parse_key = |text: String| match IntentKey::from_hex(text.as_bytes()) {
-            Some(key) => Ok((key, None)),
+            Some(key) => Ok((key, None, None)),
             None => Err(ApiError::from_field("intent_keys", format_args!("{text:?}"), "32 hex digits")),
         };
         let keys = intent_ids.into_iter().map(parse_id).chain(intent_keys.into_iter().map(parse_key));
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
         check_ready(&self.get_engine_state())?;
         let find = move |service: &Self| {
-            let (store, names, mut outcomes) = (service.engine.get_outcome_store(), service.update_names(), Vec::new());
-            for (key, intent_id) in keys {
+            let (store, names) = (service.engine.get_outcome_store(), service.update_names());
+            let mut found = FoundOutcomes::default();
+            for (key, bound_slot, intent_id) in keys {
                 if let Some(outcome) = store.read(key).map_err(report_disk_error)? {
                     let outcome = names.describe_outcome(&outcome, &service.settings.executor_names);
-                    outcomes.push(StoredOutcome { intent_id, ..outcome });
+                    found.outcomes.push(StoredOutcome { intent_id, ..outcome });
+                } else if bound_slot.is_some_and(|slot| slot < service.get_engine_state().retention_floor) {
+                    found.outside_retention_ids.extend(intent_id);
                 }
             }
-            Ok(FoundOutcomes { outcomes })
+            Ok(found)
         };
         self.run_read(caller, find).await
     }

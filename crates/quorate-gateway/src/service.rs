@@ -85,7 +85,6 @@ impl Service {
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
             time_ms: self.engine.get_time_ms(),
-            retention_slots: self.settings.slot_bound_retention_slots,
         }
     }
 
@@ -128,7 +127,8 @@ impl Service {
     }
 
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {
-        let status = self.run_blocking(|service| Ok(service.engine.get_status())).await?;
+        let (status, names) =
+            self.run_blocking(|service| Ok((service.engine.get_status(), service.names.lock().clone()))).await?;
         let NodeState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
         Ok(ExecutorStatus {
             name: self.settings.get_executor_name().to_owned(),
@@ -139,6 +139,7 @@ impl Service {
             has_quorum,
             quorum_size: self.settings.get_quorum_size(),
             pin_slot,
+            token_names: names.list_token_names(),
             answer_latency: self.metrics.list_latency_buckets(),
             time_ms: self.engine.get_time_ms(),
             ..status

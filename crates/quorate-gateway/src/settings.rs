@@ -17,7 +17,6 @@ pub struct GatewaySettings {
     pub executor_names: Vec<String>,
     pub executor_index: ExecutorIndex,
     pub region: String,
-    pub slot_bound_retention_slots: Option<u64>,
     pub slot_duration: Duration,
     pub thread_count: usize,
 }
@@ -32,7 +31,6 @@ impl GatewaySettings {
             executor_names: config.topology.get_executor_names().to_vec(),
             executor_index,
             region: config.get_region_name(executor_index).to_owned(),
-            slot_bound_retention_slots: config.settings.slot_bound_retention_slots,
             slot_duration: Duration::from_millis(config.settings.slot_ms),
             thread_count,
         })

@@ -59,7 +59,6 @@ pub(crate) struct RequestValidator<'a> {
     pub state: NodeState,
     pub time_ms: u64,
     pub slot_clock: &'a SlotClock,
-    pub retention_slots: Option<u64>,
 }
 
 impl RequestValidator<'_> {
@@ -100,8 +99,7 @@ impl RequestValidator<'_> {
         check_ready(&self.state)?;
         let Some(slot) = bound_slot else { return Ok(None) };
         self.check_pin_lead("the slot of intent_id", slot)?;
-        let oldest_slot = self.retention_slots.map_or(0, |count| self.state.newest_slot.saturating_sub(count));
-        let oldest_slot = oldest_slot.max(self.state.retention_floor);
+        let oldest_slot = self.state.retention_floor;
         if slot < oldest_slot {
             let message = format_args!("intent_id {intent_id:?} is older than the oldest retained slot, {oldest_slot}");
             return Err(ErrorCode::OutsideRetention.with_message(message));

@@ -1,7 +1,6 @@
 """The correction of the bot's clock."""
 
 import pytest
-
 from quorate.routing.clock import ClockOffset
 
 TIME_MS = 1_800_000_000_000

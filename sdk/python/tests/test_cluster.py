@@ -118,6 +118,19 @@ async def test_wrong_clock_neither_consumes_an_id_nor_extends_a_window(
     assert await client.submit(late) == Refused("window_passed")
 
 
+async def test_call_on_another_event_loop_is_rejected_before_any_effect(client: Client) -> None:
+    intent = create_intent()
+
+    async def call_client() -> None:
+        for start_call in (lambda: client.submit(intent), lambda: client.settle(intent.intent_id), client.close):
+            with pytest.raises(RejectedError, match="wrong_event_loop"):
+                await start_call()
+
+    await asyncio.to_thread(asyncio.run, call_client())
+    with pytest.raises(RejectedError, match="unknown_intent"):
+        await client.get_intent(intent.intent_id)
+
+
 async def test_default_pin_is_fresh_after_the_event_loop_was_blocked(client: Client) -> None:
     time.sleep(2.5)
     assert isinstance(await client.submit(create_intent()), Submitted)

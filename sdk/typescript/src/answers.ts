@@ -11,8 +11,8 @@ export interface Submitted {
   /** Undefined if the executor knows the intent only from a block. */
   readonly pinnedSlot: number | undefined;
   readonly voters: readonly string[];
-  /** The action that ran under this id differs from this request's. */
-  readonly isConflict: boolean;
+  /** The action that ran under this id differs from this request's. Undefined if that is unknown. */
+  readonly isConflict: boolean | undefined;
   /** The ledger executed the transaction with an error. It paid its fee and used up the id, but had no other effect. */
   readonly hasFailed: boolean;
   /** With `hasFailed`: the JSON text of Solana's `meta.err`. */

@@ -107,7 +107,7 @@ export class BatchDecoder {
       slot: 0,
       pinnedSlot: undefined,
       voters: [],
-      isConflict: false,
+      isConflict: undefined,
       hasFailed: false,
       executionError: undefined,
       feeLamports: undefined,

@@ -53,13 +53,21 @@ export class ExecutorClient {
     return this.#callMethod(Executor.method.explainIntent, { intentId });
   }
 
-  /** Returns the outcomes that this executor has stored for `intentIds`, in their order. It asks no peer. */
+  /**
+   * Returns the outcomes that this executor has stored for `intentIds`, in their order. It asks no peer. Rejects with
+   * the code `outside_retention` if the outcome of an id may have been dropped.
+   */
   async findOutcomes(intentIds: readonly string[]): Promise<StoredOutcome[]> {
     const ids = checkArray("intentIds", intentIds).map((intentId) => checkString("intentIds", intentId));
     const outcomes = [];
     for (let start = 0; start < ids.length; start += MAX_FIND_COUNT) {
       const request = { intentIds: ids.slice(start, start + MAX_FIND_COUNT) };
-      outcomes.push(...(await this.#callMethod(Executor.method.findOutcomes, request)).outcomes);
+      const found = await this.#callMethod(Executor.method.findOutcomes, request);
+      if (found.outsideRetentionIds.length > 0) {
+        const message = `intentId ${JSON.stringify(found.outsideRetentionIds[0])} has left the retention`;
+        throw new RejectedError(410, "outside_retention", message);
+      }
+      outcomes.push(...found.outcomes);
     }
     return outcomes;
   }

@@ -71,6 +71,16 @@ test("every field of a batch is decoded", () => {
   });
 });
 
+test("an unknown conflict stays unknown", () => {
+  for (const conflict of [undefined, false, true]) {
+    const status = { case: "submitted", value: conflict === undefined ? {} : { conflict } } as const;
+    const batch = create(ReplyBatchSchema, { replies: [{ result: { case: "answer", value: { status } } }] });
+    const [, answer] = new BatchDecoder().decodeBatch(Buffer.from(toBinary(ReplyBatchSchema, batch))).replies[0]!;
+    assert.ok("isConflict" in answer);
+    assert.equal(answer.isConflict, conflict);
+  }
+});
+
 test("base58 equals that of bs58 for every length and number of leading zeros", () => {
   for (let length = 0; length <= 64; length++) {
     for (let zeroCount = 0; zeroCount <= length; zeroCount++) {

@@ -4,8 +4,9 @@
 //! JSON-RPC know Solana's slots, which also count the slots without a block.
 
 use anyhow::{Result, ensure};
+use quorate_ledger::BlockEntry;
 use quorate_transaction::MAX_PIN_AGE_SLOTS;
-use quorate_types::{Execution, ExecutionError, Signature, Slot};
+use quorate_types::{ExecutionError, Signature, Slot};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -97,12 +98,10 @@ impl ChainOptions {
         (sample < self.failed_transaction_percent.into()).then(|| json!({"InstructionError": [0, {"Custom": 1}]}))
     }
 
-    pub fn get_execution(&self, signature: &Signature, height: Slot) -> Execution {
-        Execution {
-            error: self.find_error_json(signature).as_ref().map(ExecutionError::from_json),
-            fee_lamports: None,
-            solana_slot: (!self.is_default()).then(|| self.to_solana_slot(height)),
-        }
+    /// Adds to `entry`, which landed at `height`, what depends on these options.
+    pub fn complete_execution(&self, entry: &mut BlockEntry, height: Slot) {
+        entry.execution.error = self.find_error_json(&entry.signature).as_ref().map(ExecutionError::from_json);
+        entry.execution.solana_slot = (!self.is_default()).then(|| self.to_solana_slot(height));
     }
 }
 

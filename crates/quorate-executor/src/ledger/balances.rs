@@ -31,7 +31,8 @@ impl LedgerState {
 }
 
 impl LedgerReport {
-    pub fn is_unfunded(&self, fee_payer: &Address) -> bool {
-        self.fee_payer_balances.get(fee_payer).is_some_and(|&lamports| lamports < MIN_BALANCE_LAMPORTS)
+    /// Returns `None` until the balance is read, and on a ledger without balances.
+    pub fn is_funded(&self, fee_payer: &Address) -> Option<bool> {
+        self.fee_payer_balances.get(fee_payer).map(|&lamports| lamports >= MIN_BALANCE_LAMPORTS)
     }
 }

@@ -31,6 +31,7 @@ interface ExecutorStatus {
   ledger_round_trip_ms?: number | null;
   open_intent_count: number;
   submitted_count: number;
+  failed_count: number;
   refusal_counts: Record<string, number>;
   ledger_send_count: number;
   outvoted_count: number;
@@ -52,6 +53,7 @@ interface ExecutorStatus {
 interface HistorySample {
   time_ms: number;
   submitted_count: number;
+  failed_count: number;
   refusal_counts: Record<string, number>;
   answer_counts: number[];
 }
@@ -67,6 +69,8 @@ interface Explanation {
   outcome?: {
     time_ms?: number | null;
     status: string;
+    has_failed: boolean;
+    execution_error?: string | null;
     signature?: string | null;
     slot?: number | null;
     pinned_slot?: number | null;

@@ -20,8 +20,6 @@ use tonic::transport::Channel;
 
 use crate::scripted_engine::ScriptedEngine;
 
-pub const RETENTION_SLOTS: u64 = 100;
-
 pub static OPENAPI: LazyLock<Value> =
     LazyLock::new(|| serde_norway::from_str(include_str!("../../../../proto/openapi.yaml")).unwrap());
 
@@ -96,7 +94,6 @@ impl Fixture {
             executor_names: ["us-east-1", "us-east-2", "eu-central-1"].map(String::from).into(),
             executor_index: 0,
             region: "us-east".into(),
-            slot_bound_retention_slots: Some(RETENTION_SLOTS),
             slot_duration: self.slot_duration,
             thread_count: 1,
         };

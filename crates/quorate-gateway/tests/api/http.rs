@@ -8,7 +8,7 @@ use quorate_simulated_ledger::market::{ActionKind, Market};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::fixture::{Fixture, OPENAPI, RETENTION_SLOTS, create_intent, get_error, wait_until};
+use crate::fixture::{Fixture, OPENAPI, create_intent, get_error, wait_until};
 use crate::scripted_engine::{READY, Script, create_outcome};
 
 #[tokio::test]
@@ -94,15 +94,17 @@ async fn engine_replies_map_to_statuses() {
 #[tokio::test]
 async fn slot_bound_id_outside_the_retention_is_gone() {
     let fixture = Fixture::start();
-    let oldest_slot = READY.newest_slot - RETENTION_SLOTS;
+    // The floor follows the final blocks, however far they trail the newest slot.
+    let oldest_slot = READY.newest_slot - 100;
+    fixture.engine.state.send_replace(NodeState { retention_floor: oldest_slot, ..READY });
     assert_eq!(fixture.submit(&create_intent(&format!("@{oldest_slot}:a"))).await.0, 200);
     let intent_id = format!("@{}:a", oldest_slot - 1);
     assert_eq!(get_error(&fixture.submit(&create_intent(&intent_id)).await), (410, "outside_retention"));
     assert_eq!(get_error(&fixture.get(&format!("/v1/intents/{intent_id}")).await), (410, "outside_retention"));
 
-    // An earlier, shorter retention has dropped more than the present one would.
-    fixture.engine.state.send_replace(NodeState { retention_floor: oldest_slot + 1, ..READY });
-    assert_eq!(get_error(&fixture.get(&format!("/v1/intents/@{oldest_slot}:a")).await), (410, "outside_retention"));
+    let request = json!({"intent_ids": [intent_id, format!("@{oldest_slot}:unused"), "unused"]});
+    let (_, found) = fixture.post("/v1/outcomes/find", request.to_string()).await;
+    assert_eq!(found, json!({"outcomes": [], "outside_retention_ids": [intent_id]}));
 }
 
 #[tokio::test]

@@ -398,7 +398,10 @@ impl Coordinator {
     pub fn get_peer_status(&self, index: ExecutorIndex) -> PeerStatus {
         let peer = &self.peers[index];
         let wall_offset_us = peer.clock.estimate_wall_offset_us();
+        let compared = self.refusal_copies.get_positions()[index];
+        let is_current = compared.incarnation == self.progress.incarnations.0[index];
         PeerStatus {
+            compared_outcome_count: if is_current { compared.outcome_count } else { 0 },
             is_silent: self.silent.contains(index),
             heartbeat: peer.heartbeat,
             round_trip_us: peer.clock.round_trip_us,

@@ -48,6 +48,8 @@ pub struct PeerStatus {
     pub round_trip_us: Option<u64>,
     /// The peer's wall clock minus cluster time.
     pub clock_offset_us: Option<i64>,
+    /// This executor has every refusal among this many of the peer's outcomes.
+    pub compared_outcome_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -48,6 +48,8 @@ pub enum Event {
     Finished {
         source: OutcomeSource,
         refusal: Option<RefusalReason>,
+        /// The transaction landed, and the ledger executed it with an error.
+        has_failed: bool,
     },
     /// `executor` built other bytes for a request than those that landed or, if none did, than this executor.
     Mismatch {

@@ -1,12 +1,12 @@
-//! The arguments and the output that `submit`, `status`, `explain`, `stop` and `resume` share.
+//! The arguments and the output of the commands that call executors.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use quorate_client::{ClientOptions, ExecutorClient};
+use quorate_client::{Client, ClientOptions, ExecutorClient};
 
 /// `quorate dev` writes this file into its directory once the cluster serves.
 const CLUSTER_FILE: &str = "cluster.json";
@@ -26,13 +26,15 @@ pub struct ClientArguments {
 }
 
 impl ClientArguments {
-    /// With `--data-dir`, waits at most `timeout` for a `quorate dev` that is still starting.
-    pub fn wait_for_dev_cluster(&self, timeout: Duration) {
-        let Some(path) = self.data_dir.as_ref().map(|directory| directory.join(CLUSTER_FILE)) else { return };
+    /// Waits at most `timeout_ms` for a ready executor, and with `--data-dir` for a `quorate dev` that is starting.
+    pub async fn connect(&self, timeout_ms: u32) -> anyhow::Result<Client> {
+        let timeout = Duration::from_millis(timeout_ms.into());
         let deadline = Instant::now() + timeout;
-        while !path.exists() && Instant::now() < deadline {
-            std::thread::sleep(POLLING_INTERVAL);
+        let is_starting = || self.data_dir.as_ref().is_some_and(|directory| !directory.join(CLUSTER_FILE).exists());
+        while is_starting() && Instant::now() < deadline {
+            tokio::time::sleep(POLLING_INTERVAL).await;
         }
+        Ok(Client::connect(ClientOptions { timeout, ..self.load_options()? }).await?)
     }
 
     pub fn load_options(&self) -> anyhow::Result<ClientOptions> {
@@ -49,7 +51,11 @@ impl ClientArguments {
 
     pub fn print_result(&self, text: &impl Display, json: &impl serde::Serialize) -> anyhow::Result<()> {
         let output = if self.json { serde_json::to_string_pretty(json)? } else { text.to_string() };
-        Ok(writeln!(std::io::stdout(), "{output}")?)
+        match writeln!(std::io::stdout(), "{output}") {
+            // The reader, such as `head`, has closed the pipe. The exit code still reports the result.
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+            result => Ok(result?),
+        }
     }
 }
 

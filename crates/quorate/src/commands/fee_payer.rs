@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
-use quorate_api::proto::ExecutorStatus;
+use quorate_api::proto::{Configuration, ExecutorStatus, FeePayerStatus};
 use quorate_client::{ClientOptions, ExecutorClient};
 use quorate_config::PublicKey;
 
@@ -75,17 +75,27 @@ impl SlotSource {
     }
 }
 
-/// Fails unless each executor has one of its `configuration.keys` for which `is_expected` holds.
-fn check_keys(statuses: &[ExecutorStatus], expected: &str, is_expected: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+/// Fails unless each executor has a fee payer for which `is_expected` holds.
+fn check_fee_payers(
+    statuses: &[ExecutorStatus],
+    expected: &str,
+    is_expected: impl Fn(&FeePayerStatus) -> bool,
+) -> anyhow::Result<()> {
     for status in statuses {
-        let keys = status.configuration.as_ref().map_or(&[][..], |configuration| &configuration.keys);
-        ensure!(
-            keys.iter().any(|key| is_expected(key)),
-            "{} lacks {expected}; copy its configuration first. It has {keys:?}",
-            status.name
-        );
+        let Configuration { fee_payers, keys, .. } = status.configuration.clone().unwrap_or_default();
+        ensure!(fee_payers.iter().any(&is_expected), "{} lacks {expected}. It has {keys:?}", status.name);
     }
     Ok(())
+}
+
+/// Fails unless every executor can pay with the key at `address`.
+fn check_new_default(statuses: &[ExecutorStatus], address: &str) -> anyhow::Result<()> {
+    let expected = format!("the confirmed key {address}; copy every configuration first");
+    check_fee_payers(statuses, &expected, |key| key.address == address && !key.is_pending)?;
+    let has_balances =
+        statuses.iter().flat_map(|status| &status.ledger).any(|ledger| !ledger.fee_payer_balances.is_empty());
+    let expected = format!("a balance of {address} that pays a fee; fund the key first");
+    check_fee_payers(statuses, &expected, |key| key.address == address && key.is_funded.unwrap_or(!has_balances))
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -98,9 +108,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Operation::SetDefault { address, slot_source, delay_s } => {
             let current_slot = slot_source.find_slot(|statuses| {
-                check_keys(statuses, &format!("the key {address}"), |key| {
-                    key.starts_with(&format!("{address} ")) && !key.ends_with("pending")
-                })?;
+                check_new_default(statuses, &address.to_string())?;
                 Ok(statuses.iter().map(|status| status.newest_slot).max().unwrap_or(0))
             })?;
             let delay_slots = (1000 * u64::from(delay_s)).div_ceil(cluster.get_configs()[0].settings.slot_ms);
@@ -111,8 +119,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Operation::Retire { address, slot_source } => {
             let current_slot = slot_source.find_slot(|statuses| {
                 for slot in cluster.get_fee_payers().iter().filter_map(|entry| entry.default_from_slot) {
-                    let expected = format!("default from slot {slot})");
-                    check_keys(statuses, &format!("the default of slot {slot}"), |key| key.contains(&expected))?;
+                    let expected = format!("the default of slot {slot}; copy its configuration first");
+                    check_fee_payers(statuses, &expected, |key| key.default_from_slot == Some(slot))?;
                 }
                 Ok(statuses.iter().map(|status| status.followed_slot).min().unwrap_or(0))
             })?;
@@ -127,4 +135,36 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_api::proto::LedgerStatus;
+
+    use super::*;
+
+    #[test]
+    fn new_default_must_be_confirmed_and_funded_on_a_ledger_with_balances() {
+        let cases = [
+            (false, None, false, None),
+            (false, Some(true), true, None),
+            (true, Some(true), true, Some("copy every configuration")),
+            (false, Some(false), true, Some("fund the key")),
+            (false, None, true, Some("fund the key")),
+        ];
+        for (is_pending, is_funded, has_balances, expected_advice) in cases {
+            let key = FeePayerStatus { address: "new".into(), is_pending, is_funded, default_from_slot: None };
+            let fee_payer_balances = has_balances.then(|| ("old".to_owned(), 1)).into_iter().collect();
+            let status = ExecutorStatus {
+                configuration: Some(Configuration { fee_payers: vec![key], ..Configuration::default() }),
+                ledger: Some(LedgerStatus { fee_payer_balances, ..LedgerStatus::default() }),
+                ..ExecutorStatus::default()
+            };
+            match (check_new_default(&[status], "new"), expected_advice) {
+                (Ok(()), None) => {}
+                (Err(error), Some(advice)) => assert!(error.to_string().contains(advice), "{error}"),
+                (result, _) => panic!("is_pending={is_pending}, is_funded={is_funded:?}: {result:?}"),
+            }
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod answer;
 mod authority;
 mod clear_alarms;
 mod client_arguments;
@@ -11,6 +12,7 @@ mod init;
 mod key_source;
 mod outcomes;
 mod replace;
+mod settle;
 mod status;
 mod stop;
 mod submit;
@@ -28,17 +30,19 @@ pub enum Command {
     #[cfg(feature = "testbed")]
     #[command(flatten)]
     Testbed(testbed::Command),
-    /// Fires an intent and waits for its outcome. Exits with 3 if it is refused, 4 if it is pending, and 5 if another
-    /// action ran under its id.
+    /// Fires an intent and waits for its outcome. Exits with 3 if it is refused, 4 if it is pending, 5 if another
+    /// action ran under its id, and 6 if the transaction landed and failed.
     Submit(submit::Arguments),
+    /// Waits for the outcome of an id without starting it, and refuses an unused id for good. Exits as `submit` does.
+    Settle(settle::Arguments),
     /// Shows the cluster's health, its problems and each executor's view. Exits with 0 only if a new intent would land.
     Status(client_arguments::ClientArguments),
     /// Shows one intent's requests, votes, timeline and outcome, from all reachable executors.
     Explain(explain::Arguments),
     /// Prints the address of the key that executors derive for one intent id, and sign with if the action names it.
     TemporarySigner(temporary_signer::Arguments),
-    /// Exports outcomes as JSON lines or CSV. Exits with 3 if the executor may lack recent ones, and with 4 if an id of
-    /// --ids has none.
+    /// Exports outcomes as JSON lines or CSV. Exits with 3 if the export may be incomplete, and with 4 if an id of
+    /// --ids has no outcome.
     Outcomes(outcomes::Arguments),
     /// Applies the emergency stop on all executors. Exits with 3 if only a majority confirmed.
     Stop(client_arguments::ClientArguments),
@@ -66,6 +70,7 @@ impl Command {
             #[cfg(feature = "testbed")]
             Self::Testbed(command) => command.run(),
             Self::Submit(arguments) => submit::run(arguments),
+            Self::Settle(arguments) => settle::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Outcomes(arguments) => outcomes::run(arguments),

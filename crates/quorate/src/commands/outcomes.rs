@@ -1,24 +1,21 @@
 //! `quorate outcomes`: exports one executor's outcomes for bookkeeping.
 
-use std::collections::HashMap;
-use std::io::{BufWriter, ErrorKind};
+use std::collections::HashSet;
+use std::io::{BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
-use quorate_api::proto::{ExecutorStatus, StoredOutcome, StreamOutcomesRequest};
-use quorate_client::ExecutorClient;
+use quorate_api::proto::{FoundOutcomes, StreamOutcomesRequest};
 
 use super::client_arguments::ClientArguments;
-use crate::reports::{ExportFormat, OutcomeWriter};
+use crate::reports::{ExportFormat, ExportSource, OutcomeWriter};
 
-/// The executor may lack recent outcomes.
-const STALE_EXIT_CODE: u8 = 3;
-const MAX_LAG_SLOTS: u64 = 8;
+const INCOMPLETE_EXIT_CODE: u8 = 3;
 /// An id of `--ids` has no outcome.
-const MISSING_EXIT_CODE: u8 = 4;
+const UNUSED_EXIT_CODE: u8 = 4;
 /// An executor sends a page at least every 5 s, and a subscription resumes after a restart.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -57,108 +54,54 @@ fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
     Ok(time.as_millisecond().max(0) as u64)
 }
 
-/// Returns why the executor may lack outcomes that its peers have.
-fn find_staleness(status: &ExecutorStatus) -> Option<String> {
-    let reached_count = 1 + status.peers.iter().filter(|peer| peer.health != "unreachable").count();
-    let lag_slots = status.ledger.as_ref().map_or(0, |ledger| ledger.follower_lag_slots);
-    if reached_count < status.quorum_size as usize {
-        Some(format!("it reaches {reached_count} executors, and the quorum is {}", status.quorum_size))
-    } else {
-        (lag_slots > MAX_LAG_SLOTS).then(|| format!("it is {lag_slots} blocks behind the ledger"))
-    }
-}
-
-/// Returns the first executor that is up to date, or else the first that is ready and why it is stale.
-async fn select_executor(arguments: &Arguments) -> anyhow::Result<(ExecutorClient, Option<String>)> {
-    let mut executors = arguments.client.list_executors()?;
-    if let Some(name) = &arguments.executor {
-        executors.retain(|executor| executor.get_name() == name);
-        ensure!(!executors.is_empty(), "--executor {name:?} is not in the cluster");
-    }
-    let (mut stale, mut failures) = (None, Vec::new());
-    for executor in executors {
-        match executor.get_status().await {
-            Ok(status) if status.is_ready => match find_staleness(&status) {
-                None => return Ok((executor, None)),
-                cause => _ = stale.get_or_insert((executor, cause)),
-            },
-            Ok(_) => failures.push(format!("{}: recovering", executor.get_name())),
-            Err(error) => failures.push(format!("{}: {error}", executor.get_name())),
-        }
-    }
-    stale.with_context(|| format!("no executor serves its outcomes:\n{}", failures.join("\n")))
-}
-
 fn read_ids(path: &Path) -> anyhow::Result<Vec<String>> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --ids {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned).collect())
 }
 
-fn is_incomplete(outcome: &StoredOutcome) -> bool {
-    let lacks_fee = outcome.signature.is_some() && outcome.fee_lamports.is_none();
-    outcome.time_ms.is_some() && (outcome.token.is_none() || lacks_fee)
-}
-
-/// An executor that did not get a request lacks its token, and one that did not build it may lack its fee. Fills those in
-/// from `peers`, and removes each peer that fails.
-async fn complete_outcomes(outcomes: &mut [StoredOutcome], peers: &mut Vec<ExecutorClient>) {
-    for peer in peers.clone() {
-        let mut incomplete: HashMap<_, _> = outcomes
-            .iter_mut()
-            .filter(|outcome| is_incomplete(outcome))
-            .map(|outcome| (outcome.intent_key.clone(), outcome))
-            .collect();
-        if incomplete.is_empty() {
-            return;
-        }
-        let Ok(found) = peer.find_outcomes_by_key(&incomplete.keys().cloned().collect::<Vec<_>>()).await else {
-            peers.retain(|other| other.get_name() != peer.get_name());
-            continue;
-        };
-        for complete in found.into_iter().filter(|outcome| outcome.token.is_some() && !is_incomplete(outcome)) {
-            if let Some(outcome) = incomplete.remove(&complete.intent_key) {
-                *outcome = StoredOutcome { time_ms: outcome.time_ms, intent_id: outcome.intent_id.take(), ..complete };
-            }
-        }
-    }
-}
-
-/// Returns the ids of `--ids` that have no outcome.
-async fn export_outcomes(
-    arguments: Arguments,
-    executor: &ExecutorClient,
-    mut write_outcome: impl FnMut(&StoredOutcome) -> std::io::Result<()>,
+/// Returns the ids that have no outcome.
+async fn export_ids(
+    mut intent_ids: Vec<String>,
+    source: &mut ExportSource,
+    writer: &mut OutcomeWriter<impl Write>,
 ) -> anyhow::Result<Vec<String>> {
-    let mut peers = arguments.client.list_executors()?;
-    peers.retain(|peer| peer.get_name() != executor.get_name());
-    if let Some(path) = &arguments.ids {
-        let mut intent_ids = read_ids(path)?;
-        let mut outcomes = executor.find_outcomes(&intent_ids).await?;
-        complete_outcomes(&mut outcomes, &mut peers).await;
-        outcomes.iter().try_for_each(write_outcome)?;
-        let mut found_ids = outcomes.iter().flat_map(|outcome| &outcome.intent_id).peekable();
-        intent_ids.retain(|intent_id| found_ids.next_if_eq(&intent_id).is_none());
-        return Ok(intent_ids);
-    }
-    let Arguments { since: since_ms, until: until_ms, token, .. } = arguments;
-    let mut subscription = executor.subscribe_matching_outcomes(StreamOutcomesRequest {
-        cursor: None,
-        since_ms,
-        until_ms,
-        token: token.clone(),
-    });
-    let mut end_position = None;
+    let FoundOutcomes { mut outcomes, outside_retention_ids } =
+        source.executor.find_retained_outcomes(&intent_ids).await?;
+    source.complete_outcomes(&mut outcomes, None).await;
+    outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))?;
+    let found_ids = outcomes.iter().flat_map(|outcome| &outcome.intent_id);
+    let explained_ids: HashSet<_> = found_ids.chain(&outside_retention_ids).collect();
+    intent_ids.retain(|intent_id| !explained_ids.contains(intent_id));
+    let describe_gap = |intent_id| format!("{intent_id:?} has left the retention, and may have landed");
+    source.gaps.extend(outside_retention_ids.iter().map(describe_gap));
+    Ok(intent_ids)
+}
+
+async fn export_period(
+    Arguments { since: since_ms, until: until_ms, token, .. }: Arguments,
+    source: &mut ExportSource,
+    writer: &mut OutcomeWriter<impl Write>,
+) -> anyhow::Result<()> {
+    source.check_retention(since_ms)?;
+    let request = StreamOutcomesRequest { cursor: None, since_ms, until_ms, token: token.clone() };
+    let mut subscription = source.executor.subscribe_matching_outcomes(request);
+    let (mut end_position, mut row_count) = (None, 0);
     loop {
         let page = tokio::time::timeout(PAGE_TIMEOUT, subscription.read_page()).await;
-        let mut page =
-            page.with_context(|| format!("the export is incomplete: {} sent no page", executor.get_name()))??;
-        complete_outcomes(&mut page.outcomes, &mut peers).await;
-        page.outcomes.retain(|outcome| token.is_none() || outcome.token.is_none() || outcome.token == token);
-        page.outcomes.iter().try_for_each(&mut write_outcome)?;
+        let describe_timeout = || format!("the export is incomplete: {} sent no page", source.executor.get_name());
+        let mut page = page.with_context(describe_timeout)??;
+        source.complete_outcomes(&mut page.outcomes, token.as_deref()).await;
+        page.outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))?;
+        row_count += page.outcomes.len();
         if page.position >= *end_position.get_or_insert(page.end_position) {
-            return Ok(Vec::new());
+            break;
         }
     }
+    if let Some(token) = token.filter(|_| row_count == 0) {
+        let names = &source.token_names;
+        ensure!(names.contains(&token), "--token: expected one of {names:?}, got {token:?}");
+    }
+    Ok(())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -166,20 +109,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let (Some(since_ms), Some(until_ms)) = (arguments.since, arguments.until) {
         ensure!(since_ms < until_ms, "--since ({since_ms} ms) must precede --until ({until_ms} ms)");
     }
-    let (executor, staleness) = select_executor(&arguments).await?;
+    let intent_ids = arguments.ids.as_deref().map(read_ids).transpose()?;
+    let mut source = ExportSource::select(arguments.client.list_executors()?, arguments.executor.as_deref()).await?;
     let mut writer = OutcomeWriter::new(BufWriter::new(std::io::stdout()), arguments.format)?;
-    let result = export_outcomes(arguments, &executor, |outcome| writer.write_outcome(outcome)).await;
-    let missing_ids = match result.and_then(|missing_ids| Ok(writer.flush().map(|()| missing_ids)?)) {
-        // The reader, such as `head`, has had enough.
+    let result = match intent_ids {
+        Some(intent_ids) => export_ids(intent_ids, &mut source, &mut writer).await,
+        None => export_period(arguments, &mut source, &mut writer).await.map(|()| Vec::new()),
+    };
+    let unused_ids = match result.and_then(|unused_ids| Ok(writer.flush().map(|()| unused_ids)?)) {
+        // The reader, such as `head`, has closed the pipe.
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Vec::new(),
         result => result?,
     };
-    missing_ids.iter().for_each(|intent_id| eprintln!("{} has no outcome of {intent_id:?}", executor.get_name()));
-    if let Some(cause) = staleness {
-        eprintln!("{} may lack recent outcomes: {cause}", executor.get_name());
-        return Ok(STALE_EXIT_CODE.into());
-    }
-    Ok(if missing_ids.is_empty() { ExitCode::SUCCESS } else { MISSING_EXIT_CODE.into() })
+    let (name, gaps) = (source.executor.get_name(), source.list_gaps());
+    unused_ids.iter().for_each(|intent_id| eprintln!("{name} has no outcome of {intent_id:?}"));
+    gaps.iter().for_each(|gap| eprintln!("the export from {name} is incomplete: {gap}"));
+    Ok(match (gaps.is_empty(), unused_ids.is_empty()) {
+        (false, _) => INCOMPLETE_EXIT_CODE.into(),
+        (true, false) => UNUSED_EXIT_CODE.into(),
+        (true, true) => ExitCode::SUCCESS,
+    })
 }
 
 #[cfg(test)]

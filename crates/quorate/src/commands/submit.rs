@@ -2,18 +2,14 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Context;
 use quorate_api::limits::DEFAULT_WINDOW_MS;
-use quorate_api::{list_names, parse_action_json, parse_intent_json};
-use quorate_client::{Client, ClientError, ClientOptions, Intent, IntentStatus, format_signature};
+use quorate_api::{parse_action_json, parse_intent_json};
+use quorate_client::Intent;
 
+use super::answer::print_answer;
 use super::client_arguments::ClientArguments;
-
-const REFUSED_EXIT_CODE: u8 = 3;
-const PENDING_EXIT_CODE: u8 = 4;
-const CONFLICT_EXIT_CODE: u8 = 5;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true)))]
@@ -67,45 +63,6 @@ impl Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let intent = arguments.create_intent()?;
-    let timeout = Duration::from_millis(arguments.timeout_ms.into());
-    arguments.client.wait_for_dev_cluster(timeout);
-    let client = Client::connect(ClientOptions { timeout, ..arguments.client.load_options()? }).await?;
-    let status = match client.submit(&intent).await {
-        Ok(answer) => answer.status,
-        Err(ClientError::InDoubt { reason }) => IntentStatus::Pending { reason: reason.into() },
-        Err(error) => return Err(error.into()),
-    };
-    let names = client.get_executor_names();
-    let (text, exit_code) = match &status {
-        IntentStatus::Submitted { signature, slot, voters, is_conflict, execution_error, .. } => {
-            let failure = execution_error.as_ref().map_or_else(String::new, |error| format!(", and failed: {error}"));
-            let (signature, voters) = (format_signature(signature), list_names(*voters, names).join(", "));
-            let (conflict, exit_code) = match is_conflict {
-                true => ("\nconflict: another action ran under this id", CONFLICT_EXIT_CODE),
-                false => ("", 0),
-            };
-            (
-                format!("submitted in slot {slot}{failure}\nsignature: {signature}\nvoters: {voters}{conflict}"),
-                exit_code,
-            )
-        }
-        IntentStatus::Certified { pinned_slot, voters, simulation } => {
-            let simulation = simulation.as_ref().map_or_else(String::new, |simulation| {
-                let result = simulation.execution_error.as_deref().unwrap_or("success");
-                let logs: String = simulation.logs.iter().map(|line| format!("\n  {}", line.escape_debug())).collect();
-                format!("\nsimulation: {result}, {} compute units{logs}", simulation.compute_units)
-            });
-            let voters = list_names(*voters, names).join(", ");
-            (format!("certified at pinned slot {pinned_slot}, and not sent\nvoters: {voters}{simulation}"), 0)
-        }
-        IntentStatus::Refused { reason, detail: Some(detail) } => {
-            (format!("refused: {reason}: {detail}"), REFUSED_EXIT_CODE)
-        }
-        IntentStatus::Refused { reason, detail: None } => (format!("refused: {reason}"), REFUSED_EXIT_CODE),
-        IntentStatus::Pending { reason } => {
-            (format!("pending: {reason}\nThe intent may have landed. Submit the same id again."), PENDING_EXIT_CODE)
-        }
-    };
-    arguments.client.print_result(&text, &status.to_json(&intent.intent_id, names))?;
-    Ok(exit_code.into())
+    let client = arguments.client.connect(arguments.timeout_ms).await?;
+    print_answer(&arguments.client, &client, &intent.intent_id, client.submit(&intent).await)
 }

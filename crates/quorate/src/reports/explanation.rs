@@ -122,6 +122,7 @@ impl MergedExplanation {
             let join = |names: &[String]| (!names.is_empty()).then(|| names.join(", "));
             let fields = [
                 ("reason", outcome.reason.clone()),
+                ("execution error", outcome.execution_error.clone()),
                 ("signature", outcome.signature.clone()),
                 ("pinned slot", outcome.pinned_slot.map(|slot| slot.to_string())),
                 ("slot", outcome.slot.map(|slot| slot.to_string())),
@@ -138,6 +139,7 @@ impl MergedExplanation {
 impl fmt::Display for MergedExplanation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let status = match &self.outcome {
+            Some(outcome) if outcome.has_failed => "landed and FAILED",
             Some(outcome) => &outcome.status,
             None if self.is_known() => "no outcome yet",
             None => "no executor that answered has a record",

@@ -3,6 +3,7 @@
 mod alarms;
 mod explanation;
 mod export;
+mod export_source;
 mod status;
 mod stop;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 pub use alarms::ClearReport;
 pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote};
 pub use export::{ExportFormat, OutcomeWriter};
+pub use export_source::ExportSource;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;

@@ -67,6 +67,7 @@ impl ClusterStatus {
                 format_milliseconds(status.ledger_round_trip_ms),
                 status.open_intent_count.to_string(),
                 status.submitted_count.to_string(),
+                status.failed_count.to_string(),
                 status.refusal_counts.values().sum::<u64>().to_string(),
                 status.outvoted_count.to_string(),
                 status.alarm_count.to_string(),
@@ -148,8 +149,7 @@ impl fmt::Display for ClusterStatus {
             .map(|Problem { code, description, executors }| format!("{code}\t{}\t{description}", executors.join(", ")));
         write_table(formatter, "PROBLEM\tEXECUTORS\tMEANING", problem_rows)?;
         write_table(formatter, "EXECUTORS\tNOTE", self.group_executors(list_notes))?;
-        let header =
-            "EXECUTOR\tSTATE\tVERSION\tMARGIN\tSLOT\tLAG\tCLOCK\tLEDGER\tOPEN\tSUBMITTED\tREFUSED\tOUTVOTED\tALARMS";
+        let header = "EXECUTOR\tSTATE\tVERSION\tMARGIN\tSLOT\tLAG\tCLOCK\tLEDGER\tOPEN\tSUBMITTED\tFAILED\tREFUSED\tOUTVOTED\tALARMS";
         write_table(formatter, header, self.list_executor_rows())?;
         write_table(formatter, "EXECUTORS\tCONFIGURATION", self.group_executors(list_configuration))?;
         let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";

@@ -47,11 +47,16 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 
 impl TestCluster {
     pub async fn start() -> Self {
+        Self::start_with(|_| {}).await
+    }
+
+    pub async fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let (guard, directory) =
             (CLUSTER_LOCK.lock().await, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
         let mut options = ClusterOptions::new(directory.path(), Topology::find_built_in("global").unwrap());
         (options.program, options.account_count) = (Some(env!("CARGO_BIN_EXE_quorate").into()), ACCOUNT_COUNT);
         options.settings.shard_count = Some(1);
+        configure(&mut options);
         let cluster = LocalCluster::start(options).unwrap();
         cluster.wait_until_ready(TIMEOUT).unwrap();
         cluster.publish_description().unwrap();

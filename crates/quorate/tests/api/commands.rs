@@ -1,9 +1,9 @@
-//! `submit`, `status`, `explain`, `outcomes`, `stop` and `resume`.
+//! `submit`, `status`, `explain`, `settle`, `stop` and `resume`.
 
 use quorate_cluster::FaultKind;
 use serde_json::{Value, json};
 
-use crate::cluster::{TIMEOUT, TestCluster, WINDOW_MS, create_intent, wait_until};
+use crate::cluster::{TIMEOUT, TestCluster, WINDOW_MS, wait_until};
 
 fn submit_example(cluster: &TestCluster, intent_id: &str, kind: &str) -> (i32, Value) {
     cluster.run_json_command(&["submit", intent_id, "--example", kind, "--window-ms", &WINDOW_MS.to_string()])
@@ -66,53 +66,18 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
 }
 
 #[tokio::test]
-async fn outcomes_are_exported_by_period_token_and_id() {
-    let cluster = TestCluster::start().await;
-    let first = cluster.submit(0, &create_intent("=first", 1)).await;
-    let export = |arguments: &[&str]| {
-        let (exit_code, text) = cluster.run_command(&[&["outcomes"], arguments].concat());
-        assert_eq!(exit_code, 0, "{text}");
-        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<serde_json::Value>>()
-    };
-    let [row] = &export(&[])[..] else { panic!("expected one outcome") };
-    assert_eq!((&row["signature"], &row["fee_lamports"]), (&first["signature"], &first["fee_lamports"]));
-    assert!(row["fee_lamports"].as_u64().unwrap() >= 5_000, "{row}");
-    assert_eq!(row["fee_payer"], cluster.description.fee_payer);
-    let (token, boundary_ms) = (row["token"].as_str().unwrap(), (row["time_ms"].as_u64().unwrap() + 1).to_string());
-
-    let late = quorate_api::Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 2) };
-    cluster.submit(0, &late).await;
-    let cases = [
-        (vec!["--until", &boundary_ms], vec!["submitted"]),
-        (vec!["--since", &boundary_ms, "--token", token], vec!["refused"]),
-        (vec!["--token", "other"], vec![]),
-    ];
-    for (arguments, expected) in cases {
-        assert_eq!(export(&arguments).iter().map(|row| row["status"].clone()).collect::<Vec<_>>(), expected);
+async fn failed_transaction_is_shown_as_a_failure() {
+    let failure_argument = "--failed-transaction-percent=100".to_owned();
+    let cluster = TestCluster::start_with(|options| options.ledger_arguments.push(failure_argument)).await;
+    let (exit_code, answer) = submit_example(&cluster, "failing", "liquidation");
+    assert_eq!((exit_code, &answer["has_failed"]), (6, &json!(true)), "{answer}");
+    let error = answer["execution_error"].as_str().unwrap();
+    for (command, expected_exit_code) in [("settle", 6), ("explain", 0)] {
+        let (exit_code, text) = cluster.run_command(&[command, "failing"]);
+        assert!(text.lines().next().unwrap().contains("FAILED") && text.contains(error), "{text}");
+        assert_eq!(exit_code, expected_exit_code, "command={command}");
     }
-    for executor in &cluster.description.executors {
-        let rows = export(&["--executor", &executor.name]);
-        let actual = ["token", "fee_payer", "fee_lamports"].map(|key| &rows[0][key]);
-        assert_eq!(actual, ["token", "fee_payer", "fee_lamports"].map(|key| &row[key]), "executor={}", executor.name);
-    }
-
-    let isolated_name = &cluster.description.executors[0].name;
-    let fault_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, isolated_name);
-    wait_until(async || cluster.run_command(&["outcomes", "--executor", isolated_name]).0 == 3).await;
-    let unseen = cluster.submit(1, &create_intent("unseen", 3)).await;
-    assert_eq!(export(&[]).len(), 3);
-    wait_until(async || cluster.get(0, "/v1/outcomes?wait_ms=0").await.1["position"] == 3).await;
-    assert!(cluster.get(0, "/v1/outcomes").await.1["outcomes"][2]["token"].is_null());
-    cluster.cluster.undo_fault(fault_id).unwrap();
-    wait_until(async || cluster.run_command(&["outcomes", "--executor", isolated_name]).0 == 0).await;
-    let rows = export(&["--executor", isolated_name, "--token", token]);
-    assert_eq!((rows[2]["token"].as_str(), &rows[2]["fee_lamports"]), (Some(token), &unseen["fee_lamports"]));
-    assert_eq!(export(&["--executor", isolated_name, "--token", "other"]).len(), 0);
-
-    let ids_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&ids_file, "\u{feff}=first\r\nnever fired\r\n").unwrap();
-    let (exit_code, text) =
-        cluster.run_command(&["outcomes", "--format", "csv", "--ids", ids_file.path().to_str().unwrap()]);
-    assert_eq!((exit_code, text.lines().count()), (4, 3), "{text}");
-    assert!(text.contains(&format!(",{token},'=first,")) && text.contains("no outcome of \"never fired\""), "{text}");
+    wait_until(async || cluster.get_text(0, "/metrics").await.1.contains("quorate_failed_transactions_total 1\n"))
+        .await;
+    assert_eq!(cluster.run_command(&["settle", "unused"]), (3, "refused: not_started\n".to_owned()));
 }

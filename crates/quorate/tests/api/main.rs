@@ -3,6 +3,7 @@
 mod cluster;
 mod commands;
 mod damage;
+mod exports;
 mod fee_payers;
 mod health;
 mod intents;

@@ -20,8 +20,8 @@ class Submitted:
     pinned_slot: int | None
     """None if the executor knows the intent only from a block."""
     voters: tuple[str, ...]
-    is_conflict: bool
-    """The action that ran under this id differs from this request's."""
+    is_conflict: bool | None
+    """The action that ran under this id differs from this request's. None if that is unknown, like `pinned_slot`."""
     execution_error: str | None = None
     """If the ledger executed the transaction with an error: the JSON text of Solana's `meta.err`."""
     fee_lamports: int | None = None
@@ -79,7 +79,7 @@ def decode_reply(reply: Reply, executor_names: tuple[str, ...]) -> Answer | Reje
                 submitted.slot,
                 submitted.pinned_slot if submitted.HasField("pinned_slot") else None,
                 list_voters(submitted.voter_mask, executor_names),
-                submitted.conflict,
+                submitted.conflict if submitted.HasField("conflict") else None,
                 submitted.execution_error if submitted.has_failed else None,
                 submitted.fee_lamports if submitted.HasField("fee_lamports") else None,
                 submitted.solana_slot if submitted.HasField("solana_slot") else None,

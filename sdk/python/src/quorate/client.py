@@ -31,7 +31,7 @@ READ_MARGIN_MS = 2_000
 
 
 class Client:
-    """One stream to each executor. Use a client only on the event loop that connected it."""
+    """One stream to each executor. A call outside the event loop that connected the client raises `RejectedError`."""
 
     def __init__(self, options: ClientOptions, driver: Driver) -> None:
         """Applications call `connect`."""
@@ -66,6 +66,7 @@ class Client:
         The future fails with `RejectedError` or `InDoubtError`. Cancelling it does not cancel the intent. On Solana,
         `on_provisional` gets the signature and later the confirmed result. Neither is final.
         """
+        self._driver.check_loop()
         future: asyncio.Future[FinalAnswer] = self._driver.loop.create_future()
         try:
             call, now = self._create_submit_call(intent, future)
@@ -138,6 +139,7 @@ class Client:
         self, tag: int, encoded: bytes, kind: Kind, intent_id: str, timeout_ms: float, fixed_index: int | None = None
     ) -> asyncio.Future[Any]:
         """The call is hedged like an intent with the default window."""
+        self._driver.check_loop()
         future, now = self._driver.loop.create_future(), get_time_ms()
         call = Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeout_ms, partial(resolve_future, future))
         call.is_slot_bound, call.fixed_index = intent_id.startswith("@"), fixed_index

@@ -46,6 +46,14 @@ class Driver:
         self._timer_at = math.inf
         self._tasks = [self.loop.create_task(self._run_endpoint(*entry)) for entry in enumerate(self._transports)]
 
+    def check_loop(self) -> None:
+        """Raises `RejectedError` unless the caller runs on the event loop that connected the client."""
+        with contextlib.suppress(RuntimeError):
+            if asyncio.get_running_loop() is self.loop:
+                return
+        advice = "from another thread, pass a coroutine to asyncio.run_coroutine_threadsafe"
+        raise RejectedError(400, "wrong_event_loop", f"use the client on the event loop that connected it; {advice}")
+
     def start_call(self, call: Call, now: float) -> None:
         """Raises `RejectedError` if the call cannot start."""
         if self.is_closed:
@@ -61,6 +69,7 @@ class Driver:
         self, method: str, request: Message, response_type: type[Response], timeout_ms: float
     ) -> Response:
         """Asks the ready executors in turn, the healthiest and nearest first, on their streams' connections."""
+        self.check_loop()
         table, now = self.router.table, get_time_ms()
         error = create_closed_error() if self.is_closed else create_unreachable_error("no executor is ready")
         for link in sorted(table.list_ready(), key=lambda link: (link.get_health(now), link.round_trip_ms)):
@@ -73,6 +82,7 @@ class Driver:
         raise error
 
     async def close(self) -> None:
+        self.check_loop()
         self.is_closed = True
         for call in list(self.router.scheduler.calls.values()):
             self.router.scheduler.expire_call(call, create_closed_error())

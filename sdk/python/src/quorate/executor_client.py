@@ -36,11 +36,18 @@ class ExecutorClient:
         return await self._call_method("ExplainIntent", ExplainIntentRequest(intent_id=intent_id), Explanation)
 
     async def find_outcomes(self, intent_ids: Sequence[str]) -> list[StoredOutcome]:
-        """Returns the outcomes that this executor has stored for `intent_ids`, in their order. It asks no peer."""
+        """Returns the outcomes that this executor has stored for `intent_ids`, in their order. It asks no peer.
+
+        Raises `RejectedError` with the code `outside_retention` if the outcome of an id may have been dropped.
+        """
         ids, outcomes = [check_type("intent_ids", entry, str) for entry in check_list("intent_ids", intent_ids)], []
         for start in range(0, len(ids), MAX_FIND_COUNT):
             request = FindOutcomesRequest(intent_ids=ids[start : start + MAX_FIND_COUNT])
-            outcomes += list((await self._call_method("FindOutcomes", request, FoundOutcomes)).outcomes)
+            found = await self._call_method("FindOutcomes", request, FoundOutcomes)
+            if found.outside_retention_ids:
+                message = f"intent_id {found.outside_retention_ids[0]!r} has left the retention"
+                raise RejectedError(410, "outside_retention", message)
+            outcomes += list(found.outcomes)
         return outcomes
 
     async def set_stopped(self, is_stopped: bool) -> StopState:

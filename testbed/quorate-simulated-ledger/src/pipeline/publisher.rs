@@ -45,7 +45,7 @@ pub fn encode_update(market: &Market, slot: Slot) -> Bytes {
 }
 
 pub fn encode_block(chain: &ChainOptions, mut block: Block) -> Bytes {
-    block.transactions.iter_mut().for_each(|entry| entry.execution = chain.get_execution(&entry.signature, block.slot));
+    block.transactions.iter_mut().for_each(|entry| chain.complete_execution(entry, block.slot));
     FeedFrame::Block(block).encode().into()
 }
 

@@ -75,6 +75,7 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
             fee_payer: Address::default(),
             intent_key: None,
             reference_slot: None,
+            fee_lamports: None,
             verdict: Verdict::Rejected(RejectionCause::InvalidSignature),
         };
         let mut blockhash = None;
@@ -85,7 +86,8 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
                 arrival.signature = transaction.signature;
                 arrival.fee_payer = transaction.fee_payer;
                 arrival.intent_key = transaction.get_intent_key();
-                if transaction.compute_fee_lamports().is_err() {
+                arrival.fee_lamports = transaction.compute_fee_lamports().ok();
+                if arrival.fee_lamports.is_none() {
                     arrival.verdict = Verdict::Rejected(RejectionCause::Malformed);
                 } else if verified_digests.contains(digest) || queued_digests.contains(&digest) {
                     blockhash = Some(transaction.blockhash);

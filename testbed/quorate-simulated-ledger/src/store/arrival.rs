@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut};
 use quorate_ledger::wire::{DecodeError, take_array};
 use quorate_ledger::{BlockEntry, Verdict};
-use quorate_protocol::{Digest, IntentKey, Signature, Slot};
+use quorate_protocol::{Digest, Execution, IntentKey, Signature, Slot};
 use quorate_transaction::Address;
 
 /// The sender index of a transaction that arrived through JSON-RPC.
@@ -12,6 +12,7 @@ pub const RPC_SENDER_INDEX: u8 = u8::MAX;
 const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
 const REFERENCE_SLOT_FLAG: u8 = 4;
+const FEE_FLAG: u8 = 8;
 const SLOT_BYTES: usize = 6;
 
 /// One submission, accepted or not. `signature` and `fee_payer` are zero if the transaction did not parse.
@@ -29,6 +30,8 @@ pub struct Arrival {
     /// The slot of the transaction's blockhash, if it was within the age limit.
     pub reference_slot: Option<Slot>,
     pub verdict: Verdict,
+    /// Only for a transaction that parsed.
+    pub fee_lamports: Option<u64>,
 }
 
 impl Arrival {
@@ -37,18 +40,20 @@ impl Arrival {
             signature: self.signature,
             fee_payer: self.fee_payer,
             intent_key: self.intent_key,
-            execution: Default::default(),
+            execution: Execution { fee_lamports: self.fee_lamports, ..Execution::default() },
         }
     }
 
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
-    /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6).
+    /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6),
+    /// fee (8).
     pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
         let has_fee_payer = self.fee_payer != *previous_fee_payer;
         output.put_u8(
             u8::from(has_fee_payer) * FEE_PAYER_FLAG
                 + u8::from(self.intent_key.is_some()) * INTENT_KEY_FLAG
-                + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG,
+                + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG
+                + u8::from(self.fee_lamports.is_some()) * FEE_FLAG,
         );
         output.put_u8(self.sender_index);
         output.put_u64_le(self.arrived_at_ns);
@@ -64,6 +69,9 @@ impl Arrival {
         }
         if let Some(slot) = self.reference_slot {
             output.put_uint_le(slot, SLOT_BYTES);
+        }
+        if let Some(fee_lamports) = self.fee_lamports {
+            output.put_u64_le(fee_lamports);
         }
     }
 
@@ -84,6 +92,7 @@ impl Arrival {
             reference_slot: (flags & REFERENCE_SLOT_FLAG != 0)
                 .then(|| input.try_get_uint_le(SLOT_BYTES))
                 .transpose()?,
+            fee_lamports: (flags & FEE_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?,
         })
     }
 }

@@ -20,6 +20,7 @@ fn create_arrival() -> Arrival {
         fee_payer: Address::new_from_array([6; 32]),
         intent_key: Some(IntentKey([7; 16])),
         reference_slot: Some(8),
+        fee_lamports: None,
         verdict: Verdict::Accepted { slot: 9 },
     }
 }
@@ -70,6 +71,7 @@ fn log_frames_round_trip_and_any_damage_is_detected() {
             fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
             intent_key: rng.random_bool(0.5).then(|| IntentKey(rng.random())),
             reference_slot: rng.random_bool(0.5).then(|| rng.random_range(0..1 << 48)),
+            fee_lamports: rng.random_bool(0.5).then(|| rng.random()),
             verdict: [Verdict::AlreadyProcessed { slot: 1 }, Verdict::Rejected(RejectionCause::Malformed)]
                 [rng.random_range(0..2)],
             ..create_arrival()

@@ -84,7 +84,7 @@ fn blocks_hold_exactly_the_receipts_of_their_slot_for_live_and_late_subscribers(
         for ((index, bytes), verdict) in batch.iter().zip(verdicts) {
             if let Verdict::Accepted { slot } = verdict {
                 expected_blocks.entry(slot).or_default().push(BlockEntry {
-                    execution: Default::default(),
+                    execution: quorate_types::Execution { fee_lamports: Some(5_000), ..Default::default() },
                     signature: get_signature(bytes),
                     fee_payer: create_fee_payer().get_address(),
                     intent_key: Some(create_key(*index)),

@@ -2,11 +2,20 @@
 
 import { createElement, createTable, formatMilliseconds, formatTime } from "./dom.js";
 
+/**
+ * @param {Explanation} explanation
+ * @returns {[className: string, text: string]}
+ */
+function describeStatus({ outcome, timeline }) {
+  if (!outcome) return ["muted", timeline.length > 0 ? "no outcome yet" : "this executor has no record of it"];
+  if (outcome.has_failed) return ["error", "landed and failed"];
+  return [outcome.status === "submitted" ? "ok" : "warning", outcome.status];
+}
+
 /** @param {Explanation} explanation */
-function createSummary({ intent_id, outcome, timeline }) {
-  const unknownText = timeline.length > 0 ? "no outcome yet" : "this executor has no record of it";
-  const className = outcome ? (outcome.status === "submitted" ? "ok" : "warning") : "muted";
-  const status = createElement("strong", className, outcome?.status ?? unknownText);
+function createSummary(explanation) {
+  const { intent_id, outcome } = explanation;
+  const status = createElement("strong", ...describeStatus(explanation));
   const refreshNote = outcome ? "" : createElement("span", "muted", " (checked every second)");
   return createElement("p", "", createElement("code", "", intent_id), ": ", status, refreshNote);
 }
@@ -15,6 +24,7 @@ function createSummary({ intent_id, outcome, timeline }) {
 function createOutcomeTable({ outcome, mismatches, reason_description, timeline }) {
   const fields = [
     ["Reason", outcome?.reason && `${outcome.reason}: ${reason_description}`],
+    ["Execution error", outcome?.execution_error],
     ["First seen", formatTime(timeline.length > 0 ? timeline[0].time_us / 1000 : undefined)],
     ["Decided", formatTime(outcome?.time_ms)],
     ["Signature", outcome?.signature],

@@ -55,6 +55,7 @@ function renderFigures(status, interval, windowMs) {
   const p99Text = p99Ms === Infinity ? `> ${formatCount(largestBoundMs)} ms` : `≤ ${formatCount(p99Ms)} ms`;
   const figures = [
     ["Submitted/s", formatCount(interval?.submittedPerS), ""],
+    ["Failed on the ledger/s", formatCount(interval?.failedPerS), interval?.failedPerS ? "error" : ""],
     ["Refused/s", formatCount(interval?.refusedPerS), interval?.refusedPerS ? "warning" : ""],
     ["Answer p99", p99Ms === undefined ? "–" : p99Text, (p99Ms ?? 0) > windowMs ? "warning" : ""],
     ["Quorum margin", String(status.quorum_margin), status.quorum_margin > 0 ? "" : "error"],
@@ -112,6 +113,7 @@ function renderCharts(intervals, windowMs) {
   renderChildren("latency-chart", createChart("Latency in the last minute", width, timesMs, latencies, limit));
   const rates = [
     { label: "submitted", className: "primary", values: intervals.map((interval) => interval.submittedPerS) },
+    { label: "failed", className: "error", values: intervals.map((interval) => interval.failedPerS) },
     { label: "refused", className: "warning", values: intervals.map((interval) => interval.refusedPerS) },
   ];
   renderChildren("rate-chart", createChart("Intents per second in the last minute", width, timesMs, rates));
@@ -147,12 +149,13 @@ function renderDivergence(status) {
 }
 
 /** @param {ExecutorStatus} status */
-function renderLedger({ ledger, ledger_send_count }) {
+function renderLedger({ ledger, ledger_send_count, failed_count }) {
   /** @type {(label: string, counts: Record<string, number>) => string[][]} */
   const listCounts = (label, counts) =>
     Object.entries(counts).flatMap(([cause, count]) => (count > 0 ? [[`${label}: ${cause}`, formatCount(count)]] : []));
   const rows = [
     ["Sent", formatCount(ledger_send_count)],
+    ["Landed and failed", formatCount(failed_count)],
     ...listCounts("Rejected", ledger.rejection_counts),
     ...listCounts("Not sent", ledger.send_failure_counts),
   ];

@@ -2,7 +2,15 @@
 
 export const HISTORY_MS = 60_000;
 
-/** @typedef {{ timeMs: number, submittedPerS: number, refusedPerS: number, p50Ms?: number, p99Ms?: number }} Interval */
+/**
+ * @typedef {object} Interval
+ * @property {number} timeMs
+ * @property {number} submittedPerS
+ * @property {number} failedPerS a part of `submittedPerS`
+ * @property {number} refusedPerS
+ * @property {number} [p50Ms]
+ * @property {number} [p99Ms]
+ */
 
 /** @param {HistorySample} sample */
 function countRefusals(sample) {
@@ -37,6 +45,7 @@ export function measureIntervals(samples, buckets) {
     return {
       timeMs: later.time_ms,
       submittedPerS: (later.submitted_count - earlier.submitted_count) / durationS,
+      failedPerS: (later.failed_count - earlier.failed_count) / durationS,
       refusedPerS: (countRefusals(later) - countRefusals(earlier)) / durationS,
       p50Ms: findPercentileMs(counts, buckets, 0.5),
       p99Ms: findPercentileMs(counts, buckets, 0.99),

@@ -11,7 +11,7 @@
 //!
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
 //! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
-//! Flags 4 and 8 mark an execution error (6) and Solana's slot (8), which follow in that order.
+//! Flags 4, 8 and 16 mark an execution error (6), Solana's slot (8) and the fee (8), which follow in that order.
 
 use std::io::{self, Read};
 
@@ -35,6 +35,7 @@ const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
 const ERROR_FLAG: u8 = 4;
 const SOLANA_SLOT_FLAG: u8 = 8;
+const FEE_FLAG: u8 = 16;
 
 /// A subscriber sends one of the first two frames; the ledger sends the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -172,18 +173,19 @@ fn decode_accounts(input: &mut &[u8]) -> Result<Vec<(Address, Account)>, DecodeE
 }
 
 fn encode_block(block: &Block, output: &mut Vec<u8>) {
-    output.reserve(block.transactions.len() * 82);
+    output.reserve(block.transactions.len() * 90);
     output.put_u64_le(block.slot);
     output.put_u32_le(block.transactions.len() as u32);
     let mut previous_fee_payer = &Address::default();
     for entry in &block.transactions {
         let has_fee_payer = entry.fee_payer != *previous_fee_payer;
-        let Execution { error, solana_slot, .. } = entry.execution;
+        let Execution { error, fee_lamports, solana_slot } = entry.execution;
         output.put_u8(
             u8::from(has_fee_payer) * FEE_PAYER_FLAG
                 + u8::from(entry.intent_key.is_some()) * INTENT_KEY_FLAG
                 + u8::from(error.is_some()) * ERROR_FLAG
-                + u8::from(solana_slot.is_some()) * SOLANA_SLOT_FLAG,
+                + u8::from(solana_slot.is_some()) * SOLANA_SLOT_FLAG
+                + u8::from(fee_lamports.is_some()) * FEE_FLAG,
         );
         output.put_slice(&entry.signature.0);
         if has_fee_payer {
@@ -194,6 +196,7 @@ fn encode_block(block: &Block, output: &mut Vec<u8>) {
         }
         error.inspect(|error| output.put_slice(&error.to_bytes()));
         solana_slot.inspect(|&slot| output.put_u64_le(slot));
+        fee_lamports.inspect(|&fee| output.put_u64_le(fee));
         previous_fee_payer = &entry.fee_payer;
     }
 }
@@ -210,12 +213,8 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
         let error =
             (flags & ERROR_FLAG != 0).then(|| take_array(input)).transpose()?.and_then(ExecutionError::from_bytes);
         let solana_slot = (flags & SOLANA_SLOT_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?;
-        Ok(BlockEntry {
-            signature,
-            fee_payer,
-            intent_key,
-            execution: Execution { error, fee_lamports: None, solana_slot },
-        })
+        let fee_lamports = (flags & FEE_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?;
+        Ok(BlockEntry { signature, fee_payer, intent_key, execution: Execution { error, fee_lamports, solana_slot } })
     })?;
     Ok(Block { slot, transactions })
 }

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -47,6 +47,9 @@ class ExecutorStatus(_message.Message):
     LAST_ALARM_FIELD_NUMBER: _ClassVar[int]
     LEDGER_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_FIELD_NUMBER: _ClassVar[int]
+    FAILED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    RETAINED_SINCE_MS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_NAMES_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     version: str
@@ -79,7 +82,10 @@ class ExecutorStatus(_message.Message):
     last_alarm: str
     ledger: LedgerStatus
     configuration: Configuration
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ...) -> None: ...
+    failed_count: int
+    retained_since_ms: int
+    token_names: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Problem(_message.Message):
     __slots__ = ("code", "description", "executors")
@@ -129,21 +135,35 @@ class LedgerStatus(_message.Message):
     def __init__(self, feed_lag_slots: _Optional[int] = ..., follower_lag_slots: _Optional[int] = ..., rejection_counts: _Optional[_Mapping[str, int]] = ..., send_failure_counts: _Optional[_Mapping[str, int]] = ..., errors: _Optional[_Iterable[str]] = ..., fee_payer_balances: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class Configuration(_message.Message):
-    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error")
+    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error", "fee_payers")
     HASH_FIELD_NUMBER: _ClassVar[int]
     LIMITS_HASH_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     STRATEGIES_FIELD_NUMBER: _ClassVar[int]
     RELOAD_ERROR_FIELD_NUMBER: _ClassVar[int]
+    FEE_PAYERS_FIELD_NUMBER: _ClassVar[int]
     hash: str
     limits_hash: str
     keys: _containers.RepeatedScalarFieldContainer[str]
     strategies: _containers.RepeatedScalarFieldContainer[str]
     reload_error: str
-    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ...) -> None: ...
+    fee_payers: _containers.RepeatedCompositeFieldContainer[FeePayerStatus]
+    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ..., fee_payers: _Optional[_Iterable[_Union[FeePayerStatus, _Mapping]]] = ...) -> None: ...
+
+class FeePayerStatus(_message.Message):
+    __slots__ = ("address", "is_pending", "default_from_slot", "is_funded")
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    IS_PENDING_FIELD_NUMBER: _ClassVar[int]
+    DEFAULT_FROM_SLOT_FIELD_NUMBER: _ClassVar[int]
+    IS_FUNDED_FIELD_NUMBER: _ClassVar[int]
+    address: str
+    is_pending: bool
+    default_from_slot: int
+    is_funded: bool
+    def __init__(self, address: _Optional[str] = ..., is_pending: _Optional[bool] = ..., default_from_slot: _Optional[int] = ..., is_funded: _Optional[bool] = ...) -> None: ...
 
 class PeerStatus(_message.Message):
-    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash")
+    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash", "compared_outcome_count")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     HEALTH_FIELD_NUMBER: _ClassVar[int]
@@ -154,6 +174,7 @@ class PeerStatus(_message.Message):
     LAST_MISMATCH_FIELD_FIELD_NUMBER: _ClassVar[int]
     HANDSHAKE_ERROR_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_HASH_FIELD_NUMBER: _ClassVar[int]
+    COMPARED_OUTCOME_COUNT_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     health: str
@@ -164,7 +185,8 @@ class PeerStatus(_message.Message):
     last_mismatch_field: str
     handshake_error: str
     configuration_hash: str
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ...) -> None: ...
+    compared_outcome_count: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ..., compared_outcome_count: _Optional[int] = ...) -> None: ...
 
 class LatencyBucket(_message.Message):
     __slots__ = ("upper_bound_ms", "count")
@@ -285,10 +307,12 @@ class OutcomePage(_message.Message):
     def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...
 
 class FoundOutcomes(_message.Message):
-    __slots__ = ("outcomes",)
+    __slots__ = ("outcomes", "outside_retention_ids")
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    OUTSIDE_RETENTION_IDS_FIELD_NUMBER: _ClassVar[int]
     outcomes: _containers.RepeatedCompositeFieldContainer[StoredOutcome]
-    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ...) -> None: ...
+    outside_retention_ids: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, outcomes: _Optional[_Iterable[_Union[StoredOutcome, _Mapping]]] = ..., outside_retention_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class StopState(_message.Message):
     __slots__ = ("executor", "is_stopped", "quorum_size")

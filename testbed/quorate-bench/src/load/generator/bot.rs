@@ -151,7 +151,7 @@ fn convert_status(status: &IntentStatus) -> Response {
         IntentStatus::Submitted { signature, slot, is_conflict, .. } => Response::Submitted {
             signature: SignaturePrefix::from_signature(signature),
             slot: *slot,
-            is_conflict: *is_conflict,
+            is_conflict: *is_conflict == Some(true),
         },
         IntentStatus::Refused { reason, .. } => convert_refusal(reason),
         IntentStatus::Pending { .. } | IntentStatus::Certified { .. } => Response::Pending,
