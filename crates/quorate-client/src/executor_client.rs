@@ -56,8 +56,7 @@ impl ExecutorClient {
     }
 
     pub fn new(Endpoint { name, url, .. }: &Endpoint, options: &ClientOptions) -> Result<Self, ApiError> {
-        let report_url =
-            |expected| ApiError::from_field(format_args!("url of {name}"), format_args!("{url:?}"), expected);
+        let report_url = |expected| ErrorCode::InvalidField.with_message(format!("url of {name}: expected {expected}"));
         let mut transport = Channel::from_shared(url.clone())
             .map_err(|_| report_url("a URL"))?
             .tcp_nodelay(true)
@@ -74,7 +73,7 @@ impl ExecutorClient {
             (Some("https"), Some(ca_pem)) => {
                 let tls_config = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca_pem)).domain_name(host);
                 transport = transport.tls_config(tls_config).map_err(|error| {
-                    ErrorCode::InvalidField.with_message(format_args!("ca_pem or the host of {url:?}: {error:?}"))
+                    ErrorCode::InvalidField.with_message(format_args!("ca_pem or the host of {name}: {error:?}"))
                 })?;
             }
             _ => return Err(report_url("https with ca_pem, or http on a loopback address")),

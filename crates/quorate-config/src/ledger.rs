@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::error::{ConfigError, check_range, check_unique, check_value};
+use crate::error::{ConfigError, HIDDEN_URL, check_range, check_unique, check_value};
 use crate::executor_config::check_destination;
 use crate::keys::PublicKey;
 use crate::settings::Settings;
@@ -141,10 +141,9 @@ impl SolanaConfig {
         check_unique("ledger.watched_accounts", self.watched_accounts.iter().copied())?;
         let urls = self.send_rpc_urls.iter().map(|url| ("ledger.send_rpc_urls", url));
         for (key, url) in [("ledger.rpc_url", &self.rpc_url)].into_iter().chain(urls) {
-            // The rest of a URL can hold an API key.
             let (scheme, rest) = url.split_once("://").unwrap_or_default();
             let is_valid = ["http", "https"].contains(&scheme) && !rest.is_empty();
-            check_value(is_valid, format_args!("the scheme of {key}"), scheme, "expected an http or https URL")?;
+            check_value(is_valid, key, HIDDEN_URL, "expected an http or https URL")?;
         }
         let has_route = self.send_to_leaders || !self.send_rpc_urls.is_empty();
         check_value(has_route, "ledger.send_to_leaders", false, "expected true while ledger.send_rpc_urls is empty")

@@ -9,6 +9,8 @@ const CLIENT: &str = include_str!("golden/client.toml");
 const TOKENS: &str = include_str!("golden/tokens.toml");
 const CLUSTER: &str = include_str!("../../../deploy/cluster.toml");
 const TOPOLOGY: &str = include_str!("../../../topologies/global.toml");
+const SOLANA_KEYS: &str = "genesis_hash = \"11111111111111111111111111111111\"\nfirst_block_height = 1\n";
+type Parser = fn(&str) -> Option<quorate_config::ConfigError>;
 const REFERENCE: &str =
     concat!(include_str!("../../../docs/configuration.md"), include_str!("../../../docs/transactions.md"));
 
@@ -48,7 +50,7 @@ fn invalid_executor_configurations_name_the_key() {
         ("10.2.0.2:7401", "10.2.0.1:7401", "executor.peer_address = 10.2.0.1:7401"),
         ("default_from_slot = 0", "", "fee_payer.default_from_slot"),
         ("vote_timeout_ms = 15", "vote_timeout_ms = 0", "settings.vote_timeout_ms = 0"),
-        ("vote_timeout_ms = 15", "vote_timeout_ms = -1", "vote_timeout_ms = -1"),
+        ("vote_timeout_ms = 15", "vote_timeout_ms = -1", "settings.vote_timeout_ms: invalid value: integer `-1`"),
         ("vote_timeout_ms = 15", "slot_bound_retention_slots = 8", "settings.slot_bound_retention_slots = 8"),
     ];
     for (original, replacement, expected) in cases {
@@ -60,7 +62,10 @@ fn invalid_executor_configurations_name_the_key() {
 #[test]
 fn a_client_never_sends_its_token_in_clear_text() {
     let message = ClientConfig::parse(&CLIENT.replace("https://10.3", "http://10.3")).unwrap_err().to_string();
-    assert!(message.contains("endpoint.url = \"http://10.3.0.1:7400\""), "{message}");
+    assert!(
+        message.contains("endpoint ap-northeast-1: url = <URL>: an address other than loopback needs https"),
+        "{message}"
+    );
 }
 
 #[test]
@@ -96,6 +101,38 @@ fn a_secret_given_as_a_configuration_file_is_not_quoted() {
         let message = ClientConfig::parse(text).unwrap_err().to_string();
         assert!(message.contains("line ") && !message.contains(secret), "{message}");
     }
+}
+
+#[test]
+fn no_error_quotes_a_url_whichever_key_has_it() {
+    let ledger = format!("[ledger]\nkind = \"solana\"\nrpc_url = \"http://node\"\nsend_rpc_urls = []\n{SOLANA_KEYS}");
+    let (start, rest) = EXECUTOR.split_once("[ledger]").unwrap();
+    let solana = format!("{start}{ledger}\n{}", rest.split_once("\n\n").unwrap().1);
+    let solana = solana.replace("max_blockhash_age = 150", "max_blockhash_age = 151");
+    ExecutorConfig::parse(&solana).unwrap();
+    let values = [
+        "\"https://host/?api-key=SECRET",
+        "https://host/?api-key=SECRET",
+        "\"wss://host/SECRET\"",
+        "[\"wss://host/SECRET\"]",
+    ];
+    let parsers: [(&str, Parser); 4] = [
+        (&solana, |text| ExecutorConfig::parse(text).err()),
+        (CLIENT, |text| ClientConfig::parse(text).err()),
+        (TOKENS, |text| TokenSet::parse(text).err()),
+        (CLUSTER, |text| ClusterPlan::parse(text).err()),
+    ];
+    for (text, find_error) in parsers {
+        for (line, (key, _)) in text.lines().filter_map(|line| Some((line, line.split_once(" = ")?))) {
+            for value in values {
+                let error = find_error(&text.replacen(line, &format!("{key} = {value}"), 1));
+                assert!(!format!("{error:?}").contains("SECRET"), "key={key}, error={error:?}");
+            }
+        }
+    }
+    let message =
+        ExecutorConfig::parse(&solana.replace("[]\ngenesis", "\"host/SECRET\"\ngenesis")).unwrap_err().to_string();
+    assert!(message.contains("send_rpc_urls") && !message.contains("SECRET"), "{message}");
 }
 
 proptest! {

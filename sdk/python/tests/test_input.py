@@ -137,6 +137,15 @@ def test_invalid_configuration_names_the_file_and_the_cause(tmp_path: Path, old:
         ClientOptions.load(write_config(tmp_path, CONFIG.replace(old, new)))
 
 
+@pytest.mark.parametrize(
+    "line", ['url = "https://host/?api-key=SECRET', 'url = "ftp://host/?SECRET"', 'url = ["https://host/?SECRET"]']
+)
+def test_error_quotes_no_url(tmp_path: Path, line: str) -> None:
+    with pytest.raises(ConfigError) as caught:
+        ClientOptions.load(write_config(tmp_path, CONFIG.replace('url = "http://127.0.0.1:7400"', line)))
+    assert "SECRET" not in str(caught.value).removeprefix(str(tmp_path))
+
+
 def test_token_that_other_users_can_read_is_refused(tmp_path: Path) -> None:
     with pytest.raises(ConfigError, match="has mode 644"):
         ClientOptions.load(write_config(tmp_path, CONFIG, 0o644))

@@ -4,7 +4,7 @@ import { X509Certificate } from "node:crypto";
 import { readFile, stat } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
 
-import { parse } from "smol-toml";
+import { parse, TomlError } from "smol-toml";
 
 import { ConfigError, describeMismatch } from "./errors.js";
 
@@ -64,7 +64,9 @@ export async function loadClientOptions(path: string): Promise<ClientOptions> {
       region: config.region,
     });
   } catch (error) {
-    throw new ConfigError(`${path}: ${(error as Error).message}`, { cause: error });
+    if (!(error instanceof TomlError)) throw new ConfigError(`${path}: ${(error as Error).message}`, { cause: error });
+    // The rest of the parser's message quotes the lines around the error.
+    throw new ConfigError(`${path}: ${error.message.split("\n")[0]}, at line ${error.line}, column ${error.column}`);
   }
 }
 
@@ -73,13 +75,15 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
   const { endpoints, token, caPem, timeoutMs = 60_000, maxInFlightCount = 50_000 } = options;
   for (const key of Object.keys(options))
     checkValue(OPTION_KEYS.includes(key), "options", key, `only the keys ${OPTION_KEYS.join(", ")}`);
-  checkValue(Array.isArray(options.endpoints), "endpoints", endpoints, "an array");
+  checkType("endpoints", endpoints, "array");
   for (const endpoint of endpoints) checkTable<Endpoint>(endpoint, ENDPOINT_TYPES);
   const names = endpoints.map((endpoint) => endpoint.name);
   const hasValidNames = names.length >= 1 && names.length <= MAX_ENDPOINT_COUNT && new Set(names).size === names.length;
   checkValue(hasValidNames, "endpoints", names, `1 to ${MAX_ENDPOINT_COUNT} distinct names`);
-  for (const { url } of endpoints) {
-    if (parseUrl(url).isSecure && !caPem) throw new ConfigError(`url: https needs ca_file or caPem, got '${url}'`);
+  for (const endpoint of endpoints) {
+    if (parseUrl(endpoint).isSecure && !caPem) {
+      throw new ConfigError(`url of ${endpoint.name}: https needs ca_file or caPem`);
+    }
   }
   try {
     if (caPem) new X509Certificate(caPem);
@@ -101,11 +105,11 @@ export function findEndpoint({ endpoints }: ClientOptions, name: string): Endpoi
 }
 
 /** Refuses plain HTTP to a host other than loopback, which would expose the token. */
-export function parseUrl(url: string): { address: string; isSecure: boolean } {
+export function parseUrl({ name, url }: Endpoint): { address: string; isSecure: boolean } {
   const { protocol, hostname = "", port }: Partial<URL> = URL.parse(url) ?? {};
   const isSecure = protocol === "https:";
   const isValid = isSecure || (protocol === "http:" && LOOPBACK_HOST.test(hostname));
-  checkValue(isValid, "url", url, "https://HOST:PORT, or http on a loopback address");
+  if (!isValid) throw new ConfigError(`url of ${name}: expected https://HOST:PORT, or http on a loopback address`);
   return { address: `${hostname}:${port || (isSecure ? 443 : 80)}`, isSecure };
 }
 
@@ -113,16 +117,25 @@ function checkValue(isValid: boolean, key: string, value: unknown, expected: str
   if (!isValid) throw new ConfigError(describeMismatch(key, value, expected));
 }
 
+/** The error quotes no text, because that may be a token or a URL with an API key. */
+function checkType(key: string, value: unknown, expectedType: string): void {
+  const type = Array.isArray(value) ? "array" : typeof value;
+  const actual = typeof value === "number" ? value : `a value of type ${type}`;
+  if (type !== expectedType) throw new ConfigError(`${key}: expected a value of type ${expectedType}, got ${actual}`);
+}
+
 function checkTable<Table>(table: unknown, types: Record<keyof Table & string, string>, optionalKeys: string[] = []) {
   const keyList = Object.keys(types).join(", ");
-  checkValue(typeof table === "object" && table !== null, "endpoint", table, `a table with the keys ${keyList}`);
+  if (typeof table !== "object" || table === null) {
+    throw new ConfigError(`endpoint: expected a table with the keys ${keyList}, got a value of type ${typeof table}`);
+  }
   for (const key of Object.keys(table)) {
     if (!Object.hasOwn(types, key)) throw new ConfigError(`unknown key '${key}', expected one of ${keyList}`);
   }
   for (const [key, type] of Object.entries<string>(types)) {
     const value: unknown = Reflect.get(table, key);
     if (value !== undefined) {
-      checkValue((Array.isArray(value) ? "array" : typeof value) === type, key, value, `a value of type ${type}`);
+      checkType(key, value, type);
     } else if (!optionalKeys.includes(key)) {
       throw new ConfigError(`missing key '${key}'`);
     }

@@ -73,19 +73,19 @@ export interface Stream<Response> {
 }
 
 export class Transport {
-  readonly #url: string;
+  readonly #name: string;
   readonly #address: string;
   readonly #credentials = grpc.credentials.createInsecure();
   readonly #channelOptions = { ...CHANNEL_OPTIONS };
   readonly #metadata = new grpc.Metadata();
 
-  constructor({ url }: Endpoint, { token, caPem = "" }: ClientOptions) {
-    const { address, isSecure } = parseUrl(url);
-    this.#url = url;
+  constructor(endpoint: Endpoint, { token, caPem = "" }: ClientOptions) {
+    const { address, isSecure } = parseUrl(endpoint);
+    this.#name = endpoint.name;
     this.#address = address;
     this.#metadata.set("authorization", `Bearer ${token}`);
     if (!isSecure) return;
-    const host = new URL(url).hostname.replace(/^\[|\]$/g, "");
+    const host = new URL(endpoint.url).hostname.replace(/^\[|\]$/g, "");
     this.#credentials = grpc.credentials.createSsl(Buffer.from(caPem), null, null, {
       checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
     });
@@ -148,7 +148,7 @@ export class Transport {
       call.cancel();
       client.close();
     }
-    throw createUnreachableError(`${this.#url}: the executor ended the stream`);
+    throw createUnreachableError(`${this.#name}: the executor ended the stream`);
   }
 
   /** A status without a code of ours comes from the transport. */
@@ -156,7 +156,7 @@ export class Transport {
     const [errorCode] = metadata?.get(CODE_TRAILER) ?? [];
     const httpStatus = HTTP_STATUSES.get(code ?? grpc.status.UNKNOWN);
     if (typeof errorCode === "string" && httpStatus) return new RejectedError(httpStatus, errorCode, details ?? "");
-    return createUnreachableError(`${this.#url}: ${details ?? message}`);
+    return createUnreachableError(`${this.#name}: ${details ?? message}`);
   }
 }
 

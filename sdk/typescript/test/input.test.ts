@@ -5,6 +5,7 @@ import { chmodSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { inspect } from "node:util";
 
 import { fromBinary } from "@bufbuild/protobuf";
 import { AccountRole, address, type Instruction as KitInstruction } from "@solana/kit";
@@ -190,4 +191,11 @@ test("an invalid configuration names the file and the cause", async () => {
     });
   }
   await assert.rejects(loadClientOptions(writeConfig(CONFIG, 0o644)), /has mode 644/);
+});
+
+test("a configuration error quotes no URL", async () => {
+  for (const value of ['"https://host/?api-key=SECRET', '"ftp://host/?SECRET"', '["https://host/?SECRET"]']) {
+    const path = writeConfig(CONFIG.replace('"http://127.0.0.1:7400"', value));
+    await assert.rejects(loadClientOptions(path), (error) => !inspect(error).includes("SECRET"));
+  }
 });

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use http::Uri;
 use serde::{Deserialize, Serialize};
 
-use super::error::{ConfigError, WithPath, check_range, check_unique, check_value};
+use super::error::{ConfigError, HIDDEN_URL, WithPath, check_range, check_unique, check_value};
 use super::files::{check_version, get_directory, parse_toml, read_text};
 use super::token::Token;
 
@@ -46,9 +46,10 @@ impl ClientConfig {
         check_range("number of endpoint entries", config.endpoints.len(), 1..=quorate_types::MAX_EXECUTOR_COUNT)?;
         check_unique("endpoint.name", config.endpoints.iter().map(|endpoint| &endpoint.name))?;
         for endpoint in &config.endpoints {
-            parse_api_host("endpoint.url", &endpoint.url)?;
+            let key = format!("endpoint {}: url", endpoint.name);
+            parse_api_host(&key, &endpoint.url)?;
             let has_authority = config.ca_file.is_some() || !endpoint.url.starts_with("https:");
-            check_value(has_authority, "endpoint.url", &endpoint.url, "https needs ca_file")?;
+            check_value(has_authority, key, HIDDEN_URL, "https needs ca_file")?;
         }
         Ok(config)
     }
@@ -67,10 +68,10 @@ impl ClientConfig {
 pub fn parse_api_host(key: &str, url: &str) -> Result<String, ConfigError> {
     let uri = url.parse::<Uri>().unwrap_or_default();
     let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
-        return Err(ConfigError::from_value(key, url, "expected https://HOST:PORT or http://127.0.0.1:PORT"));
+        return Err(ConfigError::from_value(key, HIDDEN_URL, "expected https://HOST:PORT or http://127.0.0.1:PORT"));
     };
     let host = host.trim_matches(['[', ']']);
     let is_loopback = host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
-    check_value(scheme == "https" || is_loopback, key, url, "an address other than loopback needs https")?;
+    check_value(scheme == "https" || is_loopback, key, HIDDEN_URL, "an address other than loopback needs https")?;
     Ok(host.to_owned())
 }

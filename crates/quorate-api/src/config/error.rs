@@ -1,10 +1,13 @@
 //! Errors that name the file, the key and the value.
 
-use std::fmt::{Debug, Display};
+use std::fmt::{Arguments, Debug, Display};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-/// No message contains the content of a key or token file.
+/// The value in an error about a URL.
+pub const HIDDEN_URL: Arguments = format_args!("<URL>");
+
+/// No message contains the content of a key or token file, or a URL, which can hold an API key.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error("{0}")]
@@ -15,18 +18,27 @@ pub enum ConfigError {
     InvalidValue { key: String, value: String, requirement: String },
     #[error("mode {mode:03o} gives other users access to a secret; run `chmod 600` on the file")]
     UnsafePermissions { mode: u32 },
-    #[error("{}: {error}", path.display())]
+    #[error("{}: {error}", hide_urls(&path.to_string_lossy()))]
     InFile { path: PathBuf, error: Box<ConfigError> },
 }
 
 impl ConfigError {
     pub fn from_value(key: impl Display, value: impl Debug, requirement: impl Display) -> Self {
-        Self::InvalidValue { key: key.to_string(), value: format!("{value:?}"), requirement: requirement.to_string() }
+        Self::InvalidValue {
+            key: key.to_string(),
+            value: hide_urls(&format!("{value:?}")),
+            requirement: requirement.to_string(),
+        }
     }
 
     pub fn from_message(message: impl Display) -> Self {
-        Self::Syntax(message.to_string())
+        Self::Syntax(hide_urls(&message.to_string()))
     }
+}
+
+/// Replaces each word that holds a URL, whichever key it was pasted under.
+fn hide_urls(text: &str) -> String {
+    text.split(' ').map(|word| if word.contains("://") { "<URL>" } else { word }).collect::<Vec<_>>().join(" ")
 }
 
 impl From<std::io::Error> for ConfigError {

@@ -50,25 +50,28 @@ fn read_open_file(file: File) -> Result<String, ConfigError> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-/// Parses TOML. An error quotes the line, and thereby names the key and the value.
-///
-/// A key file, a token file or a pasted token is a likely mistake, so a line is quoted only if it is a table header or
-/// an assignment, and holds no token.
+/// Parses TOML. An error names the position and the key, and never quotes the line, which may hold an API key.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
-    toml::from_str(text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        let line = text.lines().nth(line_index).unwrap_or_default().trim();
-        let is_header = line.strip_prefix('[').is_some_and(|rest| rest.contains(char::is_alphabetic));
-        let position = format!("TOML parse error at line {}", line_index + 1);
-        ConfigError::Syntax(if line.contains(TOKEN_PREFIX) {
-            format!("{position}: the line holds a token, which belongs in the file that token_file names")
-        } else if is_header || line.contains('=') {
-            error.to_string().trim_end().to_owned()
-        } else {
-            format!("{position}: {}", error.message())
-        })
-    })
+    let describe_error = |error: &toml::de::Error, key: Option<String>| {
+        let preceding_text = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or(text);
+        let line_index = preceding_text.matches('\n').count();
+        let column_index = preceding_text.chars().rev().take_while(|&character| character != '\n').count();
+        let cause = match text.lines().nth(line_index).is_some_and(|line| line.contains(TOKEN_PREFIX)) {
+            true => "the line holds a token, which belongs in the file that token_file names".to_owned(),
+            false => key.map_or_else(String::new, |key| key + ": ") + &remove_quoted_text(error.message()),
+        };
+        let (line, column) = (line_index + 1, column_index + 1);
+        ConfigError::from_message(format_args!("TOML parse error at line {line}, column {column}: {cause}"))
+    };
+    let deserializer = toml::Deserializer::parse(text).map_err(|error| describe_error(&error, None))?;
+    serde_path_to_error::deserialize(deserializer)
+        .map_err(|error| describe_error(error.inner(), error.path().iter().next().map(|_| error.path().to_string())))
+}
+
+/// Removes the value from Serde's message `invalid type: string "VALUE", expected ...`.
+fn remove_quoted_text(message: &str) -> String {
+    let parts = message.split_once("string \"").zip(message.rsplit_once("\", expected"));
+    parts.map_or_else(|| message.to_owned(), |((start, _), (_, end))| format!("{start}string, expected{end}"))
 }
 
 /// Returns the directory against which the relative paths inside the file `path` resolve.

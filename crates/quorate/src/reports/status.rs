@@ -117,7 +117,6 @@ fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
 fn list_notes(status: &ExecutorStatus) -> Vec<String> {
     let mut notes = Vec::from_iter(status.last_alarm.iter().map(|alarm| format!("ALARM: {alarm}")));
     let reload_error = status.configuration.as_ref().and_then(|configuration| configuration.reload_error.as_ref());
-    // A syntax error quotes its line on lines of its own.
     notes.extend(reload_error.map(|error| format!("not reloaded: {}", error.replace(char::is_control, " "))));
     if let Some(ledger) = &status.ledger {
         notes.extend(ledger.errors.iter().cloned());

@@ -46,8 +46,8 @@ class ClientOptions:
         if not 1 <= len(names) <= MAX_ENDPOINT_COUNT or len(set(names)) < len(names):
             raise ConfigError(f"endpoints: expected 1 to {MAX_ENDPOINT_COUNT} distinct names, got {names}")
         for endpoint in self.endpoints:
-            if parse_url(endpoint.url)[2] and not self.ca_pem:
-                raise ConfigError(f"url: https needs ca_file or ca_pem, got {endpoint.url!r}")
+            if parse_url(endpoint)[2] and not self.ca_pem:
+                raise ConfigError(f"url of {endpoint.name}: https needs ca_file or ca_pem")
         if not re.fullmatch(r"[!-~]+", self.token):
             raise ConfigError("token: expected printable ASCII characters without spaces")
         for name, value in (("timeout_ms", self.timeout_ms), ("max_in_flight_count", self.max_in_flight_count)):
@@ -78,10 +78,10 @@ class ClientOptions:
         return names.index(name)
 
 
-def parse_url(url: str) -> tuple[str, int, bool]:
+def parse_url(endpoint: Endpoint) -> tuple[str, int, bool]:
     """Returns the host, the port and whether to use TLS. Plain HTTP off loopback would expose the token."""
     try:
-        parts = urlsplit(url)
+        parts = urlsplit(endpoint.url)
         host, is_secure = parts.hostname, parts.scheme == "https"
         if host and is_secure:
             return host, parts.port or 443, True
@@ -89,17 +89,22 @@ def parse_url(url: str) -> tuple[str, int, bool]:
             return host, parts.port or 80, False
     except ValueError:
         pass
-    raise ConfigError(f"url: expected https://HOST:PORT, or http on a loopback address, got {url!r}")
+    raise ConfigError(f"url of {endpoint.name}: expected https://HOST:PORT, or http on a loopback address")
+
+
+def describe_value(value: object) -> str:
+    """Text is never quoted, because it may be a token or a URL with an API key."""
+    return repr(value) if isinstance(value, int | float) else f"a value of type {type(value).__name__}"
 
 
 def check_table(table: object, types: Mapping[str, type], optional_keys: Sequence[str] = ()) -> dict[str, Any]:
     if not isinstance(table, dict):
-        raise ConfigError(f"expected a table with the keys {list(types)}, got {table!r}")
+        raise ConfigError(f"expected a table with the keys {list(types)}, got {describe_value(table)}")
     for key, value in table.items():
         if key not in types:
             raise ConfigError(f"unknown key {key!r}, expected one of {list(types)}")
         if type(value) is not types[key]:
-            raise ConfigError(f"{key}: expected a value of type {types[key].__name__}, got {value!r}")
+            raise ConfigError(f"{key}: expected a value of type {types[key].__name__}, got {describe_value(value)}")
     for key in types:
         if key not in table and key not in optional_keys:
             raise ConfigError(f"missing key {key!r}")

@@ -66,8 +66,8 @@ class EncodedRequestCodec(CodecBase):
 
 class Transport:
     def __init__(self, endpoint: Endpoint, options: ClientOptions) -> None:
-        self._url = endpoint.url
-        self._host, self._port, is_secure = parse_url(endpoint.url)
+        self._name = endpoint.name
+        self._host, self._port, is_secure = parse_url(endpoint)
         self._metadata = {"authorization": f"Bearer {options.token}"}
         self._tls_context = create_tls_context(options.ca_pem) if is_secure else None
 
@@ -88,7 +88,7 @@ class Transport:
             ):
                 return await receive_message(stream)
         except TimeoutError:
-            raise create_unreachable_error(f"{self._url}: no reply in timeout_ms={timeout_ms}") from None
+            raise create_unreachable_error(f"{self._name}: no reply in timeout_ms={timeout_ms}") from None
 
     @contextlib.asynccontextmanager
     async def open_stream(
@@ -108,9 +108,9 @@ class Transport:
             code = dict(stream._stream.trailers or stream._stream.headers or ()).get(CODE_TRAILER)
             if code is not None and error.status in HTTP_STATUSES:
                 raise RejectedError(HTTP_STATUSES[error.status], code, error.message or "") from None
-            raise create_unreachable_error(f"{self._url}: {error.message}") from error
+            raise create_unreachable_error(f"{self._name}: {error.message}") from error
         except TRANSPORT_ERRORS as error:
-            raise create_unreachable_error(f"{self._url}: {error!r}") from error
+            raise create_unreachable_error(f"{self._name}: {error!r}") from error
 
 
 async def send_headers(stream: Stream[bytes, Response]) -> None:
