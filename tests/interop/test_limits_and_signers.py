@@ -176,7 +176,7 @@ def test_cap_of_a_token_holds_across_the_cluster_and_a_crash_of_all_executors(tm
         assert submit_transfer("a", 51, 0) == 403
         assert [submit_transfer(f"a/{index}", 30, index) for index in range(3)] == ["submitted"] * 3
         assert submit_transfer("b", 11, 3) == "period_limit_exceeded"
-        assert "the 90 signed before" in run_command("explain", "--data-dir", tmp_path, "b")
+        assert "amount=11, spent=" in run_command("explain", "--data-dir", tmp_path, "b")
 
         run_command(
             "fault", "--data-dir", tmp_path, "kill", *(item["name"] for item in cluster.description["executors"])

@@ -196,6 +196,11 @@ impl ExecutorConfig {
         TokenSet::load(&self.get_tokens_path())
     }
 
+    /// Fails if a table of the limits names no token of the tokens file.
+    pub fn check_token_limits(&self) -> Result<(), ConfigError> {
+        if self.limits.tokens.is_empty() { Ok(()) } else { self.load_tokens()?.check_limits(&self.limits) }
+    }
+
     /// Reads the signing keys, and returns the builder for this executor's settings and limits.
     pub fn create_transaction_builder(&self, registry: StrategyRegistry) -> Result<TransactionBuilder, ConfigError> {
         let load_key =

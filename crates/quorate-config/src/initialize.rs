@@ -113,6 +113,7 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     configs.iter().try_for_each(ExecutorConfig::validate)?;
     let mut token_set = TokenSet::default();
     let tokens = plan.tokens.iter().map(|grant| token_set.issue_token(grant)).collect::<Result<Vec<_>, _>>()?;
+    token_set.check_limits(&plan.limits)?;
 
     let ca_pem = authority.create_certificate_pem()?;
     write_text(&layout.get_ca_key_path(), &authority.to_key_pem())?;

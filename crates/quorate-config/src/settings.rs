@@ -19,9 +19,6 @@ pub struct Settings {
     pub shard_count: Option<usize>,
     /// The memory for the outcome store's filters. Absent: the store's default.
     pub filter_budget_bytes: Option<u64>,
-    /// The files that release 0.1.0 wrote have this key. It has no effect.
-    #[serde(skip_serializing)]
-    pub collision_policy: Option<String>,
     pub vote_timeout_ms: u64,
     pub suspicion_timeout_ms: u64,
     /// Absent: outcomes of slot-bound ids are kept forever.
@@ -37,7 +34,6 @@ impl Default for Settings {
             slot_ms: 400,
             shard_count: None,
             filter_budget_bytes: None,
-            collision_policy: None,
             vote_timeout_ms: 15,
             suspicion_timeout_ms: 50,
             slot_bound_retention_slots: None,

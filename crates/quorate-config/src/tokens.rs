@@ -1,9 +1,11 @@
 //! API tokens. Executors store only their SHA-256.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 pub use quorate_api::config::Token;
 use quorate_protocol::TokenId;
+use quorate_transaction::Limits;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -82,6 +84,9 @@ pub struct TokenRecord {
     pub scopes: Vec<Scope>,
     /// The limit at each executor.
     pub max_requests_per_s: u32,
+    /// A rotation has given `name` a newer secret. The limits, their use and the outcomes go by the name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_previous: bool,
 }
 
 /// The content of a `tokens.toml` file.
@@ -89,13 +94,16 @@ pub struct TokenRecord {
 #[serde(deny_unknown_fields)]
 pub struct TokenSet {
     version: u32,
+    /// The names of revoked tokens, whose limits may stay in the configuration.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_names: BTreeSet<String>,
     #[serde(default, rename = "token")]
     pub records: Vec<TokenRecord>,
 }
 
 impl Default for TokenSet {
     fn default() -> Self {
-        Self { version: FORMAT_VERSION, records: Vec::new() }
+        Self { version: FORMAT_VERSION, revoked_names: BTreeSet::new(), records: Vec::new() }
     }
 }
 
@@ -108,8 +116,11 @@ impl TokenSet {
         let tokens: Self = parse_toml(text)?;
         check_version(tokens.version)?;
         tokens.records.iter().try_for_each(validate_record)?;
-        check_unique("token.name", tokens.records.iter().map(|record| &record.name))?;
-        check_unique("the hash of token.name", tokens.records.iter().map(|record| TokenId::from_name(&record.name)))?;
+        for is_previous in [false, true] {
+            let records = tokens.records.iter().filter(|record| record.is_previous == is_previous);
+            check_unique("token.name", records.map(|record| &record.name))?;
+        }
+        check_unique("the hash of token.name", tokens.list_names().into_iter().map(TokenId::from_name))?;
         check_unique("token.sha256", tokens.records.iter().map(|record| record.sha256))?;
         Ok(tokens)
     }
@@ -118,14 +129,27 @@ impl TokenSet {
         write_toml(path, self)
     }
 
+    pub fn list_names(&self) -> BTreeSet<&str> {
+        self.records.iter().map(|record| record.name.as_str()).collect()
+    }
+
+    /// Fails if `limits` has a table for a token that never existed: a misspelled name would leave its token unlimited.
+    pub fn check_limits(&self, limits: &Limits) -> Result<(), ConfigError> {
+        let names = self.list_names();
+        limits.tokens.keys().try_for_each(|name| {
+            let is_known = names.contains(name.as_str()) || self.revoked_names.contains(name);
+            check_value(is_known, "the name in [limits.token.NAME]", name, format_args!("expected one of {names:?}"))
+        })
+    }
+
     /// Generates a token for `grant` and records its hash.
     pub fn issue_token(&mut self, grant: &TokenGrant) -> Result<Token, ConfigError> {
         let TokenGrant { name, scopes, max_requests_per_s } = grant.clone();
         let is_new = self.records.iter().all(|record| TokenId::from_name(&record.name) != TokenId::from_name(&name));
         check_value(is_new, "token.name", &name, "a token with this name exists, or one whose name has the same hash")?;
         let token = Token::generate();
-        let record =
-            TokenRecord { name, sha256: TokenHash::from_token(token.expose_secret()), scopes, max_requests_per_s };
+        let sha256 = TokenHash::from_token(token.expose_secret());
+        let record = TokenRecord { name, sha256, scopes, max_requests_per_s, is_previous: false };
         validate_record(&record)?;
         self.records.push(record);
         Ok(token)

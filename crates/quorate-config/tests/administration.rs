@@ -6,7 +6,8 @@ use std::fs;
 
 use common::{CLUSTER_FILE, assert_error, create_cluster};
 use quorate_config::{
-    ClientConfig, ClusterDirectory, ExecutorConfig, KeyAlgorithm, Keypair, Machine, Scope, TokenGrant,
+    ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, KeyAlgorithm, Keypair, Machine, Scope, TokenGrant,
+    initialize_cluster,
 };
 use quorate_protocol::{IntentKey, Request};
 use quorate_simulated_ledger::market::{ActionKind, Market};
@@ -30,6 +31,39 @@ fn a_token_is_added_to_and_revoked_from_every_executor() {
     assert_eq!(get_rates(initialized.tokens[0].expose_secret()), [Some(50_000); 5]);
     assert!(!path.exists());
     assert_error(cluster.revoke_token("rebalancer"), r#"expected one of ["liquidator", "operator"]"#);
+}
+
+#[test]
+fn a_rotated_token_keeps_its_name_and_has_two_secrets_until_the_previous_is_revoked() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let cluster = ClusterDirectory::open(directory.path()).unwrap();
+    assert_error(cluster.revoke_previous_secret("liquidator"), "it has no previous secret");
+    let newer = ClientConfig::load(&cluster.rotate_token("liquidator").unwrap()).unwrap().load_token().unwrap();
+    assert_error(cluster.rotate_token("liquidator"), "revoke its previous secret first");
+    let check_names = |expected: [Option<&str>; 2]| {
+        for tokens in initialized.configs.iter().map(|config| config.load_tokens().unwrap()) {
+            let records = [&initialized.tokens[0], &newer].map(|token| tokens.find_record(token.expose_secret()));
+            assert_eq!(records.map(|record| record.map(|record| record.name.as_str())), expected);
+        }
+    };
+    check_names([Some("liquidator"); 2]);
+    cluster.revoke_previous_secret("liquidator").unwrap();
+    check_names([None, Some("liquidator")]);
+}
+
+#[test]
+fn limits_must_name_a_token_that_exists_or_was_revoked() {
+    let add_limits = |name: &str| format!("{CLUSTER_FILE}\n[limits.token.{name}]\nmax_fee_lamports = 1\n");
+    let plan = ClusterPlan::parse(&add_limits("Liquidator")).unwrap();
+    let expected = r#""Liquidator": expected one of {"liquidator", "operator"}"#;
+    assert_error(initialize_cluster(&plan, tempfile::tempdir().unwrap().path()), expected);
+    let (initialized, directory) = create_cluster(&add_limits("liquidator"));
+    assert_error(
+        ExecutorConfig { limits: plan.limits, ..initialized.configs[0].clone() }.check_token_limits(),
+        expected,
+    );
+    ClusterDirectory::open(directory.path()).unwrap().revoke_token("liquidator").unwrap();
+    initialized.configs[0].check_token_limits().unwrap();
 }
 
 #[test]

@@ -28,7 +28,6 @@ pub struct ActiveConfiguration {
 impl ActiveConfiguration {
     /// `config` was read from `path`.
     pub fn new(path: PathBuf, config: ExecutorConfig, strategies: StrategyRegistry) -> Self {
-        report_unknown_token_names(&config);
         let summary = ConfigurationSummary::new(&config, &strategies);
         let status = ArcSwap::from_pointee(ConfigurationStatus { config, summary, reload_error: None });
         Self { path, strategies, status }
@@ -52,7 +51,6 @@ impl ActiveConfiguration {
             let summary = ConfigurationSummary::new(&config, &self.strategies);
             if summary != previous.summary {
                 tracing::warn!(hash = hex::encode(summary.hash), "reloaded the limits and the keys");
-                report_unknown_token_names(&config);
             }
             if let Some(error) = reload_error.as_ref().filter(|_| reload_error != previous.reload_error) {
                 tracing::error!(error, "the configuration file is not in force");
@@ -70,18 +68,11 @@ impl ActiveConfiguration {
         spending: &SpendingMeter,
     ) -> Result<(ExecutorConfig, Vec<String>), ConfigError> {
         let (config, fixed_keys) = current.merge_reloadable(ExecutorConfig::load(&self.path)?)?;
+        config.check_token_limits()?;
         if config != *current {
             builder.replace(config.create_transaction_builder(self.strategies.clone())?);
             spending.set_caps(builder.load().get_message_builder().get_period_caps().clone());
         }
         Ok((config, fixed_keys))
-    }
-}
-
-/// A misspelled name would leave its token without limits. It is no error, because limits may precede their token.
-fn report_unknown_token_names(config: &ExecutorConfig) {
-    let Ok(tokens) = config.load_tokens() else { return };
-    for name in config.limits.tokens.keys().filter(|name| tokens.records.iter().all(|token| token.name != **name)) {
-        tracing::warn!(name, "[limits.token.NAME] names no token of the tokens file, and has no effect");
     }
 }

@@ -1,6 +1,6 @@
 //! Authentication, scopes and the limits of each token.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -163,9 +163,12 @@ impl TokenTable {
         self.callers.load().values().map(|caller| caller.record.name.clone()).collect()
     }
 
-    /// Returns each token's name and number of calls.
+    /// Returns each token's name and number of calls. During a rotation a name has two secrets.
     pub fn list_call_counts(&self) -> Vec<(String, u64)> {
-        let callers = self.callers.load();
-        callers.values().map(|caller| (caller.record.name.clone(), caller.usage.call_count.load(Relaxed))).collect()
+        let mut counts = BTreeMap::new();
+        for caller in self.callers.load().values() {
+            *counts.entry(caller.record.name.clone()).or_default() += caller.usage.call_count.load(Relaxed);
+        }
+        counts.into_iter().collect()
     }
 }

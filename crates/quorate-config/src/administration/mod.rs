@@ -46,10 +46,6 @@ impl ClusterDirectory {
         Ok(Self { layout, configs, _lock: lock })
     }
 
-    pub fn get_layout(&self) -> &ClusterLayout {
-        &self.layout
-    }
-
     /// Returns the configurations by executor index.
     pub fn get_configs(&self) -> &[ExecutorConfig] {
         &self.configs

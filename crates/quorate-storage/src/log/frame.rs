@@ -51,10 +51,6 @@ impl RecordBatch {
         self.0.is_empty()
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn clear(&mut self) {
         self.0.clear();
     }

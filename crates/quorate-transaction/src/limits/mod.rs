@@ -44,20 +44,14 @@ impl PolicyTable {
             return Err(SettingsError("limits.period_s is 0; expected at least 1".into()));
         }
         let tokens = std::mem::take(&mut limits.tokens);
-        let mut caps =
-            list_caps(None, limits.max_fee_lamports_per_period, limits.max_transfer_lamports_per_period, &limits.mints);
+        let mut caps = list_caps(None, &limits);
         for (name, own) in &tokens {
-            caps.extend(list_caps(
-                Some(name),
-                own.max_fee_lamports_per_period,
-                own.max_transfer_lamports_per_period,
-                &own.mints,
-            ));
+            caps.extend(list_caps(Some(name), &own.apply_to(&Limits::default())));
         }
         let has_caps = !caps.is_empty();
         let token_policies = tokens
             .into_iter()
-            .map(|(name, own)| (TokenId::from_name(&name), Policy { limits: own.apply_to(limits.clone()), has_caps }))
+            .map(|(name, own)| (TokenId::from_name(&name), Policy { limits: own.apply_to(&limits), has_caps }))
             .collect();
         let period_caps = PeriodCaps { period_s: limits.period_s, caps };
         Ok(Self { default_policy: Policy { limits, has_caps }, token_policies, period_caps })
@@ -70,22 +64,22 @@ impl PolicyTable {
 }
 
 /// Returns the caps that the table of `token_name`, or else of the cluster, sets.
-fn list_caps(
-    token_name: Option<&str>,
-    fee_cap: Option<u64>,
-    transfer_cap: Option<u64>,
-    mints: &BTreeMap<Address, MintLimits>,
-) -> Vec<Cap> {
+fn list_caps(token_name: Option<&str>, limits: &Limits) -> Vec<Cap> {
     let table_name = token_name.map_or("limits".into(), |name| format!("limits.token.{name}"));
     let create_cap = |key: &str, resource, maximum: Option<u64>| {
         let budget = Budget { token: token_name.map(TokenId::from_name), resource };
         maximum.map(|maximum| Cap { name: format!("{table_name}.{key}"), budget, maximum })
     };
-    let mut caps = Vec::from_iter(create_cap("max_fee_lamports_per_period", Resource::Fee, fee_cap));
-    caps.extend(create_cap("max_transfer_lamports_per_period", Resource::Transfer, transfer_cap));
-    for (mint, limits) in mints {
+    let mut caps =
+        Vec::from_iter(create_cap("max_fee_lamports_per_period", Resource::Fee, limits.max_fee_lamports_per_period));
+    caps.extend(create_cap(
+        "max_transfer_lamports_per_period",
+        Resource::Transfer,
+        limits.max_transfer_lamports_per_period,
+    ));
+    for (mint, mint_limits) in &limits.mints {
         let key = format!("mint.{mint}.max_amount_per_period");
-        caps.extend(create_cap(&key, Resource::Mint(mint.to_bytes()), limits.max_amount_per_period));
+        caps.extend(create_cap(&key, Resource::Mint(mint.to_bytes()), mint_limits.max_amount_per_period));
     }
     caps
 }

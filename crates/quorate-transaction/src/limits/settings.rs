@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
+use serde::de::Error;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use serde_with::{DisplayFromStr, serde_as};
 use solana_address::Address;
 
@@ -57,30 +59,11 @@ pub struct Limits {
     pub tokens: BTreeMap<String, TokenLimits>,
 }
 
-/// A value replaces that of [`Limits`] for one token's requests. The caps per period apply in addition.
-#[serde_as]
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct TokenLimits {
-    #[serde_as(as = "Option<Vec<Base58>>")]
-    pub allowed_programs: Option<Vec<Address>>,
-    #[serde_as(as = "Option<Vec<Base58>>")]
-    pub allowed_authorities: Option<Vec<Address>>,
-    pub max_fee_lamports: Option<u64>,
-    pub max_transfer_lamports: Option<u64>,
-    pub max_fee_lamports_per_period: Option<u64>,
-    pub max_transfer_lamports_per_period: Option<u64>,
-    /// An entry replaces the cluster's entry of the same program only.
-    #[serde_as(as = "BTreeMap<Base58, Vec<DisplayFromStr>>")]
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub allowed_instructions: InstructionPrefixes,
-    #[serde_as(as = "BTreeMap<Base58, Vec<DisplayFromStr>>")]
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub allowed_control_instructions: InstructionPrefixes,
-    #[serde_as(as = "BTreeMap<Base58, _>")]
-    #[serde(rename = "mint", skip_serializing_if = "BTreeMap::is_empty")]
-    pub mints: BTreeMap<Address, MintLimits>,
-}
+/// Some keys of [`Limits`]. Each value replaces the cluster's for one token's requests, and a program or a mint has a
+/// value of its own. The caps per period apply in addition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Map<String, Value>")]
+pub struct TokenLimits(Value);
 
 /// They bound the base units of one mint that instructions transfer, approve, burn or mint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,21 +98,31 @@ fn is_default_period(period_s: &u64) -> bool {
     *period_s == DEFAULT_PERIOD_S
 }
 
+impl TryFrom<Map<String, Value>> for TokenLimits {
+    type Error = serde_json::Error;
+
+    fn try_from(table: Map<String, Value>) -> Result<Self, Self::Error> {
+        if let Some(key) = ["period_s", "token"].into_iter().find(|key| table.contains_key(*key)) {
+            return Err(Self::Error::custom(format_args!("unknown field `{key}`: only [limits] has it")));
+        }
+        let table = Value::Object(table);
+        Limits::deserialize(&table)?;
+        Ok(Self(table))
+    }
+}
+
 impl TokenLimits {
-    pub(super) fn apply_to(self, mut limits: Limits) -> Limits {
-        limits.allowed_instructions.extend(self.allowed_instructions);
-        limits.allowed_control_instructions.extend(self.allowed_control_instructions);
-        for (mint, own) in self.mints {
-            let mint_limits = limits.mints.entry(mint).or_default();
-            mint_limits.max_amount = own.max_amount.or(mint_limits.max_amount);
-        }
-        Limits {
-            allowed_programs: self.allowed_programs.unwrap_or(limits.allowed_programs),
-            allowed_authorities: self.allowed_authorities.or(limits.allowed_authorities),
-            max_fee_lamports: self.max_fee_lamports.unwrap_or(limits.max_fee_lamports),
-            max_transfer_lamports: self.max_transfer_lamports.unwrap_or(limits.max_transfer_lamports),
-            ..limits
-        }
+    pub(super) fn apply_to(&self, limits: &Limits) -> Limits {
+        let mut merged = serde_json::to_value(limits).expect("limits are JSON");
+        replace_values(&mut merged, &self.0);
+        Limits::deserialize(merged).expect("both tables are valid limits")
+    }
+}
+
+fn replace_values(target: &mut Value, source: &Value) {
+    match source.as_object().filter(|_| target.is_object()) {
+        Some(table) => table.iter().for_each(|(key, value)| replace_values(&mut target[key], value)),
+        None => *target = source.clone(),
     }
 }
 

@@ -4,9 +4,7 @@
 use quorate_transaction::RefusalReason::{ProgramNotAllowed, TransferLimitExceeded};
 use quorate_transaction::builtin::LENDING_PROGRAM;
 use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
-use quorate_transaction::{
-    AccountMeta, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason, TokenLimits,
-};
+use quorate_transaction::{AccountMeta, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason};
 
 use crate::fixture::*;
 
@@ -157,12 +155,10 @@ fn named_instructions_restrict_a_program_and_only_the_control_list_permits_a_han
     let name_tags = |program, tags: &[u8]| [(program, tags.iter().map(|tag| DataPrefix(vec![*tag])).collect())].into();
     let restricted = Limits { allowed_instructions: name_tags(TOKEN_PROGRAM, &[4, 12]), ..create_token_limits() };
     let with_token = |name: &str| {
-        let own_limits = TokenLimits {
-            allowed_instructions: name_tags(LENDING_PROGRAM, &[1]),
-            allowed_control_instructions: name_tags(TOKEN_PROGRAM, &[4, 6]),
-            ..Default::default()
-        };
-        Limits { tokens: [(name.into(), own_limits)].into(), ..restricted.clone() }
+        let text = format!(
+            "allowed_instructions.{LENDING_PROGRAM} = ['01']\nallowed_control_instructions.{TOKEN_PROGRAM} = ['04', '06']"
+        );
+        Limits { tokens: [(name.into(), toml::from_str(&text).unwrap())].into(), ..restricted.clone() }
     };
     let cases = [
         (with_token("other"), TOKEN_PROGRAM, 12, true),
@@ -232,9 +228,9 @@ fn amount_without_a_mint_is_forbidden_only_if_a_mint_has_limits() {
 #[test]
 fn max_amount_of_a_token_replaces_that_of_the_cluster_only_if_it_is_set() {
     let calls = [create_call(TOKEN_PROGRAM, &[ACCOUNT, MINT], &[&[8], &101u64.to_le_bytes()])];
-    for (max_amount, expected) in [(Some(101), None), (None, Some(TransferLimitExceeded))] {
-        let mints = [(MINT, MintLimits { max_amount, max_amount_per_period: Some(1_000) })].into();
-        let tokens = [("bot".into(), TokenLimits { mints, ..Default::default() })].into();
+    for (max_amount, expected) in [("max_amount = 101", None), ("", Some(TransferLimitExceeded))] {
+        let text = format!("[mint.{MINT}]\nmax_amount_per_period = 1_000\n{max_amount}");
+        let tokens = [("bot".into(), toml::from_str(&text).unwrap())].into();
         assert_eq!(find_violation_with(Limits { tokens, ..create_mint_limits() }, &calls), expected);
     }
 }

@@ -96,6 +96,8 @@ fn limits_round_trip_through_toml_and_errors_name_the_input() {
         ("max_fee = 1", "unknown field `max_fee`"),
         ("allowed_programs = ['0x']", "\"0x\" is not a base58"),
         ("token.a.period_s = 1", "unknown field `period_s`"),
+        ("token.a.max_fee = 1", "unknown field `max_fee`"),
+        ("token.a.max_fee_lamports = -1", "expected u64"),
         ("mint.USDC.max_amount = 1", "\"USDC\" is not a base58"),
         ("mint.11111111111111111111111111111111.amount = 1", "unknown field `amount`"),
         ("allowed_instructions.0x = []", "\"0x\" is not a base58"),

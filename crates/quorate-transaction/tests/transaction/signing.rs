@@ -5,8 +5,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use quorate_transaction::programs::{MEMO_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{
-    AccountMeta, Action, ActiveBuilder, Address, Instruction, Limits, RefusalReason, SigningKey, TokenLimits,
-    check_batch_signer, parse_transaction, sign_messages,
+    AccountMeta, Action, ActiveBuilder, Address, Instruction, Limits, RefusalReason, SigningKey, check_batch_signer,
+    parse_transaction, sign_messages,
 };
 use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request, TokenId};
 
@@ -78,7 +78,7 @@ fn authority_signs_beside_the_fee_payer_that_the_list_names() {
 
 #[test]
 fn token_signs_only_with_its_allowed_authorities() {
-    let own_limits = TokenLimits { allowed_authorities: Some(vec![get_authority_address(1)]), ..Default::default() };
+    let own_limits = toml::from_str(&format!("allowed_authorities = ['{}']", get_authority_address(1))).unwrap();
     let tokens = [("desk".into(), own_limits)].into();
     let builder = create_builder(Limits { allowed_authorities: Some(vec![]), tokens, ..Limits::default() });
     for (name, index, is_allowed) in [("desk", 1, true), ("desk", 0, false), ("other", 1, false)] {

@@ -1,4 +1,4 @@
-//! `quorate token`: adds, revokes and lists API tokens.
+//! `quorate token`: adds, rotates, revokes and lists API tokens.
 
 use std::process::ExitCode;
 
@@ -28,8 +28,15 @@ enum Operation {
         #[arg(long, default_value_t = TokenGrant::get_default_rate())]
         max_requests_per_s: u32,
     },
+    /// Give a token a new secret, and keep its limits and their use. The previous secret works until it is revoked.
+    Rotate { name: String },
     /// Remove a token and its client configuration.
-    Revoke { name: String },
+    Revoke {
+        name: String,
+        /// Remove only the secret that `rotate` has replaced.
+        #[arg(long)]
+        previous: bool,
+    },
     /// Print each token's name, scopes and rate.
     List,
 }
@@ -41,14 +48,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let path = cluster.add_token(&TokenGrant { name, scopes, max_requests_per_s })?;
             println!("Wrote {}; its directory belongs to the bot.\n{NEXT_STEP}", path.display());
         }
-        Operation::Revoke { name } => {
+        Operation::Rotate { name } => {
+            let path = cluster.rotate_token(&name)?;
+            println!("Wrote {} with the new secret.\n{NEXT_STEP}", path.display());
+            println!("Once the bot uses it, run `quorate token revoke {name} --previous`.");
+        }
+        Operation::Revoke { name, previous: true } => {
+            cluster.revoke_previous_secret(&name)?;
+            println!("Removed the previous secret of token {name}.\n{NEXT_STEP}");
+        }
+        Operation::Revoke { name, previous: false } => {
             cluster.revoke_token(&name)?;
             println!("Removed token {name}.\n{NEXT_STEP}");
         }
         Operation::List => {
             for record in cluster.list_tokens()? {
                 let scopes: Vec<_> = record.scopes.iter().map(|scope| scope.to_name()).collect();
-                println!("{:24} {:18} {} requests/s", record.name, scopes.join(","), record.max_requests_per_s);
+                let note = if record.is_previous { " (previous secret)" } else { "" };
+                println!("{:24} {:18} {} requests/s{note}", record.name, scopes.join(","), record.max_requests_per_s);
             }
         }
     }

@@ -110,15 +110,15 @@ async fn token_is_rotated_without_a_restart() {
     let open_client =
         Client::connect(ClientOptions { timeout: Duration::from_secs(3), ..old_options.clone() }).await.unwrap();
 
-    deployment.run_quorate("token add bot-2");
-    let new_options = deployment.load_client_options("bot-2");
+    deployment.run_quorate("token rotate bot");
+    let new_options = deployment.load_client_options("bot");
     assert_eq!(probe_token(&new_options).await, ["unauthenticated"; 5]);
     copy_tokens();
     wait_until("the new token is accepted", async || probe_token(&new_options).await == ["accepted"; 5]).await;
     let new_bot = Bot::start("new", new_options).await;
     let mut history = old_bot.stop().await;
 
-    deployment.run_quorate("token revoke bot");
+    deployment.run_quorate("token revoke bot --previous");
     copy_tokens();
     wait_until("the old token is refused", async || probe_token(&old_options).await == ["unauthenticated"; 5]).await;
     // The revocation also applies to a stream that was opened before it.
