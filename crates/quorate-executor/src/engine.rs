@@ -101,10 +101,8 @@ impl Engine for ExecutorEngine {
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        let stop = &self.node.get_driver().disk.stop;
-        stop.set_applied(is_stopped)?;
-        self.state_sender.send_modify(|state| state.is_stopped = stop.is_applied());
-        tracing::warn!(is_stopped, "an operator changed the emergency stop");
+        futures::executor::block_on(self.node.set_stopped(is_stopped))?;
+        self.state_sender.send_modify(|state| state.is_stopped = self.node.get_driver().disk.stop.is_applied());
         Ok(())
     }
 }

@@ -31,9 +31,9 @@ pub use health::{
 pub use incarnation::{Incarnation, Incarnations};
 pub use quorate_types::*;
 pub use rules::{
-    Certificate, CertifiedTransaction, Close, FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable,
-    IntentKind, MAX_ROUND_COUNT, Quorums, Record, SendWindow, StoreCoverage, Tally, UnsyncedRecord, Verdict, Version,
-    Viability, Vote, is_answer_durable, is_intent_unknown, judge_missing_outcome,
+    Certificate, CertifiedTransaction, Close, ExpectedLedger, FeePayerAddress, FeePayerLists, FeePayerReport,
+    FeePayerTable, GenesisHash, IntentKind, LedgerMismatch, MAX_ROUND_COUNT, Quorums, Record, SendWindow,
+    StoreCoverage, Tally, UnsyncedRecord, Version, Viability, Vote, is_answer_durable, is_intent_unknown,
 };
 pub use shard::{
     BuildResults, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup, MAX_BUILD_BATCH_COUNT,

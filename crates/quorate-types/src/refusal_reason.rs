@@ -25,7 +25,7 @@ define_refusal_reasons! {
     PinUnavailable = 7, "pin_unavailable", "The pinned slot did not reach a quorum before the deadline.";
     Stopped = 8, "stopped", "An operator has applied the emergency stop.";
     DryRun = 9, "dry_run", "Only in outcomes of release 0.1.0: the request was a dry run.";
-    Expired = 10, "expired", "The expiry slot of a slot-bound id passed without a landing.";
+    Expired = 10, "expired", "Only in outcomes of earlier releases: a slot-bound id expired without a landing.";
     PositionHealthy = 11, "position_healthy", "The position is healthy at the pinned slot.";
     AccountNotFound = 12, "account_not_found", "An account that the action reads does not exist at the pinned slot.";
     TransactionTooLarge = 13, "transaction_too_large", "The transaction exceeds 1,232 bytes.";

@@ -10,8 +10,8 @@ use bytes::{Bytes, BytesMut};
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use quorate_config::{Settings, Topology};
+use quorate_protocol::ExecutorIndex;
 use quorate_protocol::node::{Driver, Node, ShardInput, Task};
-use quorate_protocol::{ExecutorIndex, FeePayerId};
 use quorate_simulated_ledger::market::Market;
 use quorate_transaction::SigningKey;
 
@@ -56,7 +56,7 @@ impl ReplayCluster {
         let mut cluster = Self {
             clock,
             market,
-            ledger: Rc::new(Ledger::new(FeePayerId::from_address(fee_payer.get_address().as_array())).into()),
+            ledger: Rc::new(Ledger::new(fee_payer.get_address().to_bytes()).into()),
             executors,
             tasks: LocalPool::new(),
             datagram_buffer: BytesMut::with_capacity(DATAGRAM_BUFFER_BYTES),

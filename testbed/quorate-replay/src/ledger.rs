@@ -1,7 +1,8 @@
 //! A ledger that accepts every transaction.
 
 use hashbrown::HashMap;
-use quorate_protocol::{Execution, FeePayerId, IntentKey, Landing, Signature, Slot};
+use quorate_protocol::node::BlockEntry;
+use quorate_protocol::{Execution, FeePayerAddress, IntentKey, Signature, Slot};
 
 use crate::clock::SLOT_US;
 
@@ -10,13 +11,13 @@ pub const LEDGER_ROUND_TRIP_US: u64 = 2_000;
 pub const RECEIPT_DELAY_US: u64 = LEDGER_ROUND_TRIP_US + 2_000;
 
 pub struct Ledger {
-    fee_payer: FeePayerId,
+    fee_payer: FeePayerAddress,
     landing_slots: HashMap<IntentKey, Slot>,
-    blocks: HashMap<Slot, Vec<Landing>>,
+    blocks: HashMap<Slot, Vec<BlockEntry>>,
 }
 
 impl Ledger {
-    pub fn new(fee_payer: FeePayerId) -> Self {
+    pub fn new(fee_payer: FeePayerAddress) -> Self {
         Self { fee_payer, landing_slots: HashMap::new(), blocks: HashMap::new() }
     }
 
@@ -24,13 +25,13 @@ impl Ledger {
     pub fn accept_transaction(&mut self, now_us: u64, key: IntentKey, signature: Signature) -> Slot {
         *self.landing_slots.entry(key).or_insert_with(|| {
             let slot = now_us / SLOT_US + 1;
-            let landing = Landing { key, signature, fee_payer: self.fee_payer, execution: Execution::default() };
+            let landing = BlockEntry { key, signature, fee_payer: self.fee_payer, execution: Execution::default() };
             self.blocks.entry(slot).or_default().push(landing);
             slot
         })
     }
 
-    pub fn list_landings(&self, slot: Slot) -> Vec<Landing> {
+    pub fn list_landings(&self, slot: Slot) -> Vec<BlockEntry> {
         self.blocks.get(&slot).cloned().unwrap_or_default()
     }
 }

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use quorate_protocol::{Answer, Event, ExecutorSet, IntentKey, OutcomeStatus};
+use quorate_protocol::{Answer, Event, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
 
-use crate::history::{EPOCH_US, IntentHistory};
+use crate::history::{EPOCH_US, IntentHistory, StopEvent};
 use crate::{History, MS};
 
 /// How far the simulated wall clocks and their estimates may be from true time without a fault.
@@ -26,6 +26,9 @@ pub enum Guarantee {
     NoSpuriousOutcome,
     /// A sender has heard from a quorum since the trigger.
     SilentMinority,
+    /// A stopped executor neither sends nor contributes a vote. Once a majority has confirmed a stop, no executor that
+    /// hears it sends.
+    FinalStop,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
     GaplessScan,
     /// No executor raises an alarm without cause.
@@ -49,7 +52,7 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, IntentKey, &IntentHistory) -> Result<(), String>;
 
-const CHECKERS: [(Guarantee, Checker); 9] = [
+const CHECKERS: [(Guarantee, Checker); 10] = [
     (Guarantee::AtMostOnce, check_at_most_once),
     (Guarantee::QuorumMatch, check_quorum_match),
     (Guarantee::Deadline, check_deadline),
@@ -57,6 +60,7 @@ const CHECKERS: [(Guarantee, Checker); 9] = [
     (Guarantee::DurableAnswers, check_durable_answers),
     (Guarantee::NoSpuriousOutcome, check_spurious_outcome),
     (Guarantee::SilentMinority, check_silent_minority),
+    (Guarantee::FinalStop, check_final_stop),
     (Guarantee::GaplessScan, check_scan_gaps),
     (Guarantee::NoFalseAlarm, check_alarms),
 ];
@@ -162,10 +166,7 @@ fn check_true_answers(history: &History, key: IntentKey, intent: &IntentHistory)
 fn check_durable_answers(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
     let answers = intent.iter_answers().filter(|(call, _)| !call.request.flags.is_dry_run);
     let finals = answers.clone().map(|(_, given)| given).filter(|given| matches!(given.answer, Answer::Final { .. }));
-    // The answer for a slot-bound id follows from the ledger alone.
-    let needs_quorum = intent.calls.iter().all(|call| !call.request.flags.is_slot_bound);
-    if let Some(given) = finals.clone().find(|given| needs_quorum && given.outcome_holders.len() < history.quorum_size)
-    {
+    if let Some(given) = finals.clone().find(|given| given.outcome_holders.len() < history.quorum_size) {
         return Err(format!("too few disks hold {given:?}"));
     }
     let first_final_us = finals.map(|given| given.time_us).min().unwrap_or(u64::MAX);
@@ -197,8 +198,45 @@ fn check_silent_minority(history: &History, _: IntentKey, intent: &IntentHistory
     Ok(())
 }
 
-fn check_scan_gaps(history: &History, key: IntentKey, _: &IntentHistory) -> Result<(), String> {
-    let gap = history.scan_gaps.iter().find(|gap| gap.1 == key);
+/// Returns when each executor confirmed the stop that must hold at `time_us`. A lost disk excuses an executor only from
+/// a stop that has no majority.
+fn find_stop_times_us(history: &History, time_us: u64) -> [Option<u64>; MAX_EXECUTOR_COUNT] {
+    let (mut times_us, mut lost) = ([None; MAX_EXECUTOR_COUNT], ExecutorSet::EMPTY);
+    for &(event_us, executor, event) in history.stop_events.iter().take_while(|event| event.0 <= time_us) {
+        match event {
+            StopEvent::Confirmed => _ = times_us[executor].get_or_insert(event_us),
+            StopEvent::Resumed => times_us[executor] = None,
+            StopEvent::DiskLost => lost.insert(executor),
+        }
+        if times_us.iter().flatten().count() < history.quorum_size {
+            std::mem::take(&mut lost).iter().for_each(|executor| times_us[executor] = None);
+        }
+    }
+    times_us
+}
+
+fn check_final_stop(history: &History, _: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    for send in intent.sends.iter().filter(|_| !history.stop_events.is_empty() && history.unsafe_recovery_us.is_none())
+    {
+        let times_us = find_stop_times_us(history, send.time_us);
+        let is_stopped = |executor: usize, time_us| times_us[executor].is_some_and(|stopped_us| stopped_us < time_us);
+        let is_undisturbed = history.disturbed_us.is_none_or(|time_us| time_us > send.time_us);
+        let stopped_count = (0..MAX_EXECUTOR_COUNT).filter(|&executor| is_stopped(executor, send.time_us)).count();
+        if is_stopped(send.executor, send.time_us) || is_undisturbed && stopped_count >= history.quorum_size {
+            return Err(format!("{send:?} after stop_times_us={times_us:?}"));
+        }
+        let votes = intent.votes.iter().filter(|vote| vote.digest == send.transaction.to_digest());
+        let voters: ExecutorSet =
+            votes.filter(|vote| !is_stopped(vote.voter, vote.time_us)).map(|vote| vote.voter).collect();
+        if voters.len() < history.quorum_size {
+            return Err(format!("{send:?} needed a vote after stop_times_us={times_us:?}"));
+        }
+    }
+    Ok(())
+}
+
+fn check_scan_gaps(history: &History, key: IntentKey, intent: &IntentHistory) -> Result<(), String> {
+    let gap = history.scan_gaps.iter().find(|gap| gap.1 == key && !intent.overlooked_by.contains(gap.0));
     gap.map_or(Ok(()), |(executor, _)| Err(format!("executor={executor} recovered without the landing")))
 }
 

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use quorate_protocol::{Execution, ExecutionError, FeePayerId, IntentKey, Landing, Slot};
+use quorate_protocol::node::BlockEntry;
+use quorate_protocol::{Execution, ExecutionError, IntentKey, Slot};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Settings;
-use crate::transaction::FEE_PAYER;
 use crate::transaction::Transaction;
 
 /// The block that is open at time zero.
@@ -173,16 +173,16 @@ impl Ledger {
     }
 
     /// Returns the block of `slot` as executors scan it. One that does not await finality takes an abandoned block.
-    pub(crate) fn read_block(&self, slot: Slot) -> impl Iterator<Item = Landing> {
+    pub(crate) fn read_block(&self, slot: Slot) -> impl Iterator<Item = BlockEntry> {
         let reads_fork = self.chain.is_some_and(|chain| !chain.awaits_finality)
             && self.abandoned.iter().any(|landing| landing.slot == slot);
         let landings = if reads_fork { &self.abandoned } else { &self.landings };
         let start = landings.partition_point(|landing| landing.slot < slot);
         let block = landings[start..].iter().take_while(move |landing| landing.slot == slot);
-        block.map(|landing| Landing {
+        block.map(|landing| BlockEntry {
             key: landing.transaction.key,
             signature: landing.transaction.to_signature(),
-            fee_payer: FeePayerId::from_address(&FEE_PAYER),
+            fee_payer: landing.transaction.get_fee_payer(),
             execution: landing.execution,
         })
     }

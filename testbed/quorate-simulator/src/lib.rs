@@ -23,7 +23,7 @@ mod world;
 pub use client::{CallId, Hedging, Pin, Trigger};
 pub use costs::Costs;
 pub use fault::{Fault, FaultKind, RollbackScope};
-pub use history::{History, IntentHistory};
+pub use history::{History, IntentHistory, StopEvent};
 pub use ledger::ChainSettings;
 pub use scenario::{RunReport, Scenario, Step, run_seed};
 pub use settings::{Settings, create_topology};

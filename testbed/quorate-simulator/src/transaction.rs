@@ -2,10 +2,12 @@
 
 use bytes::{BufMut, Bytes};
 use quorate_protocol::{
-    BuildError, BuiltTransaction, Digest, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request, Signature, Slot,
+    BuildError, BuiltTransaction, Digest, FeePayerAddress, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request,
+    Signature, Slot,
 };
 
-pub const FEE_PAYER: [u8; 32] = [1; 32];
+/// Every executor has the first, and the second while [`FaultKind::SecondFeePayer`](crate::FaultKind) is in force.
+pub const FEE_PAYERS: [FeePayerAddress; 2] = [[1; 32], [2; 32]];
 
 const ADDRESS_BYTES: usize = 32;
 
@@ -20,6 +22,8 @@ pub enum ActionKind {
     Instructions,
     /// Only an executor with a wrong price builds it.
     HealthyLiquidation,
+    /// A liquidation that names the second fee payer.
+    SecondFeePayer,
 }
 
 impl ActionKind {
@@ -41,6 +45,8 @@ fn read_action_number(request: &Request) -> u8 {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BuildInputs {
     pub lifetime_slots: u64,
+    /// How many of [`FEE_PAYERS`] are configured.
+    pub fee_payer_count: usize,
     pub newest_slot: Option<Slot>,
     /// The slots whose prices arrived wrong.
     pub corrupt_slots: Vec<Slot>,
@@ -67,13 +73,16 @@ impl BuildInputs {
             is_price_wrong,
             build_defect: self.build_defect,
         };
+        if !FEE_PAYERS[..self.fee_payer_count].contains(&transaction.get_fee_payer()) {
+            return Err(BuildError::Refused(RefusalReason::UnknownSigner));
+        }
         Ok(BuiltTransaction {
             bytes: transaction.to_bytes(),
             signature: transaction.to_signature(),
             digest: transaction.to_digest(),
             expiry_slot: request.pinned_slot + self.lifetime_slots,
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
-            fee_payer: FeePayerId::from_address(&FEE_PAYER),
+            fee_payer: FeePayerId::from_address(&transaction.get_fee_payer()),
             fee_lamports: 5_000,
             charge: Vec::new(),
         })
@@ -106,6 +115,10 @@ impl Transaction {
             is_price_wrong: bytes[25] != 0,
             build_defect: bytes[26],
         }
+    }
+
+    pub fn get_fee_payer(self) -> FeePayerAddress {
+        FEE_PAYERS[usize::from(self.action_number == ActionKind::SecondFeePayer as u8)]
     }
 
     pub fn to_digest(self) -> Digest {

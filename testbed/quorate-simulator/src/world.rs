@@ -7,7 +7,7 @@ use crate::client::{CallId, Clients};
 use crate::environment::{Environment, Event, MachineIndex, ProcessId, to_executor_index};
 use crate::executor::{Clock, Disk, Input, Process};
 use crate::fault::compute_conditions;
-use crate::{Fault, FaultKind, History, MS, Settings, Trigger};
+use crate::{Fault, FaultKind, History, MS, Settings, StopEvent, Trigger};
 
 /// How often [`World::wait_until`] evaluates its condition.
 const POLL_INTERVAL_US: u64 = 10 * MS;
@@ -88,6 +88,19 @@ impl World {
         all.filter(|index| self.machines[index].process.as_ref().is_some_and(Process::is_active))
     }
 
+    /// Returns the running executors that have an emergency stop.
+    pub fn find_stopped_executors(&self) -> ExecutorSet {
+        let all = self.environment.settings.topology.get_all_executors();
+        all.filter(|index| self.find_process(index).is_some_and(Process::is_stopped))
+    }
+
+    /// Sends an operator's command to those of `targets` that are running.
+    pub fn set_stopped(&mut self, targets: ExecutorSet, is_stopped: bool) {
+        for target in targets.iter() {
+            self.environment.schedule_event(0, Event::Machine(target, Input::SetStopped(is_stopped)));
+        }
+    }
+
     pub fn is_clone_active(&self, index: ExecutorIndex) -> bool {
         self.machines[MAX_EXECUTOR_COUNT + index].process.as_ref().is_some_and(Process::is_active)
     }
@@ -114,7 +127,8 @@ impl World {
         self.machines[index].process.iter().flat_map(Process::list_outcomes).collect()
     }
 
-    /// Returns an executor and an outcome that it lacks although another has it, and no retention can have dropped it.
+    /// Returns an executor and an outcome that it lacks although another has it, and no retention can have dropped it
+    /// and its blocks showed it.
     pub fn find_missing_outcome(&self) -> Option<(ExecutorIndex, Outcome)> {
         let all = self.environment.settings.topology.get_all_executors();
         let stores: Vec<Vec<Outcome>> = all.iter().map(|index| self.list_outcomes(index)).collect();
@@ -125,7 +139,11 @@ impl World {
             !request.flags.is_slot_bound || request.pinned_slot >= floor
         };
         stores.iter().flatten().filter(is_retained).find_map(|outcome| {
-            Some((stores.iter().position(|store| store.iter().all(|stored| stored.key != outcome.key))?, *outcome))
+            let observers = all - self.get_history().intents[&outcome.key].overlooked_by;
+            Some((
+                observers.iter().find(|&index| stores[index].iter().all(|stored| stored.key != outcome.key))?,
+                *outcome,
+            ))
         })
     }
 
@@ -231,6 +249,9 @@ impl World {
     /// Applies `fault`. A target keeps its data if the loss would leave fewer than a quorum of intact disks.
     pub fn apply_fault(&mut self, fault: Fault) -> FaultId {
         self.environment.print_trace("world", format_args!("apply {fault:?}"));
+        if fault.kind.disturbs_heartbeats() {
+            self.environment.history.disturbed_us.get_or_insert(self.environment.now_us);
+        }
         for target in fault.targets.iter() {
             if fault.kind.kills_targets() {
                 self.stop_process(target, fault.kind == FaultKind::PowerLoss);
@@ -275,6 +296,7 @@ impl World {
     }
 
     fn damage_disk(&mut self, target: ExecutorIndex, kind: FaultKind) {
+        self.environment.history.stop_events.push((self.environment.now_us, target, StopEvent::DiskLost));
         let Machine { disk, snapshots, .. } = &mut self.machines[target];
         match kind {
             FaultKind::Wipe => *disk = Disk::default(),
@@ -333,10 +355,13 @@ impl World {
     }
 
     fn update_conditions(&mut self) {
-        let environment = &mut self.environment;
-        environment.conditions = compute_conditions(&environment.settings.topology, self.faults.iter().flatten());
-        for conditions in &mut environment.conditions {
-            conditions.is_ledger_cut |= conditions.has_foreign_ledger && environment.settings.checks_ledger_identity;
+        let topology = &self.environment.settings.topology;
+        let (all, conditions) =
+            (topology.get_all_executors(), compute_conditions(topology, self.faults.iter().flatten()));
+        let earlier = std::mem::replace(&mut self.environment.conditions, conditions);
+        for index in all.iter().filter(|&index| earlier[index].is_stop_requested != conditions[index].is_stop_requested)
+        {
+            self.set_stopped(ExecutorSet::from_index(index), conditions[index].is_stop_requested);
         }
         for machine in 0..self.machines.len() {
             let index = to_executor_index(machine);

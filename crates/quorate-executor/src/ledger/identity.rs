@@ -1,13 +1,9 @@
-//! Ties a data directory to one ledger.
-//!
-//! A refusal rests on the blocks of the ledger to which the transaction went, and on that ledger's age limit. Another
-//! ledger's blocks, or a higher limit, would prove a landed intent refused.
+//! Ties a data directory to one ledger, and stores what [`ExpectedLedger`] compares.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use quorate_ledger::{LedgerIdentity, Subscription};
-use quorate_protocol::{OutcomeStatus, Signature, Slot};
+use quorate_protocol::{ExpectedLedger, LedgerMismatch, OutcomeStatus, Signature, Slot};
 use quorate_storage::{DataDirectory, OutcomeStore};
 use quorate_transaction::Hash;
 
@@ -17,38 +13,31 @@ const SCAN_PAGE_COUNT: u64 = 4096;
 
 pub(super) struct IdentityCheck {
     directory: DataDirectory,
-    max_blockhash_age: Slot,
-    /// The stored hash, or else the first that the ledger stated.
-    genesis_hash: OnceLock<Hash>,
+    expected: ExpectedLedger,
     /// The hash is stored, and no connection has contradicted it.
     is_confirmed: AtomicBool,
 }
 
 impl IdentityCheck {
     pub fn open(directory: DataDirectory, max_blockhash_age: Slot) -> anyhow::Result<Self> {
-        let stored = directory.read_ledger_identity()?.map(Hash::new_from_array);
-        let genesis_hash = stored.map_or_else(OnceLock::new, OnceLock::from);
-        Ok(Self { directory, max_blockhash_age, genesis_hash, is_confirmed: stored.is_some().into() })
+        let stored = directory.read_ledger_identity()?;
+        let expected = ExpectedLedger::new(stored, max_blockhash_age);
+        Ok(Self { directory, expected, is_confirmed: stored.is_some().into() })
     }
 
     /// Returns the difference between `actual` and this executor's ledger as the error.
-    pub fn check(&self, actual: &LedgerIdentity) -> Result<(), String> {
-        let expected_hash = self.genesis_hash.get_or_init(|| actual.genesis_hash);
-        if actual.genesis_hash != *expected_hash {
-            return Err(format!(
-                "its genesis hash is {}, but data_dir={} belongs to the ledger with the genesis hash {expected_hash}; \
+    pub fn check(&self, &LedgerIdentity { genesis_hash, max_blockhash_age }: &LedgerIdentity) -> Result<(), String> {
+        self.expected.check_identity(genesis_hash.to_bytes(), max_blockhash_age).map_err(|mismatch| match mismatch {
+            LedgerMismatch::GenesisHash(expected) => format!(
+                "its genesis hash is {genesis_hash}, but data_dir={} belongs to the ledger with the genesis hash {}; \
                  connect to that ledger, or create a new cluster",
-                actual.genesis_hash,
-                self.directory.get_path().display()
-            ));
-        }
-        if actual.max_blockhash_age != self.max_blockhash_age {
-            return Err(format!(
-                "its blockhash age limit is {}, but settings.max_blockhash_age is {}",
-                actual.max_blockhash_age, self.max_blockhash_age
-            ));
-        }
-        Ok(())
+                self.directory.get_path().display(),
+                Hash::new_from_array(expected)
+            ),
+            LedgerMismatch::MaxBlockhashAge(expected) => {
+                format!("its blockhash age limit is {max_blockhash_age}, but settings.max_blockhash_age is {expected}")
+            }
+        })
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -63,7 +52,7 @@ impl IdentityCheck {
 impl LedgerState {
     /// Returns the stored genesis hash, or else the one that the ledger has stated.
     pub fn get_genesis_hash(&self) -> Option<Hash> {
-        self.identity.genesis_hash.get().copied()
+        self.identity.expected.get_genesis_hash().map(Hash::new_from_array)
     }
 
     /// Verifies the ledger before recovery, if `store` has a landing to verify it by. An incarnation would otherwise keep
@@ -78,7 +67,7 @@ impl LedgerState {
     fn find_landing_to_verify(&self, store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
         let landing = if self.connection.has_configured_identity() { None } else { find_newest_landing(store)? };
         // No transaction can be built before the ledger has a history of blockhashes, so an earlier landing is synthetic.
-        Ok(landing.filter(|landing| landing.0 >= self.identity.max_blockhash_age))
+        Ok(landing.filter(|landing| landing.0 >= self.identity.expected.get_max_blockhash_age()))
     }
 
     /// Stores the ledger's identity if the directory has none: it is new, rebuilt from the peers, or from version 0.1.0.
@@ -103,7 +92,7 @@ impl LedgerState {
                 ));
             }
         }
-        let genesis_hash = self.identity.genesis_hash.get().expect("the subscription passed the check");
+        let genesis_hash = self.get_genesis_hash().expect("the subscription passed the check");
         self.identity.directory.write_ledger_identity(genesis_hash.to_bytes())?;
         self.identity.is_confirmed.store(true, Ordering::Relaxed);
         tracing::info!(%genesis_hash, "the data directory now belongs to {}", self.connection.get_name());

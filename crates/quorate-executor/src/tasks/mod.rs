@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::executor::block_on;
 use quorate_config::ExecutorConfig;
-use quorate_protocol::node::{ShardInput, Task};
-use quorate_protocol::{FeePayerId, Landing, Slot};
+use quorate_protocol::Slot;
+use quorate_protocol::node::{BlockEntry, ShardInput, Task};
 use quorate_scheduling::Placement;
 use quorate_transport::StreamEndpoint;
 
@@ -107,22 +107,21 @@ impl Tasks {
         let driver = self.node.get_driver();
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, |block| {
             let builder = driver.builder.load();
-            let (own_addresses, watched) = (builder.get_fee_payer_addresses(), &self.node.get_fee_payers().watched);
-            let entries = block.transactions.iter().filter(|entry| watched.contains(entry.fee_payer.as_array()));
+            let (own_addresses, entries) = (builder.get_fee_payer_addresses(), block.transactions.iter());
             // The operator may move the funds of a key that is retired, and still watched.
             let keyless =
                 entries.clone().filter(|entry| entry.intent_key.is_none() && own_addresses.contains(&entry.fee_payer));
             driver.alarms.raise_for_block(block.slot, &keyless.map(|entry| entry.signature).collect::<Vec<_>>());
             driver.alarms.sync()?;
-            let landings = entries.filter_map(|entry| {
-                Some(Landing {
+            let entries = entries.filter_map(|entry| {
+                Some(BlockEntry {
                     key: entry.intent_key?,
                     signature: entry.signature,
-                    fee_payer: FeePayerId::from_address(entry.fee_payer.as_array()),
+                    fee_payer: entry.fee_payer.to_bytes(),
                     execution: entry.execution,
                 })
             });
-            block_on(self.node.scan_block(block.slot, landings));
+            block_on(self.node.scan_block(block.slot, entries));
             Ok(())
         })
     }

@@ -44,6 +44,8 @@ pub struct Heartbeat {
     pub suspected: ExecutorSet,
     /// The peers that the sender does not hear.
     pub silent: ExecutorSet,
+    /// The executors, the sender included, that it knows to have an emergency stop.
+    pub stopped: ExecutorSet,
     /// The sequence of the sender's newest synced progress record. It counts only while the sender is active.
     pub log_sequence: u64,
     /// How far the sender has seen the receiver's log. It is sent only to a receiver that is not active.

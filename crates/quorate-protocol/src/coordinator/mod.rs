@@ -9,6 +9,7 @@ mod heartbeat;
 mod progress;
 mod recovery;
 mod refusal_copies;
+mod stop;
 mod view;
 
 use std::collections::VecDeque;
@@ -66,8 +67,10 @@ pub enum Effect {
     },
     /// Abandon the copies in progress, then activate every shard.
     Activate,
+    /// Store the emergency stop before any further effect.
+    ApplyEmergencyStop,
     /// Another process has taken this executor's identity. Send nothing more.
-    Stop,
+    Exit,
 }
 
 /// What the driver observes of its own process.
@@ -82,6 +85,7 @@ pub struct LocalStatus {
     /// Whether the shards are activated, and so every imported outcome is synced.
     pub is_activated: bool,
     pub is_ledger_reachable: bool,
+    pub is_stopped: bool,
     /// How long work currently waits for a core or a sync.
     pub backlog_us: u64,
     /// The part of `backlog_us` that is spent waiting for a sync.
@@ -106,6 +110,8 @@ pub struct Coordinator {
     next_fee_payer_report_us: u64,
     peers: [Peer; MAX_EXECUTOR_COUNT],
     silent: ExecutorSet,
+    /// The peers with an emergency stop. A peer's silence or restart does not remove it.
+    stopped_peers: ExecutorSet,
     view: View,
     /// The last bounded value of cluster time minus the monotonic clock.
     clock_offset_us: Option<i64>,
@@ -124,6 +130,7 @@ impl Coordinator {
     pub fn new(cluster: Arc<Cluster>, progress: Progress, initial_outcome_count: u64, nonce: u64) -> Self {
         Self {
             silent: cluster.peers,
+            stopped_peers: ExecutorSet::EMPTY,
             view: View::default(),
             cluster,
             phase: Phase::Starting,
@@ -195,7 +202,7 @@ impl Coordinator {
             self.phase = Phase::Starting;
             if self.recovery.completion_sequence.is_some() {
                 self.recovery.completion_sequence = Some(LogSequence::MAX);
-                return self.effects.push_front(Effect::Stop);
+                return self.effects.push_front(Effect::Exit);
             }
         }
         (superseded & self.cluster.peers).iter().for_each(|peer| self.peers[peer] = Peer::default());
@@ -210,10 +217,12 @@ impl Coordinator {
             peer.heartbeat.phase = Phase::Starting;
         } else if heartbeat.clock.sent_us > peer.heartbeat.clock.sent_us {
             (peer.heartbeat, peer.heartbeat_us) = (*heartbeat, now_us);
+            peer.has_current_heartbeat = peer.knows_own_incarnation;
             // Until the peer knows this incarnation, it echoes the monotonic clock of an earlier process.
             let echo = heartbeat.clock.echo.filter(|_| peer.knows_own_incarnation);
             let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), sender);
             peer.clock.add_sample(now_us, &ClockSample { echo, ..heartbeat.clock }, round_trip_us);
+            self.note_stop(sender, heartbeat);
         }
         if heartbeat.phase == Phase::Active {
             let incarnation = self.progress.incarnations.0[sender];
@@ -221,7 +230,7 @@ impl Coordinator {
             *seen_position = LogPosition { incarnation, sequence: heartbeat.log_sequence }.max(*seen_position);
             let position = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
             if self.phase == Phase::Active {
-                peer.next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
+                self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
             }
         }
         if let Some(seen_position) = heartbeat.seen_position {
@@ -306,10 +315,11 @@ impl Coordinator {
             newest_slot: self.local.newest_slot.unwrap_or(0),
             backlog_us: self.local.backlog_us,
             disk_backlog_us: self.local.disk_backlog_us,
-            can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded,
+            can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded && !self.local.is_stopped,
             health: self.health,
             suspected: self.view.suspected,
             silent: self.silent,
+            stopped: self.get_stopped_executors(),
             log_sequence: self.synced_sequence.min(self.progress.log_position.sequence),
             seen_position: (!peer.is_active() || self.silent.contains(receiver))
                 .then_some(self.progress.seen_positions[receiver]),
@@ -376,6 +386,8 @@ impl Coordinator {
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
+            is_majority_stopped: self.get_stopped_executors().len() >= self.cluster.get_quorum_size(),
+            acknowledged_stop: self.find_acknowledged_stop(all_peers - inactive),
         };
     }
 

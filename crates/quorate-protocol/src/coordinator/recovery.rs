@@ -154,10 +154,15 @@ impl Coordinator {
         let replied = self.cluster.peers.filter(|peer| self.get_reply(peer).is_some());
         let active_replied =
             replied.filter(|peer| self.get_reply(peer).is_some_and(|reply| reply.phase == Phase::Active));
+        let is_discovery_over = now_us >= chosen_us + self.cluster.max_round_trip_us + DISCOVERY_MARGIN_US;
         if active_replied.len() >= quorum_size {
             let followed_slots = active_replied.iter().filter_map(|peer| Some(self.get_reply(peer)?.followed_slot));
-            self.start_block_scan(followed_slots.fold(self.progress.followed_slot, Slot::max));
-            return self.complete_recovery(incarnation);
+            // This executor vouches for the blocks that it skips, so a whole quorum must have followed them.
+            self.start_block_scan(followed_slots.min().unwrap_or(0).max(self.progress.followed_slot));
+            if self.decide_stop(replied, is_discovery_over) {
+                self.complete_recovery(incarnation);
+            }
+            return;
         }
         let reachable = self.cluster.peers - self.silent;
         let active = reachable.filter(|peer| self.peers[peer].is_active());
@@ -168,9 +173,7 @@ impl Coordinator {
                 .take(quorum_size - active_replied.len())
                 .collect();
             self.fetch_state(now_us, nearest);
-        } else if self.progress.is_complete
-            && now_us >= chosen_us + self.cluster.max_round_trip_us + DISCOVERY_MARGIN_US
-        {
+        } else if self.progress.is_complete && is_discovery_over {
             self.recovery.is_cold_start = true;
             let sources = active | reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Recovering);
             self.fetch_state(now_us, sources - replied);
@@ -190,6 +193,7 @@ impl Coordinator {
             if has_waited
                 && has_replies
                 && (!self.progress.has_unknown_landing || replied | rebuilding == self.cluster.peers)
+                && self.decide_stop(replied, is_discovery_over)
             {
                 self.complete_recovery(incarnation);
             }

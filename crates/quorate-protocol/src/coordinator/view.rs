@@ -37,6 +37,9 @@ pub struct View {
     /// extend.
     pub timestamp_offset_us: i64,
     pub is_clock_bounded: bool,
+    pub is_majority_stopped: bool,
+    /// Whether this executor has an emergency stop. It is `None` while a reachable peer reports the opposite.
+    pub acknowledged_stop: Option<bool>,
 }
 
 /// One peer's health, for operators.
@@ -59,6 +62,8 @@ pub(super) struct Peer {
     /// Whether that packet carried this process's incarnation.
     pub knows_own_incarnation: bool,
     pub heartbeat: Heartbeat,
+    /// Whether `heartbeat` was sent after the peer learned of this process.
+    pub has_current_heartbeat: bool,
     /// When `heartbeat` arrived. After a partition, other packets arrive before the first new heartbeat.
     pub heartbeat_us: u64,
     pub clock: PeerClock,

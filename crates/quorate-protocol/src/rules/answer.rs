@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Quorums, Tally};
+use super::Quorums;
 use crate::{ExecutorSet, Request, Slot};
 
 /// The part of an intent's id that the rules depend on. Every record carries it, because a key does not show it.
@@ -40,63 +40,27 @@ impl IntentKind {
 /// The landings that an executor's outcome store is known to hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreCoverage {
-    /// Every landing through this slot has had an outcome.
+    /// Every landing that this executor's blocks showed through this slot has had an outcome.
     pub followed_slot: Slot,
     /// The outcomes of slot-bound ids below this slot may have been dropped since.
     pub retention_floor: Slot,
-    pub lifetime_slots: u64,
 }
 
 impl StoreCoverage {
-    /// Returns the last slot in which a slot-bound id can land.
-    pub fn find_expiry_slot(&self, kind: IntentKind) -> Option<Slot> {
-        kind.get_bound_slot().map(|slot| slot.saturating_add(self.lifetime_slots))
-    }
-
-    fn has_expired(&self, kind: IntentKind) -> bool {
-        self.find_expiry_slot(kind).is_some_and(|slot| slot <= self.followed_slot)
+    /// Returns whether the intent may have landed and been dropped. The executor must then not vote, close, refuse or
+    /// deny it: each would claim that it never landed here. The coverage must be read after the store was.
+    pub fn is_outside_retention(&self, kind: IntentKind) -> bool {
+        kind.get_bound_slot().is_some_and(|slot| slot < self.retention_floor)
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The intent can still land, as far as this executor knows.
-    Undecided,
-    /// The records prove that it never lands.
-    Refused,
-    /// The blocks alone prove that it never lands.
-    Expired,
-    /// It may have landed and been dropped. The executor must not vote, close or refuse: a close without a vote
-    /// would claim that it never took part.
-    OutsideRetention,
-}
-
-/// Judges an intent for which the store has no outcome. `coverage` must be read after the store was.
-pub fn judge_missing_outcome(kind: IntentKind, tally: &Tally, quorums: &Quorums, coverage: &StoreCoverage) -> Verdict {
-    if kind.get_bound_slot().is_some_and(|slot| slot < coverage.retention_floor) {
-        Verdict::OutsideRetention
-    } else if tally.has_refusal_proof(quorums, coverage.followed_slot) {
-        Verdict::Refused
-    } else if coverage.has_expired(kind) {
-        Verdict::Expired
-    } else {
-        Verdict::Undecided
-    }
-}
-
-/// Returns whether a client may hear an outcome that this executor and `synced_peers` have synced. The outcome of an
-/// expired slot-bound id follows from the ledger, so no disk has to keep it.
-pub fn is_answer_durable(
-    kind: IntentKind,
-    synced_peers: ExecutorSet,
-    quorums: &Quorums,
-    coverage: &StoreCoverage,
-) -> bool {
-    synced_peers.len() + 1 >= quorums.get_size() || coverage.has_expired(kind)
+/// Returns whether a client may hear an outcome that this executor and `synced_peers` have synced.
+pub fn is_answer_durable(synced_peers: ExecutorSet, quorums: &Quorums) -> bool {
+    synced_peers.len() + 1 >= quorums.get_size()
 }
 
 /// Returns whether a client may hear that an intent is unknown, given that this executor and `denying_peers` had no
-/// record after the client asked. A slot-bound id is never unknown, because one executor can have answered it alone.
-pub fn is_intent_unknown(kind: IntentKind, denying_peers: ExecutorSet, quorums: &Quorums) -> bool {
-    kind.get_bound_slot().is_none() && denying_peers.len() + 1 >= quorums.get_size()
+/// record after the client asked.
+pub fn is_intent_unknown(denying_peers: ExecutorSet, quorums: &Quorums) -> bool {
+    denying_peers.len() + 1 >= quorums.get_size()
 }

@@ -1,9 +1,11 @@
 //! The fee payers that an executor watches in blocks, and those that it may sign with.
 //!
-//! An executor that overlooks a landing can prove a false refusal. Each executor therefore watches every fee payer that
-//! any executor has configured, and uses one of its own only while no peer is known not to watch it. The peers' reports
-//! are kept on the disk, so an unreachable peer still counts. A peer that was never heard cannot have followed a block
-//! alone: its recovery learns the fee payers of its sources first, and one of those is in every certificate.
+//! An executor that overlooks a landing lacks its outcome, and reports the intent as absent from its blocks. Each
+//! executor therefore watches every fee payer that any executor has configured, and uses one of its own only while no
+//! peer is known not to watch it. The peers' reports are kept on the disk, so an unreachable peer still counts.
+//!
+//! That knowledge can be stale, so no refusal rests on it. A refusal rests on the voters: each watches the fee payer
+//! until its vote has expired, and every quorum includes one of them.
 
 use serde::{Deserialize, Serialize};
 

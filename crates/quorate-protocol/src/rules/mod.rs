@@ -6,22 +6,27 @@
 //! | A vote names a version only if no other is viable in an earlier round | [`Tally::add_own_ballot`] |
 //! | What a certificate is | [`Tally::find_certificate`] |
 //! | Only certified bytes are sent, and only before the deadline | [`CertifiedTransaction`] |
-//! | When an intent without an outcome is refused, or past the retention | [`judge_missing_outcome`] |
+//! | When an intent is refused | [`Tally::has_refusal_proof`] |
+//! | When an absent outcome proves nothing | [`StoreCoverage::is_outside_retention`] |
 //! | When a client hears an outcome, or that there is none | [`is_answer_durable`], [`is_intent_unknown`] |
 //! | A fee payer is used only while every executor watches it | [`FeePayerTable`] |
+//! | Which ledger's blocks count | [`ExpectedLedger`] |
 //!
-//! The rules of a restart are in `incarnation.rs` and `coordinator/recovery.rs`.
+//! The rules of a restart are in `incarnation.rs` and `coordinator/recovery.rs`, and those of the emergency stop
+//! in `coordinator/stop.rs` and `node/stop.rs`.
 
 mod answer;
 mod fee_payers;
+mod ledger_identity;
 mod quorums;
 mod record;
 mod send;
 mod tally;
 mod unsynced;
 
-pub use answer::{IntentKind, StoreCoverage, Verdict, is_answer_durable, is_intent_unknown, judge_missing_outcome};
+pub use answer::{IntentKind, StoreCoverage, is_answer_durable, is_intent_unknown};
 pub use fee_payers::{FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable};
+pub use ledger_identity::{ExpectedLedger, GenesisHash, LedgerMismatch};
 pub use quorums::Quorums;
 pub use record::{Close, MAX_ROUND_COUNT, Record, Version, Vote};
 pub use send::{CertifiedTransaction, SendWindow};

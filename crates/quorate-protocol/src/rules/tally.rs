@@ -52,6 +52,13 @@ struct PackedBallot {
     excluded: ExecutorSet,
 }
 
+/// An executor's close, and the slot through which it has reported that its blocks lack the intent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct CloseEntry {
+    close: Close,
+    followed_slot: Slot,
+}
+
 /// The newest synced record of each executor's current incarnation, this executor's included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tally {
@@ -62,23 +69,24 @@ pub struct Tally {
     /// By round and author. Most intents have one round, one version and no close.
     ballots: SmallVec<[[PackedBallot; MAX_EXECUTOR_COUNT]; 1]>,
     versions: SmallVec<[Version; 1]>,
-    closes: Option<Box<[Option<Close>; MAX_EXECUTOR_COUNT]>>,
+    closes: Option<Box<[Option<CloseEntry>; MAX_EXECUTOR_COUNT]>>,
 }
 
 impl Tally {
-    /// Adds what `record` says beyond the known record of `author`. Returns whether there was anything.
-    pub fn merge_record(&mut self, author: ExecutorIndex, record: &Record) -> bool {
-        let mut is_new = false;
+    /// Adds what `record` says beyond the known record of `author`.
+    pub fn merge_record(&mut self, author: ExecutorIndex, record: &Record) {
         for (round, &ballot) in record.ballots.iter().enumerate() {
-            is_new |= self.merge_ballot(author, round, ballot);
+            self.merge_ballot(author, round, ballot);
         }
-        record.close.is_some_and(|close| self.merge_close(author, record.ballots.len(), close)) || is_new
+        if let Some(close) = record.close {
+            self.merge_close(author, record.ballots.len(), close);
+        }
     }
 
-    /// Adds a ballot of `author` if exactly its earlier ones are known. Returns whether it did.
-    pub fn merge_ballot(&mut self, author: ExecutorIndex, round: usize, ballot: Option<Vote>) -> bool {
+    /// Adds a ballot of `author` if exactly its earlier ones are known.
+    pub fn merge_ballot(&mut self, author: ExecutorIndex, round: usize, ballot: Option<Vote>) {
         if round != self.get_round_count(author) || round >= MAX_ROUND_COUNT {
-            return false;
+            return;
         }
         if round == self.ballots.len() {
             self.ballots.push(Default::default());
@@ -89,20 +97,25 @@ impl Tally {
         });
         self.round_counts[author] += 1;
         self.authors.insert(author);
-        true
     }
 
     /// Adds the close with which `author` ended `round_count` rounds. If some of those ballots are not known, they
-    /// count as lost, never as skips. Returns whether the close says anything new.
-    pub fn merge_close(&mut self, author: ExecutorIndex, round_count: usize, mut close: Close) -> bool {
+    /// count as lost, never as skips.
+    pub fn merge_close(&mut self, author: ExecutorIndex, round_count: usize, mut close: Close) {
         close.has_lost_votes |= round_count != self.get_round_count(author);
         if self.get_close(author).is_some_and(|known| close.has_lost_votes || !known.has_lost_votes) {
-            return false;
+            return;
         }
-        self.closes.get_or_insert_default()[author] = Some(close);
+        self.closes.get_or_insert_default()[author].get_or_insert(CloseEntry { close, followed_slot: 0 }).close = close;
         self.authors.insert(author);
         self.closed.insert(author);
-        true
+    }
+
+    /// Notes that `author` has found no landing of the intent in the blocks through `slot`. It counts only after a close.
+    pub fn merge_followed_slot(&mut self, author: ExecutorIndex, slot: Slot) {
+        if let Some(entry) = self.closes.as_mut().and_then(|closes| closes[author].as_mut()) {
+            entry.followed_slot = entry.followed_slot.max(slot);
+        }
     }
 
     /// Returns `None` if `author` may have voted, or may still vote, in `round`.
@@ -140,6 +153,10 @@ impl Tally {
     }
 
     pub fn get_close(&self, author: ExecutorIndex) -> Option<Close> {
+        Some(self.get_close_entry(author)?.close)
+    }
+
+    fn get_close_entry(&self, author: ExecutorIndex) -> Option<CloseEntry> {
         self.closes.as_ref()?[author]
     }
 
@@ -231,14 +248,29 @@ impl Tally {
         is_permitted.then(|| self.get_record(voter).with_ballot(round, ballot))
     }
 
-    /// Returns whether the intent can never land, given that no block through `followed_slot` contains it.
-    pub fn has_refusal_proof(&self, quorums: &Quorums, followed_slot: Slot) -> bool {
+    /// Returns the earliest slot by which the votes of a quorum of closed executors have expired. Every certificate has
+    /// one of those votes, so nothing lands after that slot.
+    pub fn find_expiry_slot(&self, quorums: &Quorums) -> Option<Slot> {
         if self.closed.len() < quorums.get_size() {
-            return false;
+            return None;
         }
-        let has_expired = |author| self.get_close(author).is_some_and(|close| close.max_expiry_slot <= followed_slot);
+        let closes = self.closed.iter().filter_map(|author| self.get_close(author));
+        let mut slots: SmallVec<[Slot; MAX_EXECUTOR_COUNT]> = closes.map(|close| close.max_expiry_slot).collect();
+        slots.sort_unstable();
+        Some(slots[quorums.get_size() - 1])
+    }
+
+    /// Returns the closed executors that have found no landing in the blocks through `slot`.
+    pub fn find_followers(&self, slot: Slot) -> ExecutorSet {
+        self.closed.filter(|author| self.get_close_entry(author).is_some_and(|entry| entry.followed_slot >= slot))
+    }
+
+    /// Returns whether the intent can never land: a quorum has closed it, and either a quorum has followed the blocks
+    /// through its expiry, or no version can have a certificate.
+    pub fn has_refusal_proof(&self, quorums: &Quorums) -> bool {
+        let Some(expiry_slot) = self.find_expiry_slot(quorums) else { return false };
         // The last round of the range stands for every round that nobody is known to have entered.
         let is_dead = |round| self.compute_viability(quorums, round, ExecutorSet::EMPTY) == Viability::None;
-        self.closed.filter(has_expired).len() >= quorums.get_size() || (0..=self.get_max_round_count()).all(is_dead)
+        self.find_followers(expiry_slot).len() >= quorums.get_size() || (0..=self.get_max_round_count()).all(is_dead)
     }
 }

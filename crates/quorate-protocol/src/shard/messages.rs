@@ -67,14 +67,19 @@ impl<H: Host> Shard<H> {
                     });
                 }
             }
-            Message::Close { terms, round_count, close, needs_reply } => {
+            Message::Close { terms, round_count, close, followed_slot, needs_reply } => {
                 self.load_and_update(terms.key, |intent, context| {
                     context.header.learn_kind(terms.kind);
                     // The close of a late or settled copy does not cut short a request that others can still land.
                     context.header.deadline_ms.get_or_insert(terms.deadline_ms);
                     intent.handle_close(context, sender, round_count.into(), close, needs_reply);
+                    if let Some(voting) = intent.get_voting_mut() {
+                        voting.count_followed_slot(sender, followed_slot);
+                    }
                 })
             }
+            // An outcome that the store has dropped would appear in its stream a second time.
+            Message::Outcome { outcome, .. } if !outcome.is_retained(self.shared.coverage.retention_floor) => {}
             Message::Outcome { outcome, is_synced, is_ingress } => {
                 self.load_and_update(outcome.key, |intent, context| {
                     intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress);
@@ -86,8 +91,10 @@ impl<H: Host> Shard<H> {
                     voting.set_query_id(sender, query_id);
                 }
             }),
-            Message::NoRecord { key, query_id } => self.update_by_key(key, |intent, context| {
-                intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
+            Message::NoRecord { key, query_id, retention_floor } => self.update_by_key(key, |intent, context| {
+                if context.header.kind.get_bound_slot().is_none_or(|slot| slot >= retention_floor) {
+                    intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
+                }
             }),
             Message::AcknowledgementRequest { key } => {
                 self.load_and_update(key, |intent, _| intent.add_ingress_peer(sender))

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{DecodeError, check_range, sparse_outcome};
 use crate::{
     Close, ExecutorIndex, ExecutorSet, Incarnation, IntentKey, IntentKind, KeyPrefix, MAX_ROUND_COUNT, Outcome, Record,
-    Request, RequestHash, Version,
+    Request, RequestHash, Slot, Version,
 };
 
 /// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
@@ -81,11 +81,12 @@ pub enum Message {
     Query { key: IntentKey, needs_records: bool, is_ingress: bool, query_id: u32 },
     /// Asks for everything about the intents with `prefix`, after a compact message that the sender could not match.
     PrefixQuery { prefix: KeyPrefix },
-    /// Answers a query for an intent that the sender does not know. `query_id` is the query's.
-    NoRecord { key: IntentKey, query_id: u32 },
-    /// The sender has closed the intent after `round_count` rounds. With `needs_reply` it asks for the receiver's close
-    /// or outcome.
-    Close { terms: IntentTerms, round_count: u8, close: Close, needs_reply: bool },
+    /// Answers a query for an intent that the sender does not know. `query_id` is the query's. It says nothing about
+    /// an id that is bound to a slot below `retention_floor`.
+    NoRecord { key: IntentKey, query_id: u32, retention_floor: Slot },
+    /// The sender has closed the intent after `round_count` rounds, and has found no landing in the blocks through
+    /// `followed_slot`. With `needs_reply` it asks for the receiver's close or outcome.
+    Close { terms: IntentTerms, round_count: u8, close: Close, followed_slot: Slot, needs_reply: bool },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
     /// The sender has sent the first copy of the certified bytes to the ledger.

@@ -1,8 +1,7 @@
 //! The number of replies with which a recovery ends.
 
 use quorate_protocol::{
-    CatchUpReply, Coordinator, Effect, ExecutorIndex, FeePayerReport, Heartbeat, Incarnations, LocalStatus,
-    LogPosition, Phase,
+    CatchUpReply, Coordinator, Effect, ExecutorIndex, FeePayerReport, Heartbeat, LocalStatus, LogPosition, Phase,
 };
 
 use crate::coordinators::create_coordinator;
@@ -27,8 +26,9 @@ impl Fixture {
         let local = LocalStatus { newest_slot: Some(100), followed_slot: 200, ..LocalStatus::default() };
         for _ in 0..100 {
             self.now_us += 10_000;
+            let incarnations = self.coordinator.get_progress().incarnations;
             for peer in 1..5 {
-                assert!(self.coordinator.handle_packet(self.now_us, peer, &Incarnations::default()));
+                assert!(self.coordinator.handle_packet(self.now_us, peer, &incarnations));
                 let mut heartbeat = Heartbeat { phase: peer_phase, ..Heartbeat::default() };
                 heartbeat.clock.sent_us = self.now_us;
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);

@@ -1,7 +1,7 @@
 //! `Tally` against a reference that tries every set of executors for every version.
 
 use proptest::prelude::*;
-use quorate_protocol::{ExecutorSet, Quorums, Record, RefusalReason, Tally, UnsyncedRecord, Viability};
+use quorate_protocol::{ExecutorSet, Quorums, Record, RefusalReason, Slot, Tally, UnsyncedRecord, Viability};
 
 use crate::strategies::*;
 
@@ -10,8 +10,15 @@ const UNSEEN_NUMBER: u8 = VERSION_COUNT + 1;
 
 fn create_tally(records: &[Record]) -> Tally {
     let mut tally = Tally::default();
-    records.iter().enumerate().for_each(|(author, record)| _ = tally.merge_record(author, record));
+    records.iter().enumerate().for_each(|(author, record)| tally.merge_record(author, record));
     tally
+}
+
+/// Returns whether `tally` proves a refusal once each executor has followed its slot in `followed_slots`.
+fn is_refused(tally: &Tally, followed_slots: &[Slot]) -> bool {
+    let mut tally = tally.clone();
+    followed_slots.iter().enumerate().for_each(|(author, &slot)| tally.merge_followed_slot(author, slot));
+    tally.has_refusal_proof(&Quorums::new(followed_slots.len()))
 }
 
 /// Returns whether a majority has voted, or with `counts_unknown` could still vote, for version `number` in `round`.
@@ -61,14 +68,15 @@ proptest! {
     }
 
     #[test]
-    fn refusal_proof_matches_the_reference(records in generate_records(), followed_slot in 0..4_u64) {
+    fn refusal_proof_matches_the_reference(records in generate_records(), slots in prop::array::uniform7(0..4_u64)) {
         let closes = || records.iter().filter_map(|record| record.close);
         let is_majority = |count: usize| 2 * count > records.len();
-        let has_expired = is_majority(closes().filter(|close| close.max_expiry_slot <= followed_slot).count());
+        let count_followers = |slot| records.iter().zip(slots).filter(|(record, followed_slot)| record.close.is_some() && *followed_slot >= slot).count();
+        let count_expired = |slot| closes().filter(|close| close.max_expiry_slot <= slot).count();
+        let has_expired = (0..4).any(|slot| is_majority(count_expired(slot)) && is_majority(count_followers(slot)));
         let is_viable = |round| (1..=UNSEEN_NUMBER).any(|number| has_majority(&records, round, number, true));
         let is_proven = is_majority(closes().count()) && (has_expired || !(0..=ROUND_COUNT).any(is_viable));
-        let tally = create_tally(&records);
-        prop_assert_eq!(tally.has_refusal_proof(&Quorums::new(records.len()), followed_slot), is_proven);
+        prop_assert_eq!(is_refused(&create_tally(&records), &slots[..records.len()]), is_proven);
     }
 
     /// The model check gives each step the most that could be known, and relies on this.
@@ -83,7 +91,7 @@ proptest! {
         for number in 1..=VERSION_COUNT {
             let round = records[0].ballots.len();
             let permits = |tally: &Tally| tally.compute_earlier_viability(&quorums, 0, round).permits(&create_version(number));
-            let is_refused = |tally: &Tally| tally.has_refusal_proof(&quorums, u64::from(number) - 1);
+            let is_refused = |tally: &Tally| is_refused(tally, &vec![u64::from(number) - 1; records.len()]);
             prop_assert!(permits(&earlier_tally) <= permits(&tally) && is_refused(&earlier_tally) <= is_refused(&tally));
         }
     }
@@ -93,7 +101,7 @@ proptest! {
         let earlier = Record { ballots: record.ballots.iter().take(round_count).copied().collect(), close: None };
         for order in [[&earlier, &record], [&record, &earlier]] {
             let mut tally = Tally::default();
-            order.into_iter().for_each(|merged| _ = tally.merge_record(2, merged));
+            order.into_iter().for_each(|merged| tally.merge_record(2, merged));
             prop_assert_eq!(&tally.get_record(2), &record);
             tally.discard_record(2);
             prop_assert_eq!((tally.get_record(2), tally.get_authors() | tally.get_closed()), Default::default());
@@ -115,10 +123,16 @@ fn exclusion_resolves_a_split_with_a_silent_executor() {
 #[test]
 fn lost_votes_leave_only_the_expiry_as_proof() {
     let closed = Record::default().with_close(RefusalReason::QuorumTimeout);
-    let quorums = Quorums::new(5);
-    assert!(create_tally(&[closed.clone(), closed.clone(), closed.clone()]).has_refusal_proof(&quorums, 0));
+    assert!(is_refused(&create_tally(&[closed.clone(), closed.clone(), closed.clone()]), &[0; 5]));
     let tally = create_tally(&[closed.clone(), closed, Record::from_recovery(9)]);
-    assert!(!tally.has_refusal_proof(&quorums, 8) && tally.has_refusal_proof(&quorums, 9));
+    assert!(!is_refused(&tally, &[8; 5]) && is_refused(&tally, &[9; 5]));
+}
+
+#[test]
+fn expiry_is_proof_only_once_a_quorum_has_followed_it() {
+    let tally = create_tally(&vec![Record::from_recovery(9); 5]);
+    assert!(!is_refused(&tally, &[Slot::MAX, Slot::MAX, 8, 8, 8]));
+    assert!(is_refused(&tally, &[0, 0, 9, 9, 9]));
 }
 
 #[test]
@@ -145,10 +159,10 @@ fn close_whose_ballots_are_missing_proves_no_skip_until_they_arrive() {
     let record = Record::default().with_ballot(0, create_vote(1, &[])).with_close(RefusalReason::QuorumTimeout);
     let (quorums, close) = (Quorums::new(5), record.close.unwrap());
     let mut tally = Tally::default();
-    (0..3).for_each(|author| assert!(tally.merge_close(author, 1, close)));
+    (0..3).for_each(|author| tally.merge_close(author, 1, close));
     assert_eq!(tally.compute_earlier_viability(&quorums, 4, 1), Viability::Many);
-    assert!(!tally.has_refusal_proof(&quorums, 0) && tally.has_refusal_proof(&quorums, 1));
-    assert!(tally.merge_record(0, &record));
+    assert!(!is_refused(&tally, &[0; 5]) && is_refused(&tally, &[1; 5]));
+    tally.merge_record(0, &record);
     assert_eq!(tally.get_record(0), record);
 }
 

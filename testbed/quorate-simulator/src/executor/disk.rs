@@ -188,6 +188,7 @@ impl Store {
 pub(crate) struct Disk {
     /// False after a wipe or a corruption.
     pub is_formatted: bool,
+    pub is_stopped: bool,
     pub log: Log,
     pub store: Store,
 }

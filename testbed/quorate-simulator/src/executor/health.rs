@@ -28,6 +28,7 @@ impl Process {
         let ledger = driver.get_ledger_status();
         let input = HealthInput {
             is_ready: self.node.is_ready(),
+            is_stopped: driver.is_stopped(),
             accepts_submissions: ledger.is_reachable,
             ledger_round_trip_us: ledger.is_reachable.then(|| driver.get_ledger_delay().round_trip_us),
             ledger_slot: self.ledger_link.reported_slot,

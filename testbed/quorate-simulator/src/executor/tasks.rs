@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
 use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
-use quorate_protocol::node::{Driver, Task};
+use quorate_protocol::node::{BlockEntry, Driver, Task};
 use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
 
 use super::driver::Output;
@@ -97,8 +97,13 @@ impl Process {
         let (sender, mut blocks) = unbounded();
         self.ledger_link.subscribe_blocks(environment, followed_slot, sender);
         self.spawn(async move |node| {
-            while let Some((slot, landings)) = blocks.next().await {
-                node.scan_block(slot, Vec::into_iter(landings)).await;
+            while let Some((slot, entries)) = blocks.next().await {
+                let note_unwatched = |entry: &BlockEntry| {
+                    if !node.get_fee_payers().watched.contains(&entry.fee_payer) {
+                        node.get_driver().push_output(Output::Unwatched(entry.key));
+                    }
+                };
+                node.scan_block(slot, Vec::into_iter(entries).inspect(note_unwatched)).await;
             }
         });
     }

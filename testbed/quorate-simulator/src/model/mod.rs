@@ -7,7 +7,7 @@
 
 mod state;
 
-use quorate_protocol::{ExecutorIndex, ExecutorSet, Quorums, Record, RefusalReason, Tally, UnsyncedRecord};
+use quorate_protocol::{ExecutorIndex, ExecutorSet, Quorums, Record, RefusalReason, Slot, Tally, UnsyncedRecord};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::state::{Ballot, RESTARTING, Recovery, State, VERSION_COUNT, create_version};
@@ -130,6 +130,16 @@ impl VotingModel {
         }
     }
 
+    /// Returns whether `tally` proves a refusal when the ledger is at `slot`. A minority's blocks omit every landing,
+    /// which is as if it had followed them forever.
+    fn is_refused(&self, tally: &Tally, slot: Slot) -> bool {
+        let mut tally = tally.clone();
+        for (index, author) in tally.get_closed().iter().enumerate() {
+            tally.merge_followed_slot(author, if index + 1 < self.quorums.get_size() { Slot::MAX } else { slot });
+        }
+        tally.has_refusal_proof(&self.quorums)
+    }
+
     /// Adds what any executor could conclude in `state` to what some executor has concluded before.
     fn record_conclusions(&self, state: &mut State) {
         let (informed, uninformed) = state.create_tallies();
@@ -151,7 +161,7 @@ impl VotingModel {
                 }
             }
             let mut slots = 0..state.refused_slot.unwrap_or(VERSION_COUNT + 1);
-            let proven_slot = slots.find(|&slot| tally.has_refusal_proof(&self.quorums, slot.into()));
+            let proven_slot = slots.find(|&slot| self.is_refused(tally, slot.into()));
             state.refused_slot = proven_slot.or(state.refused_slot);
         }
     }

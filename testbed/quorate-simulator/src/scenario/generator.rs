@@ -31,9 +31,10 @@ const LAYOUTS: [&[usize]; 12] = [
 /// Every seed that is a multiple of this number runs on a chain.
 const CHAIN_SEED_PERIOD: u64 = 5;
 const SNAPSHOT_COUNT: usize = 3;
-const FAULT_KIND_COUNT: usize = 33;
+const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
 const RESTART_KIND_COUNT: usize = 6;
+const OMISSION_KIND_NUMBER: usize = 32;
 
 struct Generator {
     random: ChaCha8Rng,
@@ -47,6 +48,9 @@ struct Generator {
     /// When each fault that kills a process ends, and the span of the recovery that follows.
     restart_times_us: Vec<u64>,
     recovery_us: u64,
+    /// Whether the second fee payer comes and goes. Otherwise the blocks of a minority may omit landings. Both make
+    /// executors overlook a landing, and the fault model limits those to a minority.
+    rotates_fee_payer: bool,
 }
 
 impl Scenario {
@@ -62,6 +66,7 @@ impl Scenario {
             snapshot_times_us: Vec::new(),
             restart_times_us: Vec::new(),
             recovery_us: (settings.lifetime_slots * settings.slot_us).min(SECOND) + 500 * MS,
+            rotates_fee_payer: random.random_bool(0.2),
             random,
         };
         let mut scenario = Self { awaits_readiness: generator.random.random_bool(0.95), ..Self::new(settings) };
@@ -170,6 +175,7 @@ impl Generator {
             action: match self.random.random_range(0..20) {
                 0 => ActionKind::HealthyLiquidation,
                 1..7 => ActionKind::Instructions,
+                7..16 if self.rotates_fee_payer => ActionKind::SecondFeePayer,
                 _ => ActionKind::Liquidation,
             },
             pin: Pin::Default(choose(&mut self.random, &[0, 0, 0, 0, 0, -1, -1, -1, 1, 1, -3, -5, 3])),
@@ -204,17 +210,27 @@ impl Generator {
         if has_clone {
             self.add_clone(scenario);
         }
+        if self.rotates_fee_payer {
+            self.add_rotations(scenario);
+        }
         let kind_count = self.random.random_range(1..=10);
         let mut kind_numbers = rand::seq::index::sample(&mut self.random, FAULT_KIND_COUNT, kind_count).into_vec();
         if self.random.random_bool(0.4) {
             kind_numbers.extend((0..kind_count).map(|_| self.random.random_range(0..RESTART_KIND_COUNT)));
         }
         let skewed = self.draw_executors(1);
+        let may_omit = !self.rotates_fee_payer && kind_numbers.contains(&OMISSION_KIND_NUMBER);
+        let omitting = self.draw_executors(if may_omit { self.executor_count / 2 } else { 0 });
         for _ in 0..choose(&mut self.random, &[1, 2, 4, 8, 12, 20, 30]) {
             let (start_us, kind_number) = (self.draw_time_us(), choose(&mut self.random, &kind_numbers));
             let kind = self.draw_fault_kind(kind_number, start_us);
             let targets = match (kind, self.random.random_range(0..20)) {
                 (FaultKind::ClockSkew { .. }, 2..) | (FaultKind::ClockSlew { .. }, _) => skewed,
+                (FaultKind::OmittedLandings, _) => omitting,
+                // In a cold start, only its own blocks tell an executor what a rollback has erased.
+                (FaultKind::Rollback { .. }, 0..9) => self.draw_subset() - omitting,
+                (FaultKind::Rollback { .. }, _) => self.draw_executors(1) - omitting,
+                (FaultKind::EmergencyStop, 4..) => self.draw_executors(self.executor_count / 2 + 1),
                 (FaultKind::LedgerLoss { .. } | FaultKind::LedgerDelay { .. }, _) | (_, 0..2) => {
                     ExecutorSet::from_count(self.executor_count)
                 }
@@ -235,6 +251,20 @@ impl Generator {
             let intent_number = self.random.random_range(0..self.trigger_times_us.len() as u64);
             let time_us = self.draw_time_us().max(self.trigger_times_us[intent_number as usize]);
             scenario.add_trigger(time_us, self.draw_trigger(intent_number));
+        }
+    }
+
+    /// Adds and retires the second fee payer twice. Each executor reloads its configuration at another time.
+    fn add_rotations(&mut self, scenario: &mut Scenario) {
+        let mut times_us = [0; 4].map(|_| self.random.random_range(0..self.duration_us));
+        times_us.sort_unstable();
+        (times_us[0], times_us[3]) = (times_us[0] / 2, times_us[3] + self.duration_us / 4);
+        let max_delay_us = self.draw_duration_us(SECOND);
+        for (index, period_us) in
+            (0..self.executor_count).flat_map(|index| times_us.chunks(2).map(move |period_us| (index, period_us)))
+        {
+            let start_us = period_us[0] + self.random.random_range(0..=max_delay_us);
+            scenario.add_fault(start_us, period_us[1] - period_us[0], FaultKind::SecondFeePayer.with_targets([index]));
         }
     }
 
@@ -294,6 +324,9 @@ impl Generator {
             28 => FaultKind::ClockSlew { offset_us: choose(&mut self.random, &[-60_000, -10_000, 60_000]) },
             29 => FaultKind::ForeignLedger,
             30 | 31 => FaultKind::CorruptOutcomes { fraction },
+            OMISSION_KIND_NUMBER => FaultKind::OmittedLandings,
+            33 | 34 => FaultKind::EmergencyStop,
+            35 => FaultKind::FailedSend { fraction: choose(&mut self.random, &[0.3, 1.0]) },
             _ => FaultKind::LedgerDelay { delay_us: self.random.random_range(0..2 * SECOND) },
         }
     }
@@ -309,6 +342,7 @@ fn is_compatible_with_clone(kind: FaultKind) -> bool {
             | FaultKind::LedgerPartition
             | FaultKind::FeedLag { .. }
             | FaultKind::BlockLag { .. }
+            | FaultKind::FailedSend { .. }
             | FaultKind::CorruptInput
             | FaultKind::DivergentBuild
             | FaultKind::Duplication { .. }

@@ -139,13 +139,19 @@ impl Scenario {
 }
 
 impl World {
-    /// Runs until every executor is ready, every call is answered, and every intent has an outcome.
+    /// Runs until every executor is ready, every call is answered, and every intent has an outcome. Meanwhile an
+    /// operator restarts and resumes the executors.
     pub fn await_quiescence(&mut self) -> Result<(), String> {
         let end_us = self.get_time_us() + 15 * SECOND + 3 * self.get_history().ledger.get_max_settlement_us();
-        let is_quiescent =
-            |world: &Self| world.get_open_call_count() == 0 && world.is_ready() && world.get_unfinished_count() == 0;
+        let is_quiescent = |world: &Self| {
+            world.get_open_call_count() == 0
+                && world.is_ready()
+                && world.get_unfinished_count() == 0
+                && world.find_stopped_executors().is_empty()
+        };
         while !self.wait_until(SECOND, is_quiescent) {
             self.restart_exited_executors();
+            self.set_stopped(self.find_stopped_executors(), false);
             if self.get_time_us() > end_us {
                 return Err(format!(
                     "no quiescence: active={:?}, unfinished_count={}, open_call_count={}",

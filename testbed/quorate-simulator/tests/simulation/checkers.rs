@@ -2,7 +2,7 @@
 
 use quorate_protocol::{Answer, Event, ExecutorSet, OutcomeStatus, RefusalReason};
 use quorate_simulator::checkers::{Guarantee, check_history};
-use quorate_simulator::{History, IntentHistory, SECOND, Trigger};
+use quorate_simulator::{History, IntentHistory, SECOND, StopEvent, Trigger};
 
 use crate::fixture::*;
 
@@ -61,6 +61,19 @@ fn answer_on_too_few_disks_and_a_forgotten_answer_are_reported() {
 fn send_by_a_minority_is_reported() {
     let guarantees = check_falsified_intent(|intent| intent.sends[0].contact_times_us[2..].fill(0));
     assert_eq!(guarantees, [Guarantee::SilentMinority]);
+}
+
+#[test]
+fn send_or_vote_after_a_stop_is_reported() {
+    for disturbed_us in [None, Some(0)] {
+        let guarantees = check_falsified(|history| {
+            let sender = history.intents[&get_key()].sends[0].executor;
+            let others = ALL.into_iter().filter(|&index| index != sender);
+            history.stop_events.extend(others.map(|index| (0, index, StopEvent::Confirmed)));
+            history.disturbed_us = disturbed_us;
+        });
+        assert_eq!(guarantees, [Guarantee::FinalStop], "disturbed_us={disturbed_us:?}");
+    }
 }
 
 #[test]

@@ -133,18 +133,18 @@ fn first_collision_lands_while_a_member_of_the_pair_has_a_slow_disk() {
 }
 
 #[test]
-fn foreign_ledger_causes_a_false_refusal_only_without_the_identity_check() {
-    for checks_ledger_identity in [false, true] {
-        let mut world = start_world(Settings { checks_ledger_identity, ..create_settings() });
-        world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
-        let call = world.fire_trigger(&create_trigger(A));
-        world.run_for(50 * MS);
-        let fault = world.apply_fault(FaultKind::ForeignLedger.with_targets(ALL));
-        world.run_for(6 * SECOND);
-        world.undo_fault(fault);
-        assert_eq!(count_landings(&world), 1);
-        assert_eq!(await_outcome(&mut world, call).get_signature().is_some(), checks_ledger_identity);
-    }
+fn executors_exit_rather_than_follow_a_foreign_ledger() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&create_trigger(A));
+    world.run_for(50 * MS);
+    let fault = world.apply_fault(FaultKind::ForeignLedger.with_targets(ALL));
+    world.run_for(6 * SECOND);
+    assert_eq!((count_landings(&world), world.get_result(call)), (1, None));
+    assert_eq!(world.find_active_executors(), to_set(&[]));
+    world.undo_fault(fault);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
 }
 
 #[test]

@@ -8,8 +8,7 @@ use crate::shard::voting::Voting;
 use crate::shard::{Delivery, Host, OutcomeSource};
 use crate::wire::Message;
 use crate::{
-    Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, RefusalReason, Verdict, is_answer_durable,
-    is_intent_unknown, judge_missing_outcome,
+    Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, is_answer_durable, is_intent_unknown,
 };
 
 /// The result of an unfinished intent's steps.
@@ -48,30 +47,16 @@ impl<W> Intent<W> {
             self.learn_outcome(context, outcome, OutcomeSource::Peer);
             return None;
         }
-        let judge = |voting: &Voting, context: &Context<H>| {
-            judge_missing_outcome(kind, voting.get_tally(), &context.shared.cluster.quorums, &context.shared.coverage)
-        };
-        if judge(voting, context) == Verdict::OutsideRetention {
+        if context.shared.coverage.is_outside_retention(kind) {
             return Some(Progress { answer: Some(Answer::OutsideRetention), is_retained: false });
         }
         voting.release_synced_record(context);
-        let verdict = judge(voting, context);
-        if verdict != Verdict::Undecided && kind != IntentKind::DryRun {
-            let reason = voting.choose_refusal_reason();
-            let is_explained = verdict == Verdict::Refused || reason != RefusalReason::QuorumTimeout;
-            let outcome = create_refusal(context, voting, if is_explained { reason } else { RefusalReason::Expired });
-            if !is_known {
-                // A read derives its answer from the blocks each time, and stores nothing.
-                return Some(Progress {
-                    answer: Some(Answer::Final { outcome, is_conflict: false }),
-                    is_retained: false,
-                });
-            }
+        voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
+        let is_refused = voting.get_tally().has_refusal_proof(&context.shared.cluster.quorums);
+        if is_refused && kind != IntentKind::DryRun {
+            let outcome = create_refusal(context, voting);
             self.learn_outcome(context, outcome, OutcomeSource::RefusalProof);
             return None;
-        }
-        if let Some(slot) = context.shared.coverage.find_expiry_slot(kind) {
-            context.await_block(slot);
         }
         if !is_known {
             return Some(self.advance_unknown(context));
@@ -83,11 +68,8 @@ impl<W> Intent<W> {
         }
         if kind == IntentKind::DryRun {
             // A dry run never lands, so its refusal needs neither a proof nor a disk.
-            let is_over = verdict == Verdict::Refused || !context.is_open();
-            let create_answer = || Answer::Final {
-                outcome: create_refusal(context, voting, voting.choose_refusal_reason()),
-                is_conflict: false,
-            };
+            let is_over = is_refused || !context.is_open();
+            let create_answer = || Answer::Final { outcome: create_refusal(context, voting), is_conflict: false };
             return Some(Progress {
                 answer: voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)),
                 is_retained,
@@ -105,7 +87,8 @@ impl<W> Intent<W> {
         let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         self.record_querying_peers = ExecutorSet::EMPTY;
         for peer in std::mem::take(&mut self.querying_peers).iter() {
-            let message = Message::NoRecord { key: context.header.key, query_id: voting.get_query_id(peer) };
+            let (key, retention_floor) = (context.header.key, context.shared.coverage.retention_floor);
+            let message = Message::NoRecord { key, query_id: voting.get_query_id(peer), retention_floor };
             context.send_message(ExecutorSet::from_index(peer), message);
         }
         if !self.clients.is_empty() {
@@ -117,8 +100,7 @@ impl<W> Intent<W> {
                 context.send_message(receivers, voting.create_query(context, true));
             }
         }
-        let is_unknown =
-            is_intent_unknown(context.header.kind, self.peers_without_record, &context.shared.cluster.quorums);
+        let is_unknown = is_intent_unknown(self.peers_without_record, &context.shared.cluster.quorums);
         Progress { answer: is_unknown.then_some(Answer::Unknown), is_retained: false }
     }
 
@@ -142,8 +124,12 @@ impl<W> Intent<W> {
         if self.clients.is_empty() {
             return None;
         }
-        let (shared, kind) = (&context.shared, context.header.kind);
-        let is_durable = is_answer_durable(kind, self.synced_peers, &shared.cluster.quorums, &shared.coverage);
+        let shared = &context.shared;
+        // The peers may have dropped the outcome, and then never acknowledge it.
+        if shared.coverage.is_outside_retention(context.header.kind) {
+            return Some(Answer::OutsideRetention);
+        }
+        let is_durable = is_answer_durable(self.synced_peers, &shared.cluster.quorums);
         // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
         let awaits_action = finished.outcome.get_signature().is_some()
             && finished.outcome.action_hash.is_none()
@@ -159,9 +145,6 @@ impl<W> Intent<W> {
             context.send_message(receivers, Message::AcknowledgementRequest { key: context.header.key });
         } else if is_first || is_overdue && context.try_take_tokens(receivers.len(), Urgency::Low) {
             context.send_message(receivers, finished.to_message(context, true));
-        }
-        if let Some(slot) = context.shared.coverage.find_expiry_slot(kind) {
-            context.await_block(slot);
         }
         None
     }
@@ -193,8 +176,7 @@ impl<W> Intent<W> {
         let cluster = &context.shared.cluster;
         let awaits_expiry = |voting: &Voting| {
             voting.get_tally().get_closed().len() >= cluster.get_quorum_size()
-                || !context.is_open()
-                    && (voting.get_certificate().is_some() || context.header.kind.get_bound_slot().is_some())
+                || !context.is_open() && voting.get_certificate().is_some()
         };
         if cluster.find_quorum_delay_us(context.shared.view.inactive).is_none() {
             PendingReason::NoQuorum
@@ -206,12 +188,12 @@ impl<W> Intent<W> {
     }
 }
 
-fn create_refusal<H: Host>(context: &Context<H>, voting: &Voting, reason: RefusalReason) -> Outcome {
+fn create_refusal<H: Host>(context: &Context<H>, voting: &Voting) -> Outcome {
     let bound_slot = context.header.kind.get_bound_slot();
     let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
     Outcome {
         key: context.header.key,
-        status: OutcomeStatus::Refused { reason },
+        status: OutcomeStatus::Refused { reason: voting.choose_refusal_reason() },
         pinned_slot: bound_slot.or(first_pin),
         action_hash: None,
         voters: ExecutorSet::EMPTY,

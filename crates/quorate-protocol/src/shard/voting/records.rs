@@ -64,12 +64,7 @@ impl Records {
 
     /// Counts the synced record of `author`.
     pub fn count_record<H: Host>(&mut self, context: &mut Context<H>, author: ExecutorIndex, record: &Record) {
-        for (round, &ballot) in record.ballots.iter().enumerate() {
-            self.count_ballot(context, author, round, ballot, context.now_us);
-        }
-        if let Some(close) = record.close {
-            self.count_close(context, author, record.ballots.len(), close);
-        }
+        self.update_tally(context, author, context.now_us, |tally| tally.merge_record(author, record));
     }
 
     /// Counts a synced ballot of `author`, if it is the next.
@@ -81,22 +76,7 @@ impl Records {
         ballot: Option<Vote>,
         arrival_us: u64,
     ) {
-        let was_split = self.is_split();
-        if !self.tally.merge_ballot(author, round, ballot) {
-            return;
-        }
-        self.arrival_times_us[author] = arrival_us;
-        let (executor, round) = (author as u8, round as u8);
-        context.report_event(ballot.map_or(Event::SkipCounted { executor, round }, |vote| Event::VoteCounted {
-            voter: executor,
-            round,
-            excluded: vote.excluded,
-            request_hash: vote.version.request_hash,
-            digest: vote.version.digest,
-        }));
-        if !was_split && self.is_split() {
-            context.report_event(Event::SplitVote);
-        }
+        self.update_tally(context, author, arrival_us, |tally| tally.merge_ballot(author, round, ballot));
     }
 
     pub fn count_close<H: Host>(
@@ -106,10 +86,42 @@ impl Records {
         round_count: usize,
         close: Close,
     ) {
-        let was_closed = self.tally.get_closed().contains(author);
-        if self.tally.merge_close(author, round_count, close) && !was_closed {
-            context.report_event(Event::CloseCounted { executor: author as u8, reason: close.reason });
+        self.update_tally(context, author, context.now_us, |tally| tally.merge_close(author, round_count, close));
+    }
+
+    /// Applies `merge`, which extends the record of `author`, and reports what it has added.
+    fn update_tally<H: Host>(
+        &mut self,
+        context: &mut Context<H>,
+        author: ExecutorIndex,
+        arrival_us: u64,
+        merge: impl FnOnce(&mut Tally),
+    ) {
+        let (first_round, closed, was_split) =
+            (self.tally.get_round_count(author), self.tally.get_closed(), self.is_split());
+        merge(&mut self.tally);
+        let executor = author as u8;
+        for round in first_round..self.tally.get_round_count(author) {
+            self.arrival_times_us[author] = arrival_us;
+            let (ballot, round) = (self.tally.get_vote(author, round), round as u8);
+            context.report_event(ballot.map_or(Event::SkipCounted { executor, round }, |vote| Event::VoteCounted {
+                voter: executor,
+                round,
+                excluded: vote.excluded,
+                request_hash: vote.version.request_hash,
+                digest: vote.version.digest,
+            }));
         }
+        if !was_split && self.is_split() {
+            context.report_event(Event::SplitVote);
+        }
+        if let Some(close) = self.tally.get_close(author).filter(|_| !closed.contains(author)) {
+            context.report_event(Event::CloseCounted { executor, reason: close.reason });
+        }
+    }
+
+    pub fn count_followed_slot(&mut self, author: ExecutorIndex, slot: Slot) {
+        self.tally.merge_followed_slot(author, slot);
     }
 
     pub fn discard_authors(&mut self, authors: ExecutorSet) {
@@ -221,7 +233,8 @@ impl Records {
         let own_index = context.shared.cluster.get_own_index();
         let Some(close) = self.tally.get_close(own_index) else { return false };
         let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);
-        context.send_message(receivers, Message::Close { terms, round_count, close, needs_reply });
+        let followed_slot = context.shared.coverage.followed_slot;
+        context.send_message(receivers, Message::Close { terms, round_count, close, followed_slot, needs_reply });
         true
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! Most executors do nothing at the deadline, because a block or a peer will tell them the outcome. One of them, the
 //! initiator, closes the intent, asks the others for their closes, and announces the refusal that those prove. That is
-//! the ingress or, some slots after the bytes have expired, any executor with a record. Initiators take turns from the
-//! shard's settlement queue, which yields to the builds.
+//! the ingress or, some slots after the bytes have expired, any executor with a record. A close names the slot that its
+//! sender has followed, so if bytes may have a certificate, the initiator asks after their expiry. Initiators take turns
+//! from the shard's settlement queue, which yields to the builds.
 
 use super::candidates::Candidates;
 use super::records::Records;
@@ -33,8 +34,10 @@ pub struct Settlement {
     takeover_slot: Option<Slot>,
     /// The peers that wait for this executor's close.
     initiators: ExecutorSet,
-    /// The peers that were asked for theirs. Asking one again takes a token.
+    /// The peers that were asked for theirs. Asking one again takes a token, except for the first time after the expiry.
     asked: ExecutorSet,
+    /// This executor's followed slot when it last asked.
+    asked_slot: Slot,
 }
 
 impl Settlement {
@@ -95,12 +98,14 @@ impl Settlement {
         records: &mut Records,
         reason: RefusalReason,
     ) {
-        let closed = records.get_tally().get_closed();
-        let receivers = context.get_reachable_peers() - closed;
+        let tally = records.get_tally();
+        let (closed, expiry_slot) = (tally.get_closed(), tally.find_expiry_slot(&context.shared.cluster.quorums));
+        let receivers = context.get_reachable_peers() - expiry_slot.map_or(closed, |slot| tally.find_followers(slot));
+        let is_first_after_expiry = expiry_slot.is_some_and(|slot| self.asked_slot < slot);
         match self.step {
             Step::Queued => {}
-            // The proof needs only blocks from here on, and the peers wait for its announcement.
-            _ if closed.len() >= context.shared.cluster.get_quorum_size() => {}
+            // The proof needs only the blocks through the expiry from here on.
+            _ if expiry_slot.is_some_and(|slot| !context.await_block(slot)) => {}
             Step::AwaitingCloses if !context.await_retry() || receivers.is_empty() => {}
             Step::Passive | Step::AwaitingCloses => {
                 self.step = Step::Queued;
@@ -110,13 +115,14 @@ impl Settlement {
                 records.write_close(context, candidates, reason)
             }
             Step::Closing if closed.contains(context.shared.cluster.get_own_index()) => {
-                let repeated = receivers & self.asked;
+                let repeated = if is_first_after_expiry { ExecutorSet::EMPTY } else { receivers & self.asked };
                 let may_repeat = context.try_take_tokens(repeated.len(), Urgency::Low);
                 records.send_close(context, if may_repeat { receivers } else { receivers - repeated }, true);
-                if self.asked.is_empty() && !receivers.is_empty() {
+                if repeated.is_empty() && !receivers.is_empty() {
                     context.header.restart_backoff();
                 }
                 (self.step, self.asked) = (Step::AwaitingCloses, self.asked | receivers);
+                self.asked_slot = context.shared.coverage.followed_slot;
                 context.await_retry();
             }
             Step::Closing => {}

@@ -1,0 +1,49 @@
+//! What an executor knows of its peers' emergency stops, and when a recovery adopts one.
+
+use super::{Coordinator, Effect, Heartbeat, Phase};
+use crate::{ExecutorIndex, ExecutorSet};
+
+impl Coordinator {
+    /// A peer that has lost its disk reports no stop until its recovery adopts one, so only an active peer revokes it.
+    pub(super) fn note_stop(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
+        if heartbeat.stopped.contains(sender) {
+            self.stopped_peers.insert(sender);
+        } else if heartbeat.phase == Phase::Active {
+            self.stopped_peers.remove(sender);
+        }
+    }
+
+    /// Returns the executors that are stopped as far as this one knows.
+    pub(super) fn get_stopped_executors(&self) -> ExecutorSet {
+        let own = ExecutorSet::from_index(self.cluster.get_own_index());
+        if self.local.is_stopped { self.stopped_peers | own } else { self.stopped_peers }
+    }
+
+    /// Returns whether this executor is stopped, once each of `active` that hears it has reported the same.
+    pub(super) fn find_acknowledged_stop(&self, active: ExecutorSet) -> Option<bool> {
+        let own_index = self.cluster.get_own_index();
+        let heartbeats = active.iter().map(|peer| &self.peers[peer].heartbeat);
+        heartbeats
+            .filter(|heartbeat| !heartbeat.silent.contains(own_index))
+            .all(|heartbeat| heartbeat.stopped.contains(own_index) == self.local.is_stopped)
+            .then_some(self.local.is_stopped)
+    }
+
+    /// Adopts a peer's stop, unless a quorum of peers is active without one. This disk may have lost its part in a
+    /// majority's stop, and only such a quorum rules that out. Returns false while the decision needs more heartbeats.
+    pub(super) fn decide_stop(&mut self, sources: ExecutorSet, is_discovery_over: bool) -> bool {
+        let current = self.cluster.peers.filter(|peer| self.peers[peer].has_current_heartbeat);
+        let running = (current - self.stopped_peers).filter(|peer| self.peers[peer].is_active());
+        if self.local.is_stopped || running.len() >= self.cluster.get_quorum_size() {
+            return true;
+        }
+        if self.stopped_peers.is_empty() {
+            return (sources - current).is_empty();
+        }
+        if is_discovery_over {
+            self.local.is_stopped = true;
+            self.effects.push_back(Effect::ApplyEmergencyStop);
+        }
+        is_discovery_over
+    }
+}

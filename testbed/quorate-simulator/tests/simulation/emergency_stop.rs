@@ -1,0 +1,87 @@
+//! A stop that a majority has confirmed is final.
+
+use quorate_protocol::ExecutorIndex;
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World};
+
+use crate::fixture::*;
+
+/// Stops `targets`, and returns once all have confirmed.
+fn stop_executors(world: &mut World, targets: &[ExecutorIndex]) {
+    let count_confirmations =
+        |world: &World| world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed).count();
+    let expected_count = count_confirmations(world) + targets.len();
+    world.set_stopped(to_set(targets), true);
+    assert!(world.wait_until(2 * SECOND, |world| count_confirmations(world) == expected_count));
+}
+
+#[test]
+fn lost_disk_does_not_undo_the_stop_of_a_majority() {
+    for kind in [FaultKind::Wipe, to_rollback(0)] {
+        let mut world = start_world(create_settings());
+        world.take_snapshot();
+        stop_executors(&mut world, &[A, B, C]);
+        let fault = world.apply_fault(kind.with_targets([A, B]));
+        world.undo_fault(fault);
+        assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+        assert_eq!(world.find_stopped_executors(), to_set(&[A, B, C]), "kind={kind:?}");
+        let call = world.fire_trigger(&create_trigger(D));
+        assert!(await_outcome(&mut world, call).get_signature().is_none());
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn stop_of_one_executor_does_not_spread_in_a_rolling_restart() {
+    let mut world = start_world(Settings::from_built_in(1, "global"));
+    stop_executors(&mut world, &[B]);
+    for index in ALL {
+        restart_executor(&mut world, index, FaultKind::Kill);
+        assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    }
+    assert_eq!(world.find_stopped_executors(), to_set(&[B]));
+}
+
+#[test]
+fn vote_that_is_synced_after_the_stop_is_not_sent() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Kill.with_targets([A, B]));
+    world.run_for(SECOND);
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 100 * MS }.with_targets([C]));
+    world.fire_trigger(&Trigger { window_ms: 2_000, ..create_trigger(D) });
+    world.run_for(20 * MS);
+    stop_executors(&mut world, &[C]);
+    world.run_for(3 * SECOND);
+    assert_eq!((find_voters(&world), get_intent(&world).sends.len()), (to_set(&[C, D, E]), 0));
+    finish_run(&mut world);
+}
+
+#[test]
+fn executor_that_missed_the_stop_sends_no_certified_bytes_after_it() {
+    let mut world = start_world(create_settings());
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&Trigger { window_ms: 3_000, ..create_trigger(D) });
+    assert!(world.wait_until(SECOND, |world| get_intent(world).certified_us.is_some()));
+    stop_executors(&mut world, &[A, B, C]);
+    world.undo_fault(failure);
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    world.run_for(4 * SECOND);
+    assert!(get_intent(&world).sends.is_empty());
+    finish_run(&mut world);
+}
+
+#[test]
+fn nothing_is_sent_under_load_once_a_majority_has_confirmed() {
+    let mut world = start_world(Settings::from_built_in(1, "global"));
+    for intent_number in 0..600 {
+        if intent_number == 300 {
+            world.set_stopped(to_set(&[C, D, E]), true);
+        }
+        world.fire_trigger(&Trigger::new(intent_number, intent_number as usize % 3));
+        world.run_for(MS);
+    }
+    world.run_for(SECOND);
+    let history = world.get_history();
+    let sends = history.intents.values().flat_map(|intent| &intent.sends);
+    assert!(sends.map(|send| send.time_us).max().unwrap() < history.stop_events[2].0);
+    finish_run(&mut world);
+}

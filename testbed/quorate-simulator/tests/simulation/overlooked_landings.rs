@@ -1,0 +1,102 @@
+//! An executor that does not see a landing in its blocks never causes a refusal.
+
+use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_simulator::{ActionKind, FaultId, FaultKind, MS, SECOND, Trigger, World};
+
+use crate::fixture::*;
+
+const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+const RECEIPT_LOSS: FaultKind = FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 };
+
+fn cut_from_peers(world: &mut World, index: ExecutorIndex) -> FaultId {
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([index]))
+}
+
+/// Lands a slot-bound id with the second fee payer, and expects E, which is cut off and overlooks it, to say `pending`.
+fn expect_pending_until_healed(mut world: World) {
+    let trigger = Trigger { flags: SLOT_BOUND, action: ActionKind::SecondFeePayer, ..create_trigger(A) };
+    let call = world.fire_trigger(&trigger);
+    let status = await_outcome(&mut world, call).status;
+    assert_eq!(count_landings(&world), 1);
+    let calls = [true, false].map(|is_query| {
+        world.run_for(5 * SECOND);
+        world.fire_trigger(&Trigger { is_query, executors: Some(to_set(&[E])), ..trigger })
+    });
+    world.run_for(10 * SECOND);
+    assert_eq!(get_intent(&world).overlooked_by, to_set(&[E]));
+    assert_eq!(calls.map(|call| world.get_result(call)), [None; 2]);
+    finish_run(&mut world);
+    assert_eq!(calls.map(|call| await_outcome(&mut world, call).status), [status; 2]);
+}
+
+#[test]
+fn fee_payer_that_is_added_again_during_a_partition_causes_no_refusal() {
+    let mut world = start_world(create_settings());
+    let configuration = world.apply_fault(FaultKind::SecondFeePayer.with_targets(ALL));
+    world.run_for(SECOND);
+    world.undo_fault(configuration);
+    world.run_for(SECOND);
+    cut_from_peers(&mut world, E);
+    world.apply_fault(FaultKind::SecondFeePayer.with_targets([A, B, C, D]));
+    world.run_for(10 * SECOND);
+    expect_pending_until_healed(world);
+}
+
+#[test]
+fn fee_payer_that_is_added_after_three_disk_replacements_causes_no_refusal() {
+    let mut world = start_world(create_settings());
+    cut_from_peers(&mut world, E);
+    for index in [A, B, C] {
+        restart_executor(&mut world, index, FaultKind::Wipe);
+        await_activation(&mut world, index);
+    }
+    world.apply_fault(FaultKind::SecondFeePayer.with_targets([A, B, C, D]));
+    world.run_for(SECOND);
+    expect_pending_until_healed(world);
+}
+
+/// Returns a cluster in which the intent has landed without a receipt, and only A and B get blocks, which omit it.
+fn land_in_omitted_block() -> (World, quorate_simulator::CallId) {
+    let mut world = start_world(create_settings());
+    world.apply_fault(RECEIPT_LOSS.with_targets(ALL));
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([A, B]));
+    let call = world.fire_trigger(&create_trigger(A));
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::LedgerPartition.with_targets([C, D, E]));
+    world.run_for(10 * SECOND);
+    assert_eq!((count_landings(&world), get_intent(&world).overlooked_by), (1, to_set(&[A, B])));
+    (world, call)
+}
+
+#[test]
+fn two_nodes_that_omit_a_landing_prove_no_refusal() {
+    let (mut world, call) = land_in_omitted_block();
+    assert_eq!(world.get_result(call), None);
+    finish_run(&mut world);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}
+
+#[test]
+fn recovery_does_not_inherit_an_omission() {
+    let (mut world, call) = land_in_omitted_block();
+    world.undo_all_faults();
+    world.apply_fault(FaultKind::LedgerPartition.with_targets([D, E]));
+    restart_executor(&mut world, C, FaultKind::Wipe);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}
+
+#[test]
+fn lost_transaction_is_refused_once_a_quorum_has_followed_its_expiry() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&create_trigger(A));
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::LedgerPartition.with_targets([D, E]));
+    let partition = world.apply_fault(FaultKind::LedgerPartition.with_targets([C]));
+    world.run_for(10 * SECOND);
+    assert_eq!(world.get_result(call), None);
+    world.undo_fault(partition);
+    assert_eq!(await_outcome(&mut world, call).status, OutcomeStatus::Refused { reason: RefusalReason::LedgerTimeout });
+    finish_run(&mut world);
+}
