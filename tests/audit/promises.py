@@ -162,14 +162,14 @@ def check_unknown_answers(intent: Intent) -> Iterator[Finding]:
 
 
 def check_minority_answers(intent: Intent) -> Iterator[Finding]:
-    """A minority may say nothing final, and not 404, of a plain id that is younger than the partition.
+    """A minority may say nothing final, and not 404, of an id that is younger than the partition.
 
     An executor that still hears its peers may repeat their outcome, if one of them may have taken a request too.
     """
     first_sent_at = min(exchange.sent_at for exchange in intent.exchanges)
     requests = [exchange for exchange in intent.exchanges if exchange.may_consume_id()]
     for exchange in intent.exchanges:
-        is_conclusive = exchange.status_code in (200, 404) and not exchange.intent_id.startswith("@")
+        is_conclusive = exchange.status_code in (200, 404)
         is_repeatable = exchange.is_final() and any(
             other.executor != exchange.executor and other.sent_at < exchange.received_at for other in requests
         )

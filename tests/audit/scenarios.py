@@ -24,7 +24,13 @@ def partition_minority(audit: Audit) -> None:
     audit.cluster.apply_fault("partition", minority)
     with audit.record_period("minority", minority):
         audit.expect_service(audit.list_others(minority))
-        audit.bots.probe_executors(minority, "refused:expired", is_slot_bound=True)
+        ids = {name: audit.bots.create_id("minority", is_slot_bound=True) for name in minority}
+        for name, intent_id in ids.items():
+            audit.bots.call_intent(name, audit.bots.create_request(intent_id, LIQUIDATION, PROBE_WINDOW_MS), 0)
+        audit.ledger.wait_for_slots(audit.ledger.lifetime_slots + 2)
+        for name, intent_id in ids.items():
+            exchange = audit.bots.call_intent(name, intent_id, 200)
+            assert exchange.status_code == 202, f"a minority has answered an expired id: exchange={exchange}"
 
 
 def cut_all_power(audit: Audit) -> None:

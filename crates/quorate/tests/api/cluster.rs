@@ -83,6 +83,11 @@ impl TestCluster {
             .await
     }
 
+    pub async fn post(&self, executor: usize, target: &str) -> (u16, Value) {
+        self.send_request(self.http_client.post(format!("{}{target}", self.description.executors[executor].http_url)))
+            .await
+    }
+
     pub async fn get_text(&self, executor: usize, target: &str) -> (u16, String) {
         let url = format!("{}{target}", self.description.executors[executor].http_url);
         let response = self.http_client.get(url).send().await.unwrap();

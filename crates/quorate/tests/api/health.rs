@@ -141,17 +141,32 @@ async fn differing_limits_lower_the_margin_without_a_restart() {
 #[tokio::test]
 async fn executor_that_missed_the_stop_knows_that_nothing_lands() {
     let cluster = TestCluster::start().await;
-    let fault_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
-    assert_eq!(cluster.run_command(&["stop"]).0, 3);
-    cluster.cluster.undo_fault(fault_id).unwrap();
-    // A rolling restart must be possible during the stop.
-    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    for executor in 1..EXECUTOR_COUNT {
+        assert_eq!(cluster.post(executor, "/v1/stop").await.0, 200);
+    }
+    wait_for_problem(&cluster, 1, "stopped", EXECUTOR_COUNT - 1).await;
     let status = cluster.get(0, "/v1/status").await.1;
     assert_eq!((&status["is_stopped"], &status["verdict"]), (&json!(false), &json!("not_serving")), "{status}");
     assert!(status["peers"].as_array().unwrap().iter().all(|peer| peer["health"] == "stopped"), "{status}");
     assert_eq!(cluster.run_command(&["status"]).0, 1);
     assert_eq!(cluster.run_command(&["resume"]).0, 0);
     assert_eq!(cluster.run_command(&["status"]).0, 0);
+}
+
+#[tokio::test]
+async fn wiped_executor_adopts_the_stop_of_a_majority() {
+    let cluster = TestCluster::start().await;
+    for executor in 0..3 {
+        assert_eq!(cluster.post(executor, "/v1/stop").await.0, 200);
+    }
+    cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Wipe, "us-east-1")).unwrap();
+    // A rolling restart must be possible during the stop.
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    assert_eq!(cluster.get(0, "/v1/status").await.1["is_stopped"], true);
+    assert_eq!(cluster.submit(3, &create_intent("stopped", 0)).await["reason"], "stopped");
+    assert_eq!(cluster.list_sent_signatures("stopped"), [""; 0]);
+    assert_eq!(cluster.run_command(&["resume"]).0, 0);
+    assert_eq!(cluster.submit(0, &create_intent("resumed", 1)).await["status"], "submitted");
 }
 
 #[tokio::test]

@@ -203,7 +203,7 @@ async fn emergency_stop_holds_across_a_restart_and_a_missed_executor() {
     assert!(deployment.run_quorate_expecting(3, "stop").starts_with("stopped"));
     let stopped_at_ms = create_intent("", 0).triggered_at_ms;
 
-    // One executor restarts with the stop on its disk, and one never received it.
+    // One executor restarts with the stop on its disk, and one never received it and adopts it.
     deployment.stop_executor(0).await;
     deployment.start_executor(0);
     deployment.start_executor(4);
@@ -212,7 +212,7 @@ async fn emergency_stop_holds_across_a_restart_and_a_missed_executor() {
         statuses.iter().filter(|status| status.is_ready).map(|status| status.is_stopped).collect()
     };
     wait_until("all executors are ready", async || list_stop_states(&deployment).await.len() == 5).await;
-    assert_eq!(list_stop_states(&deployment).await, [true, true, true, true, false]);
+    assert_eq!(list_stop_states(&deployment).await, [true; 5]);
     deployment.run_quorate_expecting(1, "status");
     tokio::time::sleep(Duration::from_secs(1)).await;
     deployment.run_quorate("stop");

@@ -68,17 +68,20 @@ fn recovery_does_not_store_an_outcome_again_that_the_retention_has_dropped() {
     finish_run(&mut world);
 }
 
+/// A lagging executor retains more than its peers, whose denials then prove nothing.
 #[test]
-fn slot_bound_id_that_a_minority_refused_is_never_unknown() {
-    let mut world = start_world(create_settings());
-    world.apply_fault(PARTITION.with_targets([A]));
-    world.apply_fault(FaultKind::BlockLag { delay_us: 2 * SECOND }.with_targets([B, C, D, E]));
-    // A's client is in the only region that A still reaches.
+fn slot_bound_id_that_the_peers_have_dropped_is_never_unknown() {
+    let mut world = start_world_with_retention();
+    let partition = world.apply_fault(PARTITION.with_targets([E]));
+    world.apply_fault(FaultKind::LedgerPartition.with_targets([E]));
     let call = world.fire_trigger(&Trigger { flags: SLOT_BOUND, ..create_trigger(A) });
-    assert!(await_outcome(&mut world, call).get_signature().is_none());
-    let read = world.fire_trigger(&Trigger { is_query: true, region_index: B, ..create_trigger(B) });
-    assert_eq!(await_outcome(&mut world, read).status, to_refusal(RefusalReason::Expired));
-    assert!(matches!(get_intent(&world).calls[1].answers[0].answer, Answer::Pending(_)));
+    await_outcome(&mut world, call);
+    world.run_for(8 * SECOND);
+    assert_eq!(count_stored_outcomes(&world), [0; 5]);
+    world.undo_fault(partition);
+    let read = world.fire_trigger(&Trigger { is_query: true, ..create_trigger(E) });
+    world.run_for(2 * SECOND);
+    assert_eq!(world.get_result(read), None);
     finish_run(&mut world);
 }
 
@@ -107,7 +110,8 @@ fn reads_and_dry_runs_store_nothing() {
     let refused = world.fire_trigger(&Trigger { intent_number: 2, action: ActionKind::HealthyLiquidation, ..dry_run });
     assert_eq!(await_outcome(&mut world, refused).status, to_refusal(RefusalReason::PositionHealthy));
     restart_executor(&mut world, B, FaultKind::Kill);
-    assert_eq!(await_outcome(&mut world, read).status, to_refusal(RefusalReason::Expired));
+    await_activation(&mut world, B);
+    assert_eq!(world.get_result(read), Some(Answer::Unknown));
     assert!(matches!(world.get_result(certified), Some(Answer::DryRunCertified { .. })));
     finish_run(&mut world);
     assert_eq!(count_stored_outcomes(&world), [0; 5]);

@@ -165,16 +165,16 @@ fn two_wrong_prices_and_a_crash_are_a_digest_mismatch() {
 }
 
 #[test]
-fn isolated_executor_answers_only_a_slot_bound_id() {
+fn isolated_executor_answers_pending_also_for_a_slot_bound_id() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([A]));
     let plain = world.fire_trigger(&create_trigger(A));
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
     let slot_bound = world.fire_trigger(&Trigger { intent_number: 1, flags, ..create_trigger(A) });
-    assert_eq!(await_outcome(&mut world, slot_bound).status, OutcomeStatus::Refused { reason: RefusalReason::Expired });
     world.run_for(10 * SECOND);
-    assert_eq!(world.get_result(plain), None);
+    assert_eq!([plain, slot_bound].map(|call| world.get_result(call)), [None; 2]);
     finish_run(&mut world);
+    assert!(await_outcome(&mut world, slot_bound).get_signature().is_none());
 }
 
 #[test]
