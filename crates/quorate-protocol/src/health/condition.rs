@@ -49,6 +49,7 @@ define_conditions! {
     Overloaded, NoVote, "overloaded", "Its queues, disk or link add more than 300 ms.";
     ConfigurationDiffers, None, "configuration_differs", "Its limits, keys or strategies differ from the majority's.";
     Divergent, NoVote, "divergent", "It built other bytes than its peers in the last 15 s.";
+    BuildsDiffer, None, "builds_differ", "Its bytes differ from a peer's, and no quorum shows which are right.";
     NotLanding, None, "not_landing", "The last transactions that it sent expired without landing.";
     BlocksBehind, None, "blocks_behind", "Final blocks are over 150 slots behind, so answers stay pending.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";

@@ -54,18 +54,27 @@ impl Judgement {
 
 /// Judges `members`, which are indexed by executor and include this one.
 pub fn judge_health(cluster: &Cluster, members: &Members) -> Judgement {
-    let (margin, voters) = find_margin(cluster, members);
+    let (margin, best_sets) = find_margin(cluster, members);
     let mut conditions = members.map(|member| member.report.conditions);
     let get_hash = |index: ExecutorIndex| members[index].report.configuration_hash;
     let known = cluster.members.filter(|index| {
         !conditions[index].contains(Condition::Unreachable) && !conditions[index].contains(Condition::Recovering)
     });
-    let count_equal = |&hash: &[u8; 4]| (known.filter(|index| get_hash(index) == hash).len(), hash);
-    let majority_hash = known.iter().map(get_hash).max_by_key(count_equal);
+    let count_equal = |index: ExecutorIndex| known.filter(|other| get_hash(other) == get_hash(index)).len();
+    let is_outvoted_by = |index: ExecutorIndex, set: &ExecutorSet| {
+        set.len() >= cluster.get_quorum_size() && set.iter().any(|voter| have_mismatch(members, index, voter))
+    };
+    // A tie has no culprit, so it names all sides.
     for index in known.iter() {
-        conditions[index].insert_if(Some(get_hash(index)) != majority_hash, Condition::ConfigurationDiffers);
-        let is_divergent = !voters.contains(index) && voters.iter().any(|voter| have_mismatch(members, index, voter));
-        conditions[index].insert_if(is_divergent, Condition::Divergent);
+        let mut rivals = known.iter().filter(|&other| get_hash(other) != get_hash(index));
+        let has_rival = rivals.any(|other| count_equal(other) >= count_equal(index));
+        conditions[index].insert_if(has_rival, Condition::ConfigurationDiffers);
+        conditions[index].insert_if(best_sets.iter().all(|set| is_outvoted_by(index, set)), Condition::Divergent);
+    }
+    let undecided = known.filter(|index| !conditions[index].contains(Condition::Divergent));
+    for index in undecided.iter() {
+        let has_mismatch = undecided.iter().any(|other| have_mismatch(members, index, other));
+        conditions[index].insert_if(has_mismatch, Condition::BuildsDiffer);
     }
 
     let lenient_members = members.map(|member| {
@@ -86,11 +95,11 @@ fn have_mismatch(members: &Members, first: ExecutorIndex, second: ExecutorIndex)
     members[first].report.mismatched.contains(second) || members[second].report.mismatched.contains(first)
 }
 
-/// Returns the best margin of any set of executors that build equal bytes, and that set.
+/// Returns the best margin of any set of executors that build equal bytes, and the largest sets that have it.
 ///
 /// An intent lands if the set is a quorum, and one member that can send hears all of it. Slow members and those that
 /// cannot send still vote, but add nothing to the margin.
-fn find_margin(cluster: &Cluster, members: &Members) -> (i32, ExecutorSet) {
+fn find_margin(cluster: &Cluster, members: &Members) -> (i32, Vec<ExecutorSet>) {
     let effects = members.map(|member| member.report.conditions.get_effect());
     let voters = cluster.members.filter(|index| effects[index] < Effect::NoVote);
     // Every executor learns of every landing, so one sender's report covers the cluster.
@@ -107,9 +116,11 @@ fn find_margin(cluster: &Cluster, members: &Members) -> (i32, ExecutorSet) {
         (if would_land { margin.max(0) } else { margin.min(-1) }, set)
     };
     let subsets = (0..=voters.0).map(ExecutorSet).filter(|&set| (set - voters).is_empty());
-    subsets
+    let margins: Vec<(i32, ExecutorSet)> = subsets
         .filter(|set| set.iter().all(|first| set.iter().all(|second| build_equal_bytes(first, second))))
         .map(compute_margin)
-        .max_by_key(|&(margin, set)| (margin, set.len()))
-        .expect("the empty set is a subset")
+        .collect();
+    let to_rank = |&(margin, set): &(i32, ExecutorSet)| (margin, set.len());
+    let best_rank = margins.iter().map(to_rank).max().expect("the empty set is a subset");
+    (best_rank.0, margins.iter().filter(|entry| to_rank(entry) == best_rank).map(|&(_, set)| set).collect())
 }

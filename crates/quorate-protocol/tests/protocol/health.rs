@@ -80,6 +80,33 @@ fn executors_that_build_different_bytes_form_no_quorum() {
 }
 
 #[test]
+fn only_a_quorum_names_a_divergent_executor() {
+    let list_problems = |unreachable_count: usize, corrupt: ExecutorSet| {
+        let judgement = judge(|members| {
+            set_condition(&mut members[..unreachable_count], Unreachable);
+            corrupt.iter().for_each(|index| members[index].report.mismatched = ExecutorSet(0b11111) - corrupt);
+        });
+        judgement.iter_problems().filter(|problem| problem.0 != Unreachable).collect::<Vec<_>>()
+    };
+    for corrupt in [ExecutorSet(0b00110), ExecutorSet(0b11000)] {
+        assert_eq!(list_problems(0, corrupt), [(Divergent, corrupt)]);
+        assert_eq!(list_problems(1, corrupt), [(BuildsDiffer, ExecutorSet(0b11110))]);
+    }
+    assert_eq!(list_problems(2, ExecutorSet(0b11000)), [(BuildsDiffer, ExecutorSet(0b11100))]);
+}
+
+#[test]
+fn tie_names_both_sides() {
+    let judgement = judge(|members| members[1].report.mismatched = ExecutorSet(0b00100));
+    assert_eq!(judgement.iter_problems().collect::<Vec<_>>(), [(BuildsDiffer, ExecutorSet(0b00110))]);
+    let judgement = judge(|members| {
+        (3..5).for_each(|index| members[index].report.configuration_hash = [1; 4]);
+        set_condition(&mut members[..1], Unreachable);
+    });
+    assert_eq!(judgement.iter_problems().last(), Some((ConfigurationDiffers, ExecutorSet(0b11110))));
+}
+
+#[test]
 fn a_sender_must_hear_the_quorum() {
     let judgement = judge(|members| {
         set_condition(&mut members[..4], LedgerUnreachable);
