@@ -18,6 +18,8 @@ pub const MAX_PIN_LEAD_SLOTS: u64 = 16;
 pub const MAX_DEFAULT_PIN_LAG_SLOTS: u64 = 2;
 
 pub const MAX_JSON_BODY_BYTES: usize = 64 << 10;
+/// Holds a full page of the longest ids, with every byte escaped.
+pub const MAX_FIND_BODY_BYTES: usize = 1 << 20;
 /// The limit of one encoded `quorate.v1.Intent`.
 pub const MAX_INTENT_BYTES: usize = 16 << 10;
 /// The limit of one gRPC message from a client.

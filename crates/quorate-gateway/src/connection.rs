@@ -1,18 +1,21 @@
 //! One TCP connection: TLS, HTTP/1.1 or HTTP/2, the quotas of its token, and the timeouts that end an idle or slow one.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
+use axum::http::Version;
+use axum::response::Response;
 use futures::TryFutureExt;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use parking_lot::Mutex;
 use quorate_api::ApiError;
-use quorate_api::limits::HTTP2_WINDOW_BYTES;
+use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_FIND_BODY_BYTES, MAX_JSON_BODY_BYTES, MAX_MESSAGE_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -21,6 +24,7 @@ use tower_service::Service as _;
 
 use crate::input_meter::{InputMeter, MeteredBody, MeteredSocket};
 use crate::quotas::{Permit, Resource};
+use crate::request_body::{BodyCharge, GRPC_PREFIX_BYTES, MessageStreamBody, PAGE_BYTES, discard_body, read_body};
 use crate::service::Service;
 use crate::tokens::Caller;
 use crate::unadmitted::UnadmittedEntry;
@@ -38,6 +42,8 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// A stream produces no further response while this much waits for the client's flow control or the socket.
 const MAX_SEND_BUFFER_BYTES: usize = 64 << 10;
 const MAX_HTTP2_STREAM_COUNT: u32 = 1_024;
+const GRPC_PATH_PREFIX: &str = "/quorate.v1.Executor/";
+const HEALTH_PATH_PREFIX: &str = "/grpc.health.v1.Health/";
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -61,12 +67,57 @@ impl AsRef<[u8]> for CountedBytes {
 
 /// Returns what a request holds. The emergency stop needs no quota, because a runaway bot may share the operator's token.
 fn find_resource(path: &str) -> Option<Resource> {
-    match path.strip_prefix("/quorate.v1.Executor/").unwrap_or(path) {
+    match path.strip_prefix(GRPC_PATH_PREFIX).unwrap_or(path) {
         "/v1/stop" | "/v1/resume" | "SetStopped" => None,
         "StreamIntents" => Some(Resource::IntentStream),
         "/v1/outcomes" | "/v1/outcomes/find" | "StreamOutcomes" | "FindOutcomes" => Some(Resource::OutcomeReader),
         _ => Some(Resource::Request),
     }
+}
+
+/// Returns the largest body of a request that has a token and a quota.
+fn get_max_body_bytes(path: &str) -> usize {
+    match path {
+        "/v1/outcomes/find" => MAX_FIND_BODY_BYTES,
+        _ if path.starts_with(GRPC_PATH_PREFIX) => GRPC_PREFIX_BYTES + MAX_MESSAGE_BYTES,
+        _ => MAX_JSON_BODY_BYTES,
+    }
+}
+
+/// No handler waits for input: it gets an intent stream's metered body, or any other body whole. A body that is
+/// rejected replaces the request's `authentication` with the error.
+async fn route_request(
+    mut router: axum::Router,
+    request: hyper::Request<Incoming>,
+    mut authentication: Authentication,
+    resource: Option<Resource>,
+    meter: Arc<Mutex<InputMeter>>,
+) -> Result<Response, Infallible> {
+    let (mut parts, incoming) = request.into_parts();
+    let (path, caller) = (parts.uri.path(), authentication.clone().ok().filter(|_| resource.is_some()));
+    let mut charge = BodyCharge::new(caller.clone());
+    let body = match caller {
+        Some(caller) if resource == Some(Resource::IntentStream) => {
+            let charge = BodyCharge::new(Some(caller.clone()));
+            MessageStreamBody::wrap_body(MeteredBody::wrap_body(incoming, &meter, caller), charge)
+        }
+        caller => {
+            let (mut unread_body, mut bytes) = (Body::new(incoming), Bytes::new());
+            if authentication.is_ok() || path.starts_with(HEALTH_PATH_PREFIX) {
+                let max_bytes = caller.map_or(PAGE_BYTES, |_| get_max_body_bytes(path));
+                match read_body(&mut unread_body, max_bytes, &mut charge).await {
+                    Ok(whole_body) => bytes = whole_body,
+                    Err(error) => authentication = Err(error),
+                }
+            }
+            if authentication.is_err() && parts.version < Version::HTTP_2 && !unread_body.is_end_stream() {
+                tokio::spawn(discard_body(unread_body));
+            }
+            Body::from(bytes)
+        }
+    };
+    parts.extensions.insert(authentication);
+    router.call(hyper::Request::from_parts(parts, body)).await
 }
 
 fn acquire_permits(caller: &Caller, account: &mut Account, resource: Resource) -> Result<Permit, ApiError> {
@@ -141,12 +192,9 @@ impl ConnectionHandler {
                     permit = resource.map(acquire).transpose()?;
                     Ok(caller)
                 });
-            let mut request = request.map(|body| match (&authentication, resource) {
-                (Ok(caller), Some(Resource::IntentStream)) => MeteredBody::wrap_body(body, &meter, caller.clone()),
-                _ => Body::new(body),
-            });
-            request.extensions_mut().insert(authentication);
-            self.router.clone().call(request).map_ok(|response| response.map(|body| attach_permit(body, permit)))
+            let (router, meter) = (self.router.clone(), meter.clone());
+            route_request(router, request, authentication, resource, meter)
+                .map_ok(|response| response.map(|body| attach_permit(body, permit)))
         });
         let mut connection = pin!(self.builder.serve_connection(TokioIo::new(socket), handle_request));
         match timeout(AUTHENTICATION_TIMEOUT, connection.as_mut()).await {

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use quorate_api::limits::{MAX_JSON_BODY_BYTES, MAX_OUTCOME_PAGE_LENGTH};
+use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{
     ClearedAlarms, ExecutorStatus, Explanation, FindOutcomesRequest, FoundOutcomes, OutcomePage, StopState,
     StreamOutcomesRequest,
@@ -29,7 +28,6 @@ use crate::service::Service;
 use crate::tokens::Caller;
 use crate::wait::{CallResult, Wait};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const UNREAD_BODY_CODES: [ErrorCode; 5] = [
     ErrorCode::Unauthenticated,
     ErrorCode::UnknownPath,
@@ -160,31 +158,6 @@ async fn get_metrics(State(service): State<Arc<Service>>) -> Result<Response, Ht
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }
 
-async fn read_body(body: Body) -> Result<Bytes, ApiError> {
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_JSON_BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => {
-            Err(ErrorCode::RequestTooLarge.with_message(format_args!("the body exceeds {MAX_JSON_BODY_BYTES} bytes")))
-        }
-        Ok(Err(error)) => Err(ErrorCode::MalformedRequest.with_message(error)),
-        Err(_) => {
-            Err(ErrorCode::RequestTimeout.with_message(format_args!("the body did not arrive in {BODY_TIMEOUT:?}")))
-        }
-    }
-}
-
-/// The body is read also for a caller without the scope or above its limits, so that the connection stays usable.
-async fn authorize_with_body(
-    authentication: Extension<Authentication>,
-    scope: Scope,
-    body: Body,
-) -> Result<(Arc<Caller>, Bytes), ApiError> {
-    match authorize(authentication, scope) {
-        Err(error) if error.has_code(ErrorCode::Unauthenticated) => Err(error),
-        authorization => read_body(body).await.and_then(|body| Ok((authorization?, body))),
-    }
-}
-
 fn create_answer(service: &Service, intent_id: &str, CallResult { status, provisional }: CallResult) -> Response {
     let http_status = if status.is_final() { StatusCode::OK } else { StatusCode::ACCEPTED };
     let mut json = status.to_json(intent_id, &service.settings.executor_names);
@@ -198,9 +171,9 @@ async fn submit_intent(
     State(service): State<Arc<Service>>,
     authentication: Extension<Authentication>,
     parameters: Result<Query<Wait>, QueryRejection>,
-    body: Body,
+    body: Bytes,
 ) -> Result<Response, HttpError> {
-    let (caller, body) = authorize_with_body(authentication, Scope::Submit, body).await?;
+    let caller = authorize(authentication, Scope::Submit)?;
     let intent = parse_intent_json(&body)?;
     let result = service.submit_intent(&caller, &intent, parameters?.0).await?;
     Ok(create_answer(&service, &intent.intent_id, result))
@@ -264,9 +237,9 @@ struct FindBody {
 async fn find_outcomes(
     State(service): State<Arc<Service>>,
     authentication: Extension<Authentication>,
-    body: Body,
+    body: Bytes,
 ) -> Result<Json<FoundOutcomes>, HttpError> {
-    let (caller, body) = authorize_with_body(authentication, Scope::Read, body).await?;
+    let caller = authorize(authentication, Scope::Read)?;
     let FindBody { intent_ids, intent_keys } =
         serde_json::from_slice(&body).map_err(|error| ErrorCode::MalformedRequest.with_message(error))?;
     Ok(Json(service.find_outcomes(&caller, FindOutcomesRequest { intent_ids, intent_keys }).await?))

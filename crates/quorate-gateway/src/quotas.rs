@@ -18,6 +18,8 @@ pub(crate) enum Resource {
     IntentStream,
     /// Up to an HTTP/2 window of one connection's input.
     LargeInputBuffer,
+    /// 4 KiB of a request's body until its response begins, or of an intent stream's incomplete message.
+    BodyPage,
     /// A stream or a page of outcomes, which buffers several hundred KiB while its client does not read.
     OutcomeReader,
     /// Any other request, until its response is sent.
@@ -30,6 +32,7 @@ impl Resource {
             Self::Connection => (8_192, "connections"),
             Self::IntentStream => (8_192, "intent streams"),
             Self::LargeInputBuffer => (16, "large input buffers"),
+            Self::BodyPage => (32_768, "pages of request bodies"),
             Self::OutcomeReader => (512, "outcome readers"),
             Self::Request => (131_072, "open requests"),
         }
@@ -38,7 +41,7 @@ impl Resource {
 
 /// How many of each [`Resource`] are held.
 #[derive(Default)]
-pub(crate) struct HeldCounts([AtomicUsize; 5]);
+pub(crate) struct HeldCounts([AtomicUsize; 6]);
 
 /// One token's account.
 pub(crate) struct Quota {

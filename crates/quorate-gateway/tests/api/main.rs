@@ -2,6 +2,7 @@
 
 mod alerts;
 mod bad_input;
+mod bodies;
 mod fixture;
 mod grpc;
 mod http;
