@@ -62,6 +62,28 @@ impl Intent {
     }
 }
 
+/// The fields of `quorate.v1.Intent` that an executor reads before it knows whether it needs a backup.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct IntentHeader {
+    #[prost(string, tag = "1")]
+    pub intent_id: String,
+    #[prost(uint64, optional, tag = "2")]
+    triggered_at_ms: Option<u64>,
+    #[prost(uint32, optional, tag = "3")]
+    window_ms: Option<u32>,
+}
+
+impl IntentHeader {
+    pub fn from_encoded_intent(bytes: &[u8]) -> Result<Self, ApiError> {
+        check_intent_size(bytes.len())?;
+        Self::decode(bytes).map_err(|error| ErrorCode::MalformedRequest.with_message(error))
+    }
+
+    pub fn find_deadline_ms(&self) -> Option<u64> {
+        Some(self.triggered_at_ms?.saturating_add(self.window_ms.unwrap_or(DEFAULT_WINDOW_MS).into()))
+    }
+}
+
 /// Checks the length of an encoded `quorate.v1.Intent`.
 pub fn check_intent_size(byte_count: usize) -> Result<(), ApiError> {
     if byte_count > MAX_INTENT_BYTES {

@@ -13,7 +13,7 @@ pub mod limits;
 
 pub use call::{Call, Operation};
 pub use error::{ApiError, ErrorCode};
-pub use intent::{Intent, check_intent_size};
+pub use intent::{Intent, IntentHeader, check_intent_size};
 pub use intent_id::parse_intent_id;
 pub use intent_json::{format_intent_json, parse_action_json, parse_instruction_json, parse_intent_json};
 pub use intent_status::{IntentStatus, UNNAMED_ID_PREFIX, format_signature, format_unnamed_id, list_names};

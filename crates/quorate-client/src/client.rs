@@ -69,9 +69,9 @@ impl Client {
         let deadline = Instant::now() + options.timeout;
         loop {
             let now = Instant::now();
-            let (is_ready, is_settled, error) = driver.update_router(|router, now_us| {
+            let (is_ready, is_settled, error) = driver.update_router(|router, _| {
                 let error = router.explain_unavailability(ExecutorSet::from_count(endpoint_count));
-                (router.has_ready_endpoint(now_us), router.has_tried_all_endpoints() || now >= grace_ends_at, error)
+                (router.has_ready_endpoint(), router.has_tried_all_endpoints() || now >= grace_ends_at, error)
             });
             if is_ready && is_settled {
                 return Ok(Self { driver, timeout: options.timeout, _tasks: Arc::new(tasks) });
@@ -184,7 +184,6 @@ impl Client {
             let call = NewCall {
                 default_pin_slot: named_slot.is_none().then_some(pinned_slot),
                 pinned_slot: Some(pinned_slot).filter(|&slot| bound_slot.is_none_or(|bound_slot| bound_slot == slot)),
-                is_slot_bound: bound_slot.is_some(),
                 endpoint_index: options.first_endpoint,
                 context: self.driver.observer.is_some().then_some(options.context),
                 completion,
@@ -202,11 +201,11 @@ impl Client {
 
     /// The call is hedged like an intent with the default window.
     fn start_id_call(&self, intent_id: &str, call: NewCall<Completion>) -> Result<Receiver, ApiError> {
-        let is_slot_bound = parse_intent_id(intent_id)?.is_some();
+        parse_intent_id(intent_id)?;
         let (completion, receiver) = oneshot::channel();
         self.driver.update_router(|router, now_us| {
             let deadline_us = now_us + u64::from(DEFAULT_WINDOW_MS) * 1_000;
-            router.start_call(NewCall { is_slot_bound, deadline_us, completion: Some(completion), ..call }, now_us)
+            router.start_call(NewCall { deadline_us, completion: Some(completion), ..call }, now_us)
         })?;
         Ok(receiver)
     }

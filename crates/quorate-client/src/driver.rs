@@ -94,7 +94,7 @@ impl Driver {
 
     /// Returns the connections of the ready executors, the best first.
     pub fn list_connections(&self) -> Vec<GrpcClient> {
-        let indexes = self.update_router(|router, now_us| router.list_ready_endpoints(now_us));
+        let indexes = self.update_router(|router, _| router.list_ready_endpoints());
         indexes.into_iter().filter_map(|index| self.senders[index].connection.lock().clone()).collect()
     }
 
@@ -200,8 +200,7 @@ impl Driver {
                 return Poll::Ready(None);
             }
             sender.waker.register(context.waker());
-            let calls = router.take_calls(index, self.get_time_us());
-            if calls.is_empty() { Poll::Pending } else { Poll::Ready(Some(CallBatch { calls })) }
+            router.take_batch(index, self.get_time_us()).map_or(Poll::Pending, |batch| Poll::Ready(Some(batch)))
         })
     }
 }

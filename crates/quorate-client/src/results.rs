@@ -47,9 +47,13 @@ pub trait Observer: Send + Sync {
 pub struct Statistics {
     /// Intents and reads that the application started.
     pub call_count: u64,
-    /// Copies sent while an earlier copy was overdue.
+    /// Backups sent as datagrams.
+    pub datagram_backup_count: u64,
+    /// Backups sent on a stream, because datagrams are off or blocked, or the intent does not fit one.
+    pub stream_backup_count: u64,
+    /// Extra copies of calls that were overdue, or that every executor with a copy had rejected.
     pub hedge_count: u64,
-    /// Copies sent after a rejection, a `pending` or a lost connection.
+    /// Copies sent after a `pending`, or because an executor has failed, is recovering or is stopped.
     pub resend_count: u64,
     /// Streams that ended after they had opened.
     pub disconnect_count: u64,

@@ -7,7 +7,7 @@ use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Waiter};
-use quorate_protocol::node::NodeState;
+use quorate_protocol::node::{Backup, NodeState};
 use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
 use quorate_storage::{OutcomeStore, Probe};
 use tokio::sync::watch;
@@ -54,6 +54,10 @@ impl Engine for ExecutorEngine {
             let timeout_us = get_timeout_us(&waiter);
             (request, waiter, timeout_us)
         }));
+    }
+
+    fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {
+        self.node.hold_backups(backups);
     }
 
     fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {

@@ -20,6 +20,8 @@ pub(crate) struct Metrics {
     pub connection_count: IntGauge,
     pub refused_connection_count: IntCounter,
     pub stream_count: IntGauge,
+    pub backup_count: IntCounter,
+    pub promoted_backup_count: IntCounter,
     /// By [`IntentStatus::to_index`].
     answer_counts: [IntCounter; 4],
     error_counts: IntCounterVec,
@@ -37,6 +39,7 @@ impl Metrics {
     pub fn new() -> Self {
         let registry = Registry::new();
         let add_gauge = |name, help| register(&registry, IntGauge::new(name, help));
+        let add_counter = |name, help| register(&registry, IntCounter::new(name, help));
         let add_counters = |name, help, label| register(&registry, IntCounterVec::new(Opts::new(name, help), &[label]));
         let answer_counts = add_counters("quorate_api_answers_total", "Answers that clients got.", "status");
         let error_counts = add_counters("quorate_api_errors_total", "Calls that ended with an error.", "code");
@@ -59,6 +62,11 @@ impl Metrics {
             connection_count: add_gauge("quorate_api_connections", "Open API connections."),
             refused_connection_count: register(&registry, refused_connections),
             stream_count: add_gauge("quorate_api_streams", "Open StreamIntents calls."),
+            backup_count: add_counter("quorate_api_backups_total", "Backups that clients sent."),
+            promoted_backup_count: add_counter(
+                "quorate_api_promoted_backups_total",
+                "Backups that became calls, because no peer had forwarded their intent.",
+            ),
             answer_counts: IntentStatus::NAMES.map(|name| answer_counts.with_label_values(&[name])),
             error_counts,
             answer_latency: register(&registry, Histogram::with_opts(latency_options.buckets(latency_bounds))),

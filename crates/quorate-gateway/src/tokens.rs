@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, header};
 use quorate_api::limits::MAX_WAITING_CALL_COUNT;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet};
-use quorate_protocol::TokenId;
+use quorate_protocol::{MAX_EXECUTOR_COUNT, TokenId};
 use tokio::signal::unix::Signal;
 use tokio::sync::Semaphore;
 
@@ -22,12 +22,33 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
+/// The generic cell rate algorithm. A burst may spend one second's calls at once.
+struct RateLimiter {
+    epoch: Instant,
+    /// The theoretical arrival time, in nanoseconds after `epoch`.
+    arrival_time_ns: AtomicU64,
+}
+
+impl RateLimiter {
+    fn new() -> Self {
+        Self { epoch: Instant::now(), arrival_time_ns: AtomicU64::new(0) }
+    }
+
+    fn try_count_call(&self, max_calls_per_s: u64, now: Instant) -> bool {
+        let now_ns = now.duration_since(self.epoch).as_nanos() as u64;
+        let interval_ns = NANOSECONDS_PER_SECOND / max_calls_per_s;
+        let advance = |time_ns: u64| {
+            Some(time_ns.max(now_ns) + interval_ns).filter(|&next_ns| next_ns <= now_ns + NANOSECONDS_PER_SECOND)
+        };
+        self.arrival_time_ns.fetch_update(Relaxed, Relaxed, advance).is_ok()
+    }
+}
+
 /// What a token has consumed. It survives a reload.
 pub(crate) struct Usage {
     pub token_id: TokenId,
-    epoch: Instant,
-    /// The generic cell rate algorithm's theoretical arrival time, in nanoseconds after `epoch`.
-    arrival_time_ns: AtomicU64,
+    call_rate: RateLimiter,
+    backup_rate: RateLimiter,
     call_count: AtomicU64,
     pub waiting_call_count: AtomicUsize,
     quota: Arc<Quota>,
@@ -54,7 +75,7 @@ impl Caller {
         Ok(())
     }
 
-    /// Checks `scope`, and counts one call against the rate. A burst may spend one second's calls at once.
+    /// Checks `scope`, and counts one call against the rate.
     /// The emergency stop is exempt, because a runaway bot may share the operator's token.
     pub fn authorize(&self, scope: Scope, now: Instant) -> Result<(), ApiError> {
         let TokenRecord { name, max_requests_per_s, .. } = &self.record;
@@ -63,17 +84,24 @@ impl Caller {
         if scope == Scope::Admin {
             return Ok(());
         }
-        let now_ns = now.duration_since(self.usage.epoch).as_nanos() as u64;
-        let interval_ns = NANOSECONDS_PER_SECOND / u64::from(*max_requests_per_s);
-        let advance = |time_ns: u64| {
-            Some(time_ns.max(now_ns) + interval_ns).filter(|&next_ns| next_ns <= now_ns + NANOSECONDS_PER_SECOND)
-        };
-        if self.usage.arrival_time_ns.fetch_update(Relaxed, Relaxed, advance).is_err() {
+        if !self.usage.call_rate.try_count_call(u64::from(*max_requests_per_s), now) {
             let message = format_args!("token {name:?} exceeds max_requests_per_s={max_requests_per_s}");
             return Err(ErrorCode::RateLimited.with_message(message));
         }
         if self.usage.waiting_call_count.load(Relaxed) >= MAX_WAITING_CALL_COUNT {
             let message = format_args!("token {name:?} has {MAX_WAITING_CALL_COUNT} calls that wait for an answer");
+            return Err(ErrorCode::RateLimited.with_message(message));
+        }
+        Ok(())
+    }
+
+    /// A backup counts as a call only once it is promoted. Until then it stands for a call at any executor.
+    pub fn authorize_backup(&self, now: Instant) -> Result<(), ApiError> {
+        self.check_scope(Scope::Submit)?;
+        let TokenRecord { name, max_requests_per_s, .. } = &self.record;
+        let max_backups_per_s = u64::from(*max_requests_per_s) * MAX_EXECUTOR_COUNT as u64;
+        if !self.usage.backup_rate.try_count_call(max_backups_per_s, now) {
+            let message = format_args!("token {name:?} exceeds {max_backups_per_s} backups per second");
             return Err(ErrorCode::RateLimited.with_message(message));
         }
         Ok(())
@@ -108,11 +136,11 @@ impl TokenTable {
                 .filter(|caller| caller.record.name == record.name)
                 .map(|caller| caller.usage.clone())
                 .unwrap_or_else(|| {
-                    let (arrival_time_ns, call_count, waiting_call_count) = Default::default();
+                    let (call_count, waiting_call_count) = Default::default();
                     Arc::new(Usage {
                         token_id: TokenId::from_name(&record.name),
-                        epoch: Instant::now(),
-                        arrival_time_ns,
+                        call_rate: RateLimiter::new(),
+                        backup_rate: RateLimiter::new(),
                         call_count,
                         waiting_call_count,
                         quota: Quota::new(self.held_counts.clone()),

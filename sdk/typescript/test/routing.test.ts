@@ -1,4 +1,4 @@
-/** Runs the scenarios of sdk/routing-scenarios.toml. */
+/** Runs the scenarios of sdk/hedging-scenarios.toml. */
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -31,7 +31,7 @@ interface Step {
   expected?: Record<string, unknown>;
 }
 
-const SUITE = structuredClone(parse(readFileSync(`${REPOSITORY}/sdk/routing-scenarios.toml`, "utf8"))) as unknown as {
+const SUITE = structuredClone(parse(readFileSync(`${REPOSITORY}/sdk/hedging-scenarios.toml`, "utf8"))) as unknown as {
   regions: string[];
   round_trips_ms: Record<string, number[]>;
   certificate_delays_ms: number[];

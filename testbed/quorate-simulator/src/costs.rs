@@ -7,6 +7,8 @@ pub struct Costs {
     pub build_ns: u64,
     /// One input of a shard.
     pub input_ns: u64,
+    /// One backup at a shard, which queues it and looks its key up.
+    pub hold_ns: u64,
     /// One log record, or one copy that is sent to the ledger.
     pub output_ns: u64,
     /// One frame that the control encodes for, or decodes from, one peer.
@@ -15,6 +17,8 @@ pub struct Costs {
     pub datagram_ns: u64,
     /// One call of a client at the gateway.
     pub call_ns: u64,
+    /// One backup at the gateway, with its datagram.
+    pub backup_ns: u64,
     /// One copy at the ledger, over all of its cores.
     pub submission_ns: u64,
     /// The least time between the starts of two passes of one thread.
@@ -26,10 +30,12 @@ impl Costs {
     pub const BUILDS_ONLY: Self = Self {
         build_ns: 25_000,
         input_ns: 0,
+        hold_ns: 0,
         output_ns: 0,
         frame_ns: 0,
         datagram_ns: 0,
         call_ns: 0,
+        backup_ns: 0,
         submission_ns: 0,
         pass_ns: 0,
     };
@@ -38,10 +44,12 @@ impl Costs {
     pub const PROFILED: Self = Self {
         build_ns: 21_000,
         input_ns: 1_300,
+        hold_ns: 300,
         output_ns: 1_000,
         frame_ns: 400,
         datagram_ns: 1_500,
         call_ns: 8_000,
+        backup_ns: 2_000,
         submission_ns: 4_000,
         pass_ns: 200_000,
     };
@@ -52,9 +60,11 @@ impl Costs {
         Self {
             build_ns: multiply(self.build_ns),
             input_ns: multiply(self.input_ns),
+            hold_ns: multiply(self.hold_ns),
             output_ns: multiply(self.output_ns),
             frame_ns: multiply(self.frame_ns),
             call_ns: multiply(self.call_ns),
+            backup_ns: multiply(self.backup_ns),
             submission_ns: multiply(self.submission_ns),
             datagram_ns: multiply(self.datagram_ns),
             pass_ns: multiply(self.pass_ns),

@@ -89,8 +89,10 @@ async fn only_a_few_connections_of_a_token_buffer_a_window_of_input_while_their_
             axum::http::Request::post(format!("http://{}/quorate.v1.Executor/StreamIntents", fixture.address))
                 .header("authorization", format!("Bearer {}", token.expose_secret()));
         let (response, mut sender) = client.send_request(request.body(()).unwrap(), false).unwrap();
-        let (batch, byte_count) =
-            (CallBatch { calls: vec![call.clone(); 100] }.encode_to_vec(), Arc::new(AtomicUsize::new(0)));
+        let (batch, byte_count) = (
+            CallBatch { calls: vec![call.clone(); 100], ..CallBatch::default() }.encode_to_vec(),
+            Arc::new(AtomicUsize::new(0)),
+        );
         let message = Bytes::from([&[0][..], &(batch.len() as u32).to_be_bytes(), &batch].concat());
         byte_counts.push(byte_count.clone());
         streams.push(response.await.unwrap());

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_client::{
-    ApiError, Client, ClientError, ClientOptions, Endpoint, ExecutorClient, FinalAnswer, FireOptions, IntentStatus,
-    Observer, Token,
+    ApiError, Client, ClientError, ClientOptions, Endpoint, ExecutorClient, FinalAnswer, FireOptions, Intent,
+    IntentStatus, Observer, Token,
 };
 use quorate_config::TlsIdentity;
 use quorate_gateway::{Engine, NodeState, Reply};
@@ -61,7 +61,7 @@ async fn intents_from_a_plain_thread_each_finish_once() {
 }
 
 #[tokio::test]
-async fn hedge_carries_the_same_request_and_the_late_answer_is_observed() {
+async fn backup_carries_the_same_request_and_the_late_answer_is_observed() {
     let (stalled, mut healthy, recorder) = (Fixture::start(), Fixture::start(), Arc::new(Recorder::default()));
     healthy.tokens = stalled.tokens.clone();
     healthy.restart(None).unwrap();
@@ -69,8 +69,10 @@ async fn hedge_carries_the_same_request_and_the_late_answer_is_observed() {
     let endpoints = vec![stalled.get_endpoint(), healthy.get_endpoint()];
     let options = ClientOptions { endpoints, observer: Some(recorder.clone()), ..stalled.get_client_options() };
     let client = Client::connect(options).await.unwrap();
-    let answer = client.submit_with(&create_intent("a"), FireOptions { context: 7, first_endpoint: Some(0) }).await;
-    assert_eq!(answer.unwrap().endpoint_index, 1);
+    let intent = Intent { window_ms: 30_000, ..create_intent("a") };
+    let answer = client.submit_with(&intent, FireOptions { context: 7, first_endpoint: Some(0) });
+    wait_until(async || healthy.engine.promote_backups() > 0).await;
+    assert_eq!(answer.await.unwrap().endpoint_index, 1);
     wait_until(async || !stalled.engine.list_requests().is_empty()).await;
     assert_eq!(stalled.engine.list_requests(), healthy.engine.list_requests());
 

@@ -10,10 +10,14 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CallBatch(_message.Message):
-    __slots__ = ("calls",)
+    __slots__ = ("calls", "backups", "defers_acknowledgements")
     CALLS_FIELD_NUMBER: _ClassVar[int]
+    BACKUPS_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_ACKNOWLEDGEMENTS_FIELD_NUMBER: _ClassVar[int]
     calls: _containers.RepeatedCompositeFieldContainer[Call]
-    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
+    backups: _containers.RepeatedCompositeFieldContainer[Call]
+    defers_acknowledgements: bool
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., backups: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., defers_acknowledgements: _Optional[bool] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id", "default_pin_slot")
@@ -32,20 +36,22 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., wait_ms: _Optional[int] = ..., submit: _Optional[_Union[_intent_pb2.Intent, _Mapping]] = ..., get_intent_id: _Optional[str] = ..., settle_intent_id: _Optional[str] = ..., default_pin_slot: _Optional[int] = ...) -> None: ...
 
 class ReplyBatch(_message.Message):
-    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms", "provisional_replies")
+    __slots__ = ("acknowledged_tags", "replies", "state", "hello", "time_ms", "datagram_sequence", "provisional_replies")
     ACKNOWLEDGED_TAGS_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     HELLO_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    DATAGRAM_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     PROVISIONAL_REPLIES_FIELD_NUMBER: _ClassVar[int]
     acknowledged_tags: _containers.RepeatedScalarFieldContainer[int]
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     state: ServerState
     hello: Hello
     time_ms: int
+    datagram_sequence: int
     provisional_replies: _containers.RepeatedCompositeFieldContainer[ProvisionalReply]
-    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ..., provisional_replies: _Optional[_Iterable[_Union[ProvisionalReply, _Mapping]]] = ...) -> None: ...
+    def __init__(self, acknowledged_tags: _Optional[_Iterable[int]] = ..., replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., state: _Optional[_Union[ServerState, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., time_ms: _Optional[int] = ..., datagram_sequence: _Optional[int] = ..., provisional_replies: _Optional[_Iterable[_Union[ProvisionalReply, _Mapping]]] = ...) -> None: ...
 
 class ProvisionalReply(_message.Message):
     __slots__ = ("tag", "provisional")
@@ -66,26 +72,32 @@ class Reply(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., answer: _Optional[_Union[_intent_pb2.IntentAnswer, _Mapping]] = ..., error: _Optional[_Union[_intent_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class ServerState(_message.Message):
-    __slots__ = ("pin_slot", "is_ready", "has_quorum", "is_stopped", "certificate_delay_us")
+    __slots__ = ("pin_slot", "is_ready", "has_quorum", "is_stopped", "certificate_delay_us", "is_slow")
     PIN_SLOT_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     HAS_QUORUM_FIELD_NUMBER: _ClassVar[int]
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     CERTIFICATE_DELAY_US_FIELD_NUMBER: _ClassVar[int]
+    IS_SLOW_FIELD_NUMBER: _ClassVar[int]
     pin_slot: int
     is_ready: bool
     has_quorum: bool
     is_stopped: bool
     certificate_delay_us: int
-    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., certificate_delay_us: _Optional[int] = ...) -> None: ...
+    is_slow: bool
+    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., certificate_delay_us: _Optional[int] = ..., is_slow: _Optional[bool] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("executor_index", "executor_names")
+    __slots__ = ("executor_index", "executor_names", "datagram_session_id", "datagram_key")
     EXECUTOR_INDEX_FIELD_NUMBER: _ClassVar[int]
     EXECUTOR_NAMES_FIELD_NUMBER: _ClassVar[int]
+    DATAGRAM_SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    DATAGRAM_KEY_FIELD_NUMBER: _ClassVar[int]
     executor_index: int
     executor_names: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, executor_index: _Optional[int] = ..., executor_names: _Optional[_Iterable[str]] = ...) -> None: ...
+    datagram_session_id: int
+    datagram_key: bytes
+    def __init__(self, executor_index: _Optional[int] = ..., executor_names: _Optional[_Iterable[str]] = ..., datagram_session_id: _Optional[int] = ..., datagram_key: _Optional[bytes] = ...) -> None: ...
 
 class SubmitIntentRequest(_message.Message):
     __slots__ = ("intent", "wait_ms")

@@ -19,10 +19,10 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/executor.proto.
  */
 export const file_quorate_v1_executor: GenFile = /*@__PURE__*/
-  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxIiwKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbCLRAQoEQ2FsbBILCgN0YWcYASABKAQSFAoHd2FpdF9tcxgCIAEoDUgBiAEBEiQKBnN1Ym1pdBgDIAEoCzISLnF1b3JhdGUudjEuSW50ZW50SAASFwoNZ2V0X2ludGVudF9pZBgEIAEoCUgAEhoKEHNldHRsZV9pbnRlbnRfaWQYBSABKAlIABIdChBkZWZhdWx0X3Bpbl9zbG90GAYgASgESAKIAQFCCwoJb3BlcmF0aW9uQgoKCF93YWl0X21zQhMKEV9kZWZhdWx0X3Bpbl9zbG90IvIBCgpSZXBseUJhdGNoEhkKEWFja25vd2xlZGdlZF90YWdzGAEgAygEEiIKB3JlcGxpZXMYAiADKAsyES5xdW9yYXRlLnYxLlJlcGx5EiYKBXN0YXRlGAMgASgLMhcucXVvcmF0ZS52MS5TZXJ2ZXJTdGF0ZRIgCgVoZWxsbxgEIAEoCzIRLnF1b3JhdGUudjEuSGVsbG8SFAoHdGltZV9tcxgFIAEoBEgAiAEBEjkKE3Byb3Zpc2lvbmFsX3JlcGxpZXMYDyADKAsyHC5xdW9yYXRlLnYxLlByb3Zpc2lvbmFsUmVwbHlCCgoIX3RpbWVfbXMiTQoQUHJvdmlzaW9uYWxSZXBseRILCgN0YWcYASABKAQSLAoLcHJvdmlzaW9uYWwYAiABKAsyFy5xdW9yYXRlLnYxLlByb3Zpc2lvbmFsIm4KBVJlcGx5EgsKA3RhZxgBIAEoBBIqCgZhbnN3ZXIYAiABKAsyGC5xdW9yYXRlLnYxLkludGVudEFuc3dlckgAEiIKBWVycm9yGAMgASgLMhEucXVvcmF0ZS52MS5FcnJvckgAQggKBnJlc3VsdCJ3CgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQiNwoFSGVsbG8SFgoOZXhlY3V0b3JfaW5kZXgYASABKA0SFgoOZXhlY3V0b3JfbmFtZXMYAiADKAkiWwoTU3VibWl0SW50ZW50UmVxdWVzdBIiCgZpbnRlbnQYASABKAsyEi5xdW9yYXRlLnYxLkludGVudBIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiSgoTU2V0dGxlSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIkcKEEdldEludGVudFJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJEhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyIuChlHZXRUZW1wb3JhcnlTaWduZXJSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCSIiCg9UZW1wb3JhcnlTaWduZXISDwoHYWRkcmVzcxgBIAEoCSIpChRFeHBsYWluSW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkinQEKFVN0cmVhbU91dGNvbWVzUmVxdWVzdBITCgZjdXJzb3IYASABKAlIAIgBARIVCghzaW5jZV9tcxgCIAEoBEgBiAEBEhUKCHVudGlsX21zGAMgASgESAKIAQESEgoFdG9rZW4YBCABKAlIA4gBAUIJCgdfY3Vyc29yQgsKCV9zaW5jZV9tc0ILCglfdW50aWxfbXNCCAoGX3Rva2VuIj4KE0ZpbmRPdXRjb21lc1JlcXVlc3QSEgoKaW50ZW50X2lkcxgBIAMoCRITCgtpbnRlbnRfa2V5cxgCIAMoCSISChBHZXRTdGF0dXNSZXF1ZXN0IhQKEkNsZWFyQWxhcm1zUmVxdWVzdCInChFTZXRTdG9wcGVkUmVxdWVzdBISCgppc19zdG9wcGVkGAEgASgIMsAGCghFeGVjdXRvchJCCg1TdHJlYW1JbnRlbnRzEhUucXVvcmF0ZS52MS5DYWxsQmF0Y2gaFi5xdW9yYXRlLnYxLlJlcGx5QmF0Y2goATABEkkKDFN1Ym1pdEludGVudBIfLnF1b3JhdGUudjEuU3VibWl0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkkKDFNldHRsZUludGVudBIfLnF1b3JhdGUudjEuU2V0dGxlSW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyElgKEkdldFRlbXBvcmFyeVNpZ25lchIlLnF1b3JhdGUudjEuR2V0VGVtcG9yYXJ5U2lnbmVyUmVxdWVzdBobLnF1b3JhdGUudjEuVGVtcG9yYXJ5U2lnbmVyEkMKCUdldEludGVudBIcLnF1b3JhdGUudjEuR2V0SW50ZW50UmVxdWVzdBoYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VyEkoKDUV4cGxhaW5JbnRlbnQSIC5xdW9yYXRlLnYxLkV4cGxhaW5JbnRlbnRSZXF1ZXN0GhcucXVvcmF0ZS52MS5FeHBsYW5hdGlvbhJOCg5TdHJlYW1PdXRjb21lcxIhLnF1b3JhdGUudjEuU3RyZWFtT3V0Y29tZXNSZXF1ZXN0GhcucXVvcmF0ZS52MS5PdXRjb21lUGFnZTABEkoKDEZpbmRPdXRjb21lcxIfLnF1b3JhdGUudjEuRmluZE91dGNvbWVzUmVxdWVzdBoZLnF1b3JhdGUudjEuRm91bmRPdXRjb21lcxJFCglHZXRTdGF0dXMSHC5xdW9yYXRlLnYxLkdldFN0YXR1c1JlcXVlc3QaGi5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzEkIKClNldFN0b3BwZWQSHS5xdW9yYXRlLnYxLlNldFN0b3BwZWRSZXF1ZXN0GhUucXVvcmF0ZS52MS5TdG9wU3RhdGUSSAoLQ2xlYXJBbGFybXMSHi5xdW9yYXRlLnYxLkNsZWFyQWxhcm1zUmVxdWVzdBoZLnF1b3JhdGUudjEuQ2xlYXJlZEFsYXJtc2IGcHJvdG8z", [file_quorate_v1_intent, file_quorate_v1_preview, file_quorate_v1_status]);
+  fileDesc("ChlxdW9yYXRlL3YxL2V4ZWN1dG9yLnByb3RvEgpxdW9yYXRlLnYxInAKCUNhbGxCYXRjaBIfCgVjYWxscxgBIAMoCzIQLnF1b3JhdGUudjEuQ2FsbBIhCgdiYWNrdXBzGAIgAygLMhAucXVvcmF0ZS52MS5DYWxsEh8KF2RlZmVyc19hY2tub3dsZWRnZW1lbnRzGAMgASgIItEBCgRDYWxsEgsKA3RhZxgBIAEoBBIUCgd3YWl0X21zGAIgASgNSAGIAQESJAoGc3VibWl0GAMgASgLMhIucXVvcmF0ZS52MS5JbnRlbnRIABIXCg1nZXRfaW50ZW50X2lkGAQgASgJSAASGgoQc2V0dGxlX2ludGVudF9pZBgFIAEoCUgAEh0KEGRlZmF1bHRfcGluX3Nsb3QYBiABKARIAogBAUILCglvcGVyYXRpb25CCgoIX3dhaXRfbXNCEwoRX2RlZmF1bHRfcGluX3Nsb3QijQIKClJlcGx5QmF0Y2gSGQoRYWNrbm93bGVkZ2VkX3RhZ3MYASADKAQSIgoHcmVwbGllcxgCIAMoCzIRLnF1b3JhdGUudjEuUmVwbHkSJgoFc3RhdGUYAyABKAsyFy5xdW9yYXRlLnYxLlNlcnZlclN0YXRlEiAKBWhlbGxvGAQgASgLMhEucXVvcmF0ZS52MS5IZWxsbxIUCgd0aW1lX21zGAUgASgESACIAQESGQoRZGF0YWdyYW1fc2VxdWVuY2UYBiABKAQSOQoTcHJvdmlzaW9uYWxfcmVwbGllcxgPIAMoCzIcLnF1b3JhdGUudjEuUHJvdmlzaW9uYWxSZXBseUIKCghfdGltZV9tcyJNChBQcm92aXNpb25hbFJlcGx5EgsKA3RhZxgBIAEoBBIsCgtwcm92aXNpb25hbBgCIAEoCzIXLnF1b3JhdGUudjEuUHJvdmlzaW9uYWwibgoFUmVwbHkSCwoDdGFnGAEgASgEEioKBmFuc3dlchgCIAEoCzIYLnF1b3JhdGUudjEuSW50ZW50QW5zd2VySAASIgoFZXJyb3IYAyABKAsyES5xdW9yYXRlLnYxLkVycm9ySABCCAoGcmVzdWx0IogBCgtTZXJ2ZXJTdGF0ZRIQCghwaW5fc2xvdBgBIAEoBBIQCghpc19yZWFkeRgCIAEoCBISCgpoYXNfcXVvcnVtGAMgASgIEhIKCmlzX3N0b3BwZWQYBCABKAgSHAoUY2VydGlmaWNhdGVfZGVsYXlfdXMYBSABKAQSDwoHaXNfc2xvdxgGIAEoCCJqCgVIZWxsbxIWCg5leGVjdXRvcl9pbmRleBgBIAEoDRIWCg5leGVjdXRvcl9uYW1lcxgCIAMoCRIbChNkYXRhZ3JhbV9zZXNzaW9uX2lkGAMgASgHEhQKDGRhdGFncmFtX2tleRgEIAEoDCJbChNTdWJtaXRJbnRlbnRSZXF1ZXN0EiIKBmludGVudBgBIAEoCzISLnF1b3JhdGUudjEuSW50ZW50EhQKB3dhaXRfbXMYAiABKA1IAIgBAUIKCghfd2FpdF9tcyJKChNTZXR0bGVJbnRlbnRSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCRIUCgd3YWl0X21zGAIgASgNSACIAQFCCgoIX3dhaXRfbXMiRwoQR2V0SW50ZW50UmVxdWVzdBIRCglpbnRlbnRfaWQYASABKAkSFAoHd2FpdF9tcxgCIAEoDUgAiAEBQgoKCF93YWl0X21zIi4KGUdldFRlbXBvcmFyeVNpZ25lclJlcXVlc3QSEQoJaW50ZW50X2lkGAEgASgJIiIKD1RlbXBvcmFyeVNpZ25lchIPCgdhZGRyZXNzGAEgASgJIikKFEV4cGxhaW5JbnRlbnRSZXF1ZXN0EhEKCWludGVudF9pZBgBIAEoCSKdAQoVU3RyZWFtT3V0Y29tZXNSZXF1ZXN0EhMKBmN1cnNvchgBIAEoCUgAiAEBEhUKCHNpbmNlX21zGAIgASgESAGIAQESFQoIdW50aWxfbXMYAyABKARIAogBARISCgV0b2tlbhgEIAEoCUgDiAEBQgkKB19jdXJzb3JCCwoJX3NpbmNlX21zQgsKCV91bnRpbF9tc0IICgZfdG9rZW4iPgoTRmluZE91dGNvbWVzUmVxdWVzdBISCgppbnRlbnRfaWRzGAEgAygJEhMKC2ludGVudF9rZXlzGAIgAygJIhIKEEdldFN0YXR1c1JlcXVlc3QiFAoSQ2xlYXJBbGFybXNSZXF1ZXN0IicKEVNldFN0b3BwZWRSZXF1ZXN0EhIKCmlzX3N0b3BwZWQYASABKAgywAYKCEV4ZWN1dG9yEkIKDVN0cmVhbUludGVudHMSFS5xdW9yYXRlLnYxLkNhbGxCYXRjaBoWLnF1b3JhdGUudjEuUmVwbHlCYXRjaCgBMAESSQoMU3VibWl0SW50ZW50Eh8ucXVvcmF0ZS52MS5TdWJtaXRJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISSQoMU2V0dGxlSW50ZW50Eh8ucXVvcmF0ZS52MS5TZXR0bGVJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISWAoSR2V0VGVtcG9yYXJ5U2lnbmVyEiUucXVvcmF0ZS52MS5HZXRUZW1wb3JhcnlTaWduZXJSZXF1ZXN0GhsucXVvcmF0ZS52MS5UZW1wb3JhcnlTaWduZXISQwoJR2V0SW50ZW50EhwucXVvcmF0ZS52MS5HZXRJbnRlbnRSZXF1ZXN0GhgucXVvcmF0ZS52MS5JbnRlbnRBbnN3ZXISSgoNRXhwbGFpbkludGVudBIgLnF1b3JhdGUudjEuRXhwbGFpbkludGVudFJlcXVlc3QaFy5xdW9yYXRlLnYxLkV4cGxhbmF0aW9uEk4KDlN0cmVhbU91dGNvbWVzEiEucXVvcmF0ZS52MS5TdHJlYW1PdXRjb21lc1JlcXVlc3QaFy5xdW9yYXRlLnYxLk91dGNvbWVQYWdlMAESSgoMRmluZE91dGNvbWVzEh8ucXVvcmF0ZS52MS5GaW5kT3V0Y29tZXNSZXF1ZXN0GhkucXVvcmF0ZS52MS5Gb3VuZE91dGNvbWVzEkUKCUdldFN0YXR1cxIcLnF1b3JhdGUudjEuR2V0U3RhdHVzUmVxdWVzdBoaLnF1b3JhdGUudjEuRXhlY3V0b3JTdGF0dXMSQgoKU2V0U3RvcHBlZBIdLnF1b3JhdGUudjEuU2V0U3RvcHBlZFJlcXVlc3QaFS5xdW9yYXRlLnYxLlN0b3BTdGF0ZRJICgtDbGVhckFsYXJtcxIeLnF1b3JhdGUudjEuQ2xlYXJBbGFybXNSZXF1ZXN0GhkucXVvcmF0ZS52MS5DbGVhcmVkQWxhcm1zYgZwcm90bzM", [file_quorate_v1_intent, file_quorate_v1_preview, file_quorate_v1_status]);
 
 /**
- * At most 1,024 calls and 256 KiB.
+ * At most 1,024 calls and backups, and 256 KiB.
  *
  * @generated from message quorate.v1.CallBatch
  */
@@ -31,6 +31,22 @@ export type CallBatch = Message<"quorate.v1.CallBatch"> & {
    * @generated from field: repeated quorate.v1.Call calls = 1;
    */
   calls: Call[];
+
+  /**
+   * Copies of intents that the client also sends to another executor. Each needs `submit` and its triggered_at_ms.
+   * The executor holds a backup for 4 ms. It drops it without any reply if it knows the intent by then, or if the
+   * window has passed. Otherwise the backup becomes a call.
+   *
+   * @generated from field: repeated quorate.v1.Call backups = 2;
+   */
+  backups: Call[];
+
+  /**
+   * The acknowledgements of this stream's intents may wait up to 100 ms for another message to carry them.
+   *
+   * @generated from field: bool defers_acknowledgements = 3;
+   */
+  defersAcknowledgements: boolean;
 };
 
 /**
@@ -145,6 +161,13 @@ export type ReplyBatch = Message<"quorate.v1.ReplyBatch"> & {
   timeMs?: bigint;
 
   /**
+   * In each batch that acknowledges a ping: the highest sequence number of the stream's datagrams that have arrived.
+   *
+   * @generated from field: uint64 datagram_sequence = 6;
+   */
+  datagramSequence: bigint;
+
+  /**
    * For calls that still wait. They precede `replies`, and a call can get none, or one more than once.
    *
    * @generated from field: repeated quorate.v1.ProvisionalReply provisional_replies = 15;
@@ -244,11 +267,18 @@ export type ServerState = Message<"quorate.v1.ServerState"> & {
   isStopped: boolean;
 
   /**
-   * The measured time from this executor's taking an intent to its first certificate, at any executor. 0 if unknown.
+   * Always 0.
    *
    * @generated from field: uint64 certificate_delay_us = 5;
    */
   certificateDelayUs: bigint;
+
+  /**
+   * A quorum of this executor's peers suspects it, so a client does not rely on it.
+   *
+   * @generated from field: bool is_slow = 6;
+   */
+  isSlow: boolean;
 };
 
 /**
@@ -273,6 +303,18 @@ export type Hello = Message<"quorate.v1.Hello"> & {
    * @generated from field: repeated string executor_names = 2;
    */
   executorNames: string[];
+
+  /**
+   * Identify and seal the datagrams that carry backups for this stream; see docs/api.md.
+   *
+   * @generated from field: fixed32 datagram_session_id = 3;
+   */
+  datagramSessionId: number;
+
+  /**
+   * @generated from field: bytes datagram_key = 4;
+   */
+  datagramKey: Uint8Array;
 };
 
 /**

@@ -1,0 +1,127 @@
+//! Which executors get a copy of a call.
+//!
+//! One gets the *call*, and replies to it. Others get a *backup* of an intent: such an executor holds it briefly, and
+//! drops it without a reply if a peer has forwarded the intent by then.
+
+use quorate_api::Operation;
+use quorate_api::limits::MAX_DATAGRAM_INTENT_BYTES;
+
+use super::Router;
+use super::link::Health;
+
+/// How many healthy executors have a copy of each live intent.
+const COPY_COUNT: usize = 2;
+/// The nearest region still gets a backup for this long after it has failed. A step of the delay silences its peers
+/// for a while, and it may then be the only ingress whose path fits the window.
+const FAILURE_GRACE_US: u64 = 1_000_000;
+
+impl<C> Router<C> {
+    /// Sends the call to the best executor that does not have it. That takes the retry budget while another owes
+    /// a reply, or if the best has failed: calls would pile up there, and be ahead of the new ones after the outage.
+    pub(super) fn send_call(&mut self, tag: u64, now_us: u64) -> Option<usize> {
+        let call = &self.calls[&tag];
+        let is_resend = !call.tried.is_empty() || call.backoff_count > 0;
+        let index = self.select_endpoint(tag, self.list_endpoints(Health::Stopped) - call.waiting)?;
+        let needs_budget = self.get_health(index) == Health::Failed || !call.waiting.is_empty();
+        if needs_budget && !self.try_charge_copy(tag, index, now_us) {
+            return None;
+        }
+        self.statistics.resend_count += u64::from(is_resend);
+        self.queue_call(tag, index, now_us);
+        Some(index)
+    }
+
+    /// Adds backups of a live intent until [`COPY_COUNT`] healthy executors and the nearest region have a copy.
+    pub(super) fn send_backups(&mut self, tag: u64, now_us: u64) {
+        let call = &self.calls[&tag];
+        if !call.is_live || !call.is_intent() || call.tried.is_empty() {
+            return;
+        }
+        let healthy = self.list_endpoints(Health::Healthy);
+        for _ in (self.calls[&tag].counted & healthy).len()..COPY_COUNT {
+            if let Some(index) = self.select_endpoint(tag, healthy - self.calls[&tag].counted) {
+                self.queue_backup(tag, index);
+            }
+        }
+        let candidates = self.list_endpoints(Health::Failed);
+        let Some(nearest_index) = candidates.iter().min_by_key(|&index| self.get_distance_us(index)) else { return };
+        let region = self.regions[nearest_index];
+        if (self.calls[&tag].tried & region).is_empty()
+            && let Some(index) = self.select_endpoint(tag, candidates & region)
+            && (self.get_health(index) < Health::Failed
+                || now_us < self.get_link(index).changed_at_us + FAILURE_GRACE_US)
+        {
+            self.queue_backup(tag, index);
+        }
+    }
+
+    /// Sends one more copy of a live call, to another region if there is one. It serves faults of two executors.
+    pub(super) fn try_send_extra_copy(&mut self, tag: u64, now_us: u64) -> bool {
+        let call = &self.calls[&tag];
+        let untried = self.list_endpoints(Health::Healthy) - call.tried;
+        let elsewhere = untried.filter(|index| (self.regions[index] & call.tried).is_empty());
+        let Some(index) = self.select_endpoint(tag, elsewhere).or(self.select_endpoint(tag, untried)) else {
+            return false;
+        };
+        let is_late = call.is_intent() && now_us + self.get_link(index).round_trip_us >= call.call.deadline_us;
+        let is_backup = call.is_intent() && !call.waiting.is_empty();
+        if is_late || !call.is_live || !call.charged.is_empty() || !self.try_charge_copy(tag, index, now_us) {
+            return false;
+        }
+        if is_backup {
+            self.queue_backup(tag, index);
+        } else {
+            self.queue_call(tag, index, now_us);
+        }
+        self.statistics.hedge_count += 1;
+        true
+    }
+
+    fn try_charge_copy(&mut self, tag: u64, index: usize, now_us: u64) -> bool {
+        let is_allowed = self.budget.try_spend(self.live_count, now_us);
+        if is_allowed {
+            self.get_call_mut(tag).charged.insert(index);
+        }
+        is_allowed
+    }
+
+    pub(super) fn queue_call(&mut self, tag: u64, index: usize, now_us: u64) {
+        let link = self.links[index].as_mut().expect("only connected endpoints are selected");
+        let call = self.calls.get_mut(&tag).expect("the caller has just seen the call");
+        call.waiting.insert(index);
+        call.tried.insert(index);
+        call.resend_at_us = None;
+        if !link.prefers_datagrams() || !fits_datagram(&call.call.operation) {
+            call.counted.insert(index);
+        }
+        if call.is_intent() {
+            link.expect_acknowledgement(now_us);
+        }
+        link.outbox.push_back(tag);
+        self.endpoints_with_output.insert(index);
+    }
+
+    fn queue_backup(&mut self, tag: u64, index: usize) {
+        let link = self.links[index].as_mut().expect("only connected endpoints are selected");
+        let call = self.calls.get_mut(&tag).expect("the caller has just seen the call");
+        call.backups.insert(index);
+        call.tried.insert(index);
+        call.counted.insert(index);
+        match link.datagrams.as_mut().filter(|path| path.is_open && fits_datagram(&call.call.operation)) {
+            Some(path) => {
+                path.outbox.push_back(tag);
+                self.endpoints_with_datagrams.insert(index);
+                self.statistics.datagram_backup_count += 1;
+            }
+            None => {
+                link.backup_outbox.push_back(tag);
+                self.endpoints_with_output.insert(index);
+                self.statistics.stream_backup_count += 1;
+            }
+        }
+    }
+}
+
+fn fits_datagram(operation: &Operation) -> bool {
+    matches!(operation, Operation::Submit(bytes) if bytes.len() <= MAX_DATAGRAM_INTENT_BYTES)
+}

@@ -1,0 +1,113 @@
+//! The backups of one stream. A backup stays encoded and has no call state until the engine promotes it.
+//!
+//! Promotion runs on the engine's thread and not in the stream's task, because HTTP/2 stops polling that task while the
+//! client's connection is congested.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use quorate_api::{ApiError, Call, IntentHeader, Operation};
+use quorate_config::TokenHash;
+use quorate_protocol::IntentKey;
+
+use crate::calls::CallTable;
+use crate::engine::{Backup, Preview, Reply, ReplySink, Waiter};
+use crate::service::Service;
+use crate::tokens::Caller;
+use crate::validator::convert_rejection;
+
+pub(crate) struct BackupSession {
+    service: Arc<Service>,
+    token_hash: TokenHash,
+    /// The promoted backups. `None` once the stream takes no more, because it could not reply to them.
+    pub calls: Mutex<Option<CallTable>>,
+}
+
+impl BackupSession {
+    pub fn new(service: Arc<Service>, caller: &Caller) -> Arc<Self> {
+        let calls = Mutex::new(Some(CallTable::new(caller.usage.clone())));
+        Arc::new(Self { service, token_hash: caller.record.sha256, calls })
+    }
+
+    pub fn hold_backups(self: &Arc<Self>, calls: Vec<Call>) {
+        if calls.is_empty() {
+            return;
+        }
+        self.service.metrics.backup_count.inc_by(calls.len() as u64);
+        let caller = match self.service.tokens.find_caller(&self.token_hash) {
+            Ok(caller) => caller,
+            Err(error) => return calls.iter().for_each(|call| self.report_error(call.tag, error.clone())),
+        };
+        let (token, now) = (Some(caller.usage.token_id), Instant::now());
+        let mut backups = Vec::with_capacity(calls.len());
+        for call in calls {
+            match caller.authorize_backup(now).and_then(|()| decode_header(&call)) {
+                Ok((key, deadline_ms)) => {
+                    let sink = Arc::new(HeldBackup { session: self.clone(), call });
+                    backups.push(Backup { key, token, deadline_ms, waiter: Waiter { sink, id: 0, timeout_ms: 0 } });
+                }
+                Err(error) => self.report_error(call.tag, error),
+            }
+        }
+        self.service.engine.hold_backups(backups);
+    }
+
+    fn report_error(&self, tag: u64, error: ApiError) {
+        if let Some(calls) = &*self.calls.lock() {
+            calls.report_error(tag, error);
+        }
+    }
+
+    fn promote_backup(&self, call: Call) {
+        let Some(calls) = &mut *self.calls.lock() else { return };
+        let (service, tag) = (&self.service, call.tag);
+        service.metrics.promoted_backup_count.inc();
+        let result = service
+            .tokens
+            .find_caller(&self.token_hash)
+            .and_then(|caller| calls.start_call(service, &service.create_validator(), &caller, call, Instant::now()));
+        match result {
+            Ok(()) => calls.flush_intents(service),
+            Err(error) => calls.report_error(tag, error),
+        }
+    }
+
+    /// Returns whether no promoted backup lacks its reply. If so, none is promoted afterwards.
+    pub fn try_close(&self) -> bool {
+        let mut calls = self.calls.lock();
+        calls.take_if(|calls| calls.is_empty());
+        calls.is_none()
+    }
+}
+
+/// Returns the key and the deadline. A default trigger time would differ from that of the call.
+fn decode_header(call: &Call) -> Result<(IntentKey, u64), ApiError> {
+    let Some(Operation::Submit(bytes)) = &call.operation else {
+        return Err(ApiError::from_field("the operation of a backup", "another", "submit"));
+    };
+    let header = IntentHeader::from_encoded_intent(bytes)?;
+    let deadline_ms = header.find_deadline_ms();
+    let report_missing_time =
+        || ApiError::from_field("triggered_at_ms of a backup", "none", "Unix time in milliseconds");
+    Ok((IntentKey::from_intent_id(&header.intent_id), deadline_ms.ok_or_else(report_missing_time)?))
+}
+
+struct HeldBackup {
+    session: Arc<BackupSession>,
+    call: Call,
+}
+
+impl ReplySink for HeldBackup {
+    fn push(&self, _: u64, reply: Reply) {
+        match reply {
+            Reply::Promoted => self.session.promote_backup(self.call.clone()),
+            Reply::Rejected(rejection) => self.session.report_error(self.call.tag, convert_rejection(rejection)),
+            _ => unreachable!("a backup is only promoted or rejected: reply={reply:?}"),
+        }
+    }
+
+    fn push_preview(&self, _: u64, key: IntentKey, _: Preview) {
+        unreachable!("a backup subscribes to no previews: key={key}");
+    }
+}
