@@ -18,6 +18,10 @@ pub fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadRepo
     report
 }
 
+fn run_fault(topology: &str, fault: &str) -> LoadReport {
+    run_timeline(topology, 4, &format!("[[phase]]\nrate = 40000\n[[fault]]\nat_s = 0.7\nduration_s = 2\n{fault}"))
+}
+
 #[test]
 fn overload_lands_most_of_the_capacity_rejects_the_rest_and_ends_with_its_load() {
     let phases = "[[phase]]\nrate = 40000\n[[phase]]\nstart_s = 1\nrate = 200000\n[[phase]]\nstart_s = 5\nrate = 40000";
@@ -51,13 +55,30 @@ fn slow_executors_cause_no_miss() {
         "kind = 'corrupt_input'\ntargets = ['us-east']",
         "kind = 'wipe'\ntargets = ['us-east-1']",
     ] {
-        let report = run_timeline(
-            "global",
-            4,
-            &format!("[[phase]]\nrate = 40000\n[[fault]]\nat_s = 0.7\nduration_s = 2\n{fault}"),
-        );
+        let report = run_fault("global", fault);
         assert_eq!(report.sum_figures().get_missed_count(), 0, "{fault}\n{report}");
     }
+}
+
+#[test]
+fn slow_or_silent_ledger_causes_no_miss_and_few_copies() {
+    for fault in [
+        "kind = 'ledger_delay'\ndelay_ms = 100",
+        "kind = 'ledger_loss'\nsubmission_loss_percent = 0\nreceipt_loss_percent = 100",
+        "kind = 'ledger_partition'\ntargets = ['eu-central']",
+    ] {
+        let report = run_fault("global", fault);
+        assert_eq!(report.sum_figures().get_missed_count(), 0, "{fault}\n{report}");
+        // At this scale the probes alone are 0.15 per intent.
+        assert!(report.ledger_copies_per_intent < 1.3, "{fault}\n{report}");
+    }
+}
+
+#[test]
+fn lost_copies_are_repeated() {
+    let report = run_fault("global", "kind = 'ledger_loss'\nsubmission_loss_percent = 15\nreceipt_loss_percent = 15");
+    assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
+    assert!(report.find_worst_p99_us() < 150 * MS, "{report}");
 }
 
 #[test]

@@ -8,9 +8,9 @@ mod order;
 
 use self::ledger_link::CopyKind;
 pub use self::ledger_link::{FIRST_MARGIN_US, LedgerDelay, LedgerLink};
-pub use self::order::SubmitterOrder;
 use self::order::Turn;
 use super::candidates::Candidate;
+use super::records::Records;
 use crate::shard::context::{Context, compute_backoff_us};
 use crate::shard::timer::Timer;
 use crate::shard::{Event, Host};
@@ -35,8 +35,8 @@ struct KnownCopy {
 
 #[derive(Default)]
 pub struct Submission {
-    /// Set once this executor has a certificate and its bytes.
-    turn: Option<Turn>,
+    /// When this executor sends the first copy, if it knows of none by then.
+    first_turn: Option<Turn>,
     /// This executor's newest copy, or else the first that a peer has announced.
     known_copy: Option<KnownCopy>,
     send_count: u64,
@@ -57,6 +57,7 @@ impl Submission {
         context: &mut Context<H>,
         certificate: &Certificate,
         candidate: &Candidate,
+        records: &Records,
         mismatched: ExecutorSet,
     ) {
         let Some(built) = candidate.get_transaction() else { return };
@@ -64,8 +65,17 @@ impl Submission {
         if !timers.is_stopped(Timer::Send) && !timers.has_expired(Timer::Send, now_us) {
             return;
         }
-        let turn = *self.turn.get_or_insert_with(|| order::find_turn(context, candidate.sender, mismatched));
-        let Some(kind) = self.poll_copy(context, turn) else { return };
+        let due_kind = match self.known_copy {
+            // Only a block shows a landing on such a ledger, so no copy can wait for the fate of another.
+            _ if context.shared.ledger_link.delay.lacks_receipts => Some(CopyKind::First),
+            Some(copy) => self.poll_repeat(context, copy).then_some(CopyKind::Repeat),
+            None => {
+                let find_turn = || order::find_first_turn(context, records, certificate, mismatched);
+                let due_us = compute_due_us(context, *self.first_turn.get_or_insert_with(find_turn), CopyKind::First);
+                context.await_time(Timer::Send, due_us).then_some(CopyKind::First)
+            }
+        };
+        let Some(kind) = due_kind else { return };
         let window = SendWindow {
             time_us: context.shared.view.is_clock_bounded.then(|| context.get_cluster_time_us()),
             deadline_ms: context.header.get_terms().deadline_ms,
@@ -76,10 +86,10 @@ impl Submission {
             return context.header.timers.set(Timer::Send, now_us + HELD_COPY_INTERVAL_US);
         };
         context.host.submit_transaction(transaction);
-        self.record_send(context, turn);
+        self.record_send(context);
     }
 
-    fn record_send<H: Host>(&mut self, context: &mut Context<H>, turn: Turn) {
+    fn record_send<H: Host>(&mut self, context: &mut Context<H>) {
         let own_copy = KnownCopy { sender: context.shared.cluster.get_own_index(), time_us: context.now_us };
         let is_first = self.known_copy.replace(own_copy).is_none();
         self.send_count += 1;
@@ -90,47 +100,35 @@ impl Submission {
             return context.header.timers.set(Timer::Send, context.now_us + BLIND_RESEND_INTERVAL_US);
         }
         context.report_event(Event::Sent);
-        context.shared.ledger_link.record_send(context.now_us, context.header.key);
+        // The receipt of a resend cannot be told from that of an earlier copy.
+        if self.send_count == 1 {
+            context.shared.ledger_link.record_send(context.now_us, context.header.key);
+        }
         if is_first {
             context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix() });
         }
-        context.header.timers.set(Timer::Send, self.compute_overdue_us(context, turn, own_copy));
+        context.header.timers.set(Timer::Send, self.compute_overdue_us(context, own_copy));
     }
 
-    /// Returns the kind of copy that is due now. Otherwise it sets the timer for the next decision.
-    fn poll_copy<H: Host>(&self, context: &mut Context<H>, turn: Turn) -> Option<CopyKind> {
-        // Only a block shows a landing on such a ledger, so no copy can wait for the fate of another.
-        if context.shared.ledger_link.delay.lacks_receipts {
-            return Some(CopyKind::First);
-        }
-        let now_us = context.now_us;
-        let Some(copy) = self.known_copy else {
-            let due_us = turn.send_us.min(compute_last_chance_us(context, CopyKind::First));
-            return context.await_time(Timer::Send, due_us).then_some(CopyKind::First);
-        };
-        let overdue_us = self.compute_overdue_us(context, turn, copy);
+    /// Returns whether to repeat `copy` now. Otherwise it sets the timer for the next decision.
+    fn poll_repeat<H: Host>(&self, context: &mut Context<H>, copy: KnownCopy) -> bool {
+        let (now_us, overdue_us) = (context.now_us, self.compute_overdue_us(context, copy));
         if !context.await_time(Timer::Send, overdue_us) {
-            return None;
-        }
-        let round_trip_us = 2 * get_one_way_us(context);
-        if context.shared.ledger_link.try_admit_repeat(now_us, overdue_us, round_trip_us) {
-            return Some(CopyKind::Repeat);
+            return false;
         }
         let interval_us = ((now_us - copy.time_us) / 2).max(HELD_COPY_INTERVAL_US);
         context.header.timers.set(Timer::Send, now_us + interval_us);
-        None
+        let round_trip_us = 2 * get_one_way_us(context);
+        context.shared.ledger_link.try_admit_repeat(now_us, overdue_us, round_trip_us)
     }
 
-    /// Returns when the outcome of `copy` is overdue on a link without a queue. Backups take turns.
-    fn compute_overdue_us<H: Host>(&self, context: &Context<H>, turn: Turn, copy: KnownCopy) -> u64 {
-        let round_trip_us = 2 * context.shared.cluster.settings.ledger_delays_us[copy.sender];
+    /// Returns when the outcome of `copy` is overdue on a link without a queue.
+    fn compute_overdue_us<H: Host>(&self, context: &Context<H>, copy: KnownCopy) -> u64 {
         if self.has_sent() {
-            return copy.time_us + compute_backoff_us(round_trip_us + RECEIPT_MARGIN_US, self.send_count - 1);
+            copy.time_us + compute_backoff_us(2 * get_one_way_us(context) + RECEIPT_MARGIN_US, self.send_count - 1)
+        } else {
+            compute_due_us(context, order::find_backup_turn(context, copy.sender, copy.time_us), CopyKind::Repeat)
         }
-        let overdue_us = copy.time_us + round_trip_us + turn.rank.max(1) * RECEIPT_MARGIN_US;
-        // A quorum of earlier submitters includes a healthy one, so this executor need not send on speculation.
-        let is_covered = turn.rank >= context.shared.cluster.get_quorum_size() as u64;
-        if is_covered { overdue_us } else { overdue_us.min(compute_last_chance_us(context, CopyKind::Repeat)) }
     }
 }
 
@@ -145,6 +143,12 @@ fn compute_transit_us<H: Host>(context: &Context<H>, kind: CopyKind) -> u64 {
     get_one_way_us(context) + context.shared.ledger_link.compute_margin_us(kind)
 }
 
-fn compute_last_chance_us<H: Host>(context: &Context<H>, kind: CopyKind) -> u64 {
-    context.get_deadline_us().saturating_sub(compute_transit_us(context, kind) + LAST_CHANCE_MARGIN_US)
+/// Returns the time of `turn`, or this executor's last chance if that is earlier.
+fn compute_due_us<H: Host>(context: &Context<H>, turn: Turn, kind: CopyKind) -> u64 {
+    // A quorum of earlier senders includes a healthy one, so this executor need not send on speculation.
+    if turn.rank >= context.shared.cluster.get_quorum_size() {
+        return turn.time_us;
+    }
+    turn.time_us
+        .min(context.get_deadline_us().saturating_sub(compute_transit_us(context, kind) + LAST_CHANCE_MARGIN_US))
 }

@@ -1,68 +1,112 @@
-//! The order in which certificate holders send the first copy.
+//! The order in which certificate holders send the first copy, and in which they back up a peer's.
 //!
-//! It follows from the topology, the ingress, the key and the failure detector, and from no measured delay. Executors
-//! that disagree on it cost a duplicate or one bounded wait, never the copy.
+//! It only saves duplicates. Executors that disagree on it cost one duplicate or one bounded wait, never the copy.
 
 use smallvec::SmallVec;
 
+use super::RECEIPT_MARGIN_US;
 use crate::shard::Host;
 use crate::shard::context::Context;
-use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use crate::shard::voting::records::Records;
+use crate::{Certificate, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// The time between two turns. It exceeds the delay of a notice inside a region.
 const TURN_US: u64 = 2_000;
+/// Copies that arrive less than this apart are tied. A peer that loses the tie goes first only if it is earlier by twice
+/// as much, so that two executors with slightly different measurements do not wait for each other.
+const TIE_US: u64 = 2_000;
+/// A vote is overdue this long after its expected arrival.
+const VOTE_MARGIN_US: u64 = 5_000;
 
+type VoteTimes = SmallVec<[(ExecutorIndex, u64); MAX_EXECUTOR_COUNT]>;
+
+/// An executor's position among the senders of a copy.
 #[derive(Clone, Copy)]
 pub struct Turn {
-    /// The number of peers that precede this executor.
-    pub rank: u64,
-    /// When this executor sends the first copy, unless a peer has announced one.
-    pub send_us: u64,
+    /// The number of peers that precede it.
+    pub rank: usize,
+    /// When those have had their chance.
+    pub time_us: u64,
 }
 
-/// The time from a request's ingress to each executor's certificate, kept until the set of voters changes.
-#[derive(Default)]
-pub struct SubmitterOrder {
-    voters: ExecutorSet,
-    /// By ingress and holder.
-    certificate_times_us: [[u64; MAX_EXECUTOR_COUNT]; MAX_EXECUTOR_COUNT],
-}
-
-impl SubmitterOrder {
-    fn set_voters(&mut self, cluster: &Cluster, voters: ExecutorSet) {
-        if std::mem::replace(&mut self.voters, voters) == voters {
-            return;
+/// Returns the turn in which this executor, which has just got `certificate` and its bytes, sends the first copy unless
+/// a peer announces one. The peers in `mismatched` do not have those bytes.
+pub fn find_first_turn<H: Host>(
+    context: &Context<H>,
+    records: &Records,
+    certificate: &Certificate,
+    mismatched: ExecutorSet,
+) -> Turn {
+    let (cluster, view, now_us) = (&context.shared.cluster, &context.shared.view, context.now_us);
+    let (own_index, settings) = (cluster.get_own_index(), &cluster.settings);
+    let vote_times_us = list_vote_times_us(context, records, certificate, mismatched);
+    // A voter's restart discards its vote, so a certificate can outlast the quorum of records behind it.
+    if vote_times_us.len() < cluster.get_quorum_size() {
+        return Turn { rank: 0, time_us: now_us };
+    }
+    let compute_certified_us = |&(holder, voted_us): &(ExecutorIndex, u64)| {
+        let arrivals_us = vote_times_us.iter().map(|&(voter, sent_us)| sent_us + cluster.get_delay_us(voter, holder));
+        let mut arrivals_us: SmallVec<[u64; MAX_EXECUTOR_COUNT]> = arrivals_us.collect();
+        arrivals_us.sort_unstable();
+        arrivals_us[cluster.get_quorum_size() - 1].max(voted_us)
+    };
+    let own_certified_us = vote_times_us.iter().find(|vote| vote.0 == own_index).map_or(now_us, compute_certified_us);
+    let own_arrival_us = own_certified_us + settings.ledger_delays_us[own_index];
+    let get_tie_order = |index: ExecutorIndex| (settings.ledger_delays_us[index], context.header.get_tie_order(index));
+    let turn_us = TURN_US + view.quorum_excess_us / 2;
+    let (mut near_count, mut notice_times_us) = (0, SmallVec::<[u64; MAX_EXECUTOR_COUNT]>::new());
+    for vote @ &(peer, _) in &vote_times_us {
+        if peer == own_index || view.unable_to_submit.contains(peer) {
+            continue;
         }
-        for ingress in cluster.members.iter() {
-            for holder in cluster.members.iter() {
-                let get_vote_us = |voter| cluster.get_delay_us(ingress, voter) + cluster.get_delay_us(voter, holder);
-                let mut votes_us: SmallVec<[u64; MAX_EXECUTOR_COUNT]> = voters.iter().map(get_vote_us).collect();
-                votes_us.sort_unstable();
-                self.certificate_times_us[ingress][holder] = votes_us[cluster.get_quorum_size() - 1];
-            }
+        let wins_tie = get_tie_order(peer) < get_tie_order(own_index);
+        if settings.regions[peer] == settings.regions[own_index] {
+            near_count += usize::from(wins_tie);
+            continue;
+        }
+        let certified_us = compute_certified_us(vote);
+        let arrival_us = certified_us + settings.ledger_delays_us[peer];
+        let latest_us = if wins_tie { own_arrival_us + TIE_US } else { own_arrival_us.saturating_sub(2 * TIE_US) };
+        if arrival_us <= latest_us {
+            notice_times_us.push(certified_us + cluster.get_delay_us(peer, own_index));
         }
     }
+    let distant_us = notice_times_us.iter().max().map_or(0, |time_us| time_us + notice_times_us.len() as u64 * turn_us);
+    Turn { rank: notice_times_us.len() + near_count, time_us: now_us.max(distant_us) + near_count as u64 * turn_us }
 }
 
-/// Returns the turn of this executor, which has just got the certificate for a request of `ingress`.
-pub fn find_turn<H: Host>(context: &mut Context<H>, ingress: ExecutorIndex, mismatched: ExecutorSet) -> Turn {
+/// Returns when each executor sent its vote for the certified version, or is expected to if that is not overdue.
+fn list_vote_times_us<H: Host>(
+    context: &Context<H>,
+    records: &Records,
+    certificate: &Certificate,
+    mismatched: ExecutorSet,
+) -> VoteTimes {
+    let (cluster, tally) = (&context.shared.cluster, records.get_tally());
+    let own_index = cluster.get_own_index();
+    let get_sent_us = |voter| records.get_arrival_us(voter).saturating_sub(cluster.get_delay_us(voter, own_index));
+    let voters = tally.find_voters(certificate.round, &certificate.version);
+    let mut times_us: VoteTimes = voters.iter().map(|voter| (voter, get_sent_us(voter))).collect();
+    let decided = tally.get_authors().filter(|author| tally.get_round_count(author) > certificate.round);
     let unreliable = context.shared.view.suspected | context.shared.view.lagging | context.get_divergent_peers();
-    let (shared, header) = (&mut *context.shared, &*context.header);
-    let (cluster, own_index) = (&shared.cluster, shared.cluster.get_own_index());
-    let reliable = cluster.members - unreliable;
-    let has_quorum = reliable.len() >= cluster.get_quorum_size();
-    shared.submitter_order.set_voters(cluster, if has_quorum { reliable } else { cluster.members });
-    let times_us = &shared.submitter_order.certificate_times_us[ingress];
-    let get_order = |index: ExecutorIndex| {
-        (times_us[index] + cluster.settings.ledger_delays_us[index], header.get_tie_order(index))
-    };
-    let submitters = reliable - shared.view.unable_to_submit - mismatched;
-    let earlier = submitters.filter(|peer| get_order(peer) < get_order(own_index));
-    let notice_wait_us = earlier.iter().min_by_key(|&peer| get_order(peer)).map_or(0, |first| {
-        (times_us[first] + cluster.get_delay_us(first, own_index)).saturating_sub(times_us[own_index])
-    });
-    // Queues delay a distant peer's certificate independently of this one.
-    let queue_margin_us = notice_wait_us.min(shared.view.quorum_excess_us);
-    let rank = earlier.len() as u64;
-    Turn { rank, send_us: context.now_us + notice_wait_us + queue_margin_us + rank * TURN_US }
+    for peer in (cluster.peers - decided - tally.get_closed() - mismatched - unreliable).iter() {
+        // A request travels with the first votes.
+        let sent_us = voters.iter().map(|voter| get_sent_us(voter) + cluster.get_delay_us(voter, peer)).min();
+        let is_expected =
+            |sent_us: &u64| context.now_us < sent_us + cluster.get_delay_us(peer, own_index) + VOTE_MARGIN_US;
+        times_us.extend(sent_us.filter(is_expected).map(|sent_us| (peer, sent_us)));
+    }
+    times_us
+}
+
+/// Returns the turn in which this executor repeats the copy that `sender` announced at `notice_us`, if the link has no
+/// queue. The sender is first, and then the executors whose copy would arrive sooner.
+pub fn find_backup_turn<H: Host>(context: &Context<H>, sender: ExecutorIndex, notice_us: u64) -> Turn {
+    let cluster = &context.shared.cluster;
+    let ledger_delays_us = &cluster.settings.ledger_delays_us;
+    let get_order =
+        |index| (cluster.get_delay_us(sender, index) + ledger_delays_us[index], context.header.get_tie_order(index));
+    let backups = cluster.peers - context.shared.view.unable_to_submit - ExecutorSet::from_index(sender);
+    let rank = 1 + backups.filter(|peer| get_order(peer) < get_order(cluster.get_own_index())).len();
+    Turn { rank, time_us: notice_us + 2 * ledger_delays_us[sender] + rank as u64 * RECEIPT_MARGIN_US }
 }
