@@ -92,9 +92,14 @@ tests:
       - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="steady"}', values: 9000000000-5000x60 }
       - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="draining"}', values: 9000000000-9000000x60 }
       - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="empty"}', values: 0x60 }
+      - { series: 'quorate_cap_maximum{job="quorate",instance="a",cap="full"}', values: 100x60 }
+      - { series: 'quorate_cap_spent{job="quorate",instance="a",cap="full"}', values: 91x60 }
+      - { series: 'quorate_cap_maximum{job="quorate",instance="a",cap="free"}', values: 100x60 }
+      - { series: 'quorate_cap_spent{job="quorate",instance="a",cap="free"}', values: 90x60 }
     promql_expr_test:
-      - expr: count by (alertname, address) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, address, cap) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="QuorateFeePayerBalanceLow",address="draining"}', value: 1 }
           - { labels: '{alertname="QuorateFeePayerBalanceLow",address="empty"}', value: 1 }
+          - { labels: '{alertname="QuorateCapNearlySpent",cap="full"}', value: 1 }

@@ -181,6 +181,13 @@ groups:
           summary: "Fee payer {{ $labels.address }} is running out of lamports."
           description: Fund it. The transactions of an empty fee payer do not land.
 
+      - alert: QuorateCapNearlySpent
+        expr: max by (job, cap) (quorate_cap_spent / (quorate_cap_maximum > 0)) > 0.9
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 90% of {{ $labels.cap }} is spent."
+          description: Check the bot's spending, or raise the cap. Intents beyond it are refused until the period ends.
+
   - name: quorate-resources
     rules:
       - alert: QuorateAnswerLatency

@@ -711,6 +711,17 @@ components:
         last_alarm: { type: [string, "null"] }
         ledger: { $ref: "#/components/schemas/LedgerStatus" }
         configuration: { $ref: "#/components/schemas/Configuration" }
+        caps: { type: array, items: { $ref: "#/components/schemas/CapStatus" } }
+    CapStatus:
+      type: object
+      additionalProperties: false
+      required: [name, maximum, spent, reserved, period_end_s]
+      properties:
+        name: { type: string }
+        maximum: { type: integer, minimum: 0 }
+        spent: { type: integer, minimum: 0 }
+        reserved: { type: integer, minimum: 0 }
+        period_end_s: { type: integer, minimum: 0 }
     Problem:
       type: object
       additionalProperties: false
@@ -737,6 +748,7 @@ components:
       properties:
         hash: { type: string }
         limits_hash: { type: string }
+        transaction_limits: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         keys: { type: array, items: { type: string } }
         strategies: { type: array, items: { type: string } }
         reload_error: { type: [string, "null"] }

@@ -1,5 +1,7 @@
 //! The parts of a configuration that decide whether an executor signs, in a form that executors can compare.
 
+use std::collections::BTreeMap;
+
 use quorate_transaction::StrategyRegistry;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -11,6 +13,8 @@ use crate::keys::PublicKey;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConfigurationSummary {
     pub limits_hash: [u8; 4],
+    /// The bounds on the amounts of one transaction, by their keys.
+    pub transaction_limits: BTreeMap<String, u64>,
     /// Each key with its role.
     pub keys: Vec<(PublicKey, String)>,
     /// The fee payers among `keys`, each with the slot from which it is the default.
@@ -23,7 +27,10 @@ pub struct ConfigurationSummary {
 
 impl ConfigurationSummary {
     pub fn new(config: &ExecutorConfig, registry: &StrategyRegistry) -> Self {
-        let limits_hash = hash_text(&format_canonical(serde_json::to_value(&config.limits).expect("limits are JSON")));
+        let limits = serde_json::to_value(&config.limits).expect("limits are JSON");
+        let mut transaction_limits = list_numbers("limits", &limits);
+        transaction_limits.retain(|key, _| !key.ends_with("_per_period") && key != "limits.period_s");
+        let limits_hash = hash_text(&format_canonical(limits));
         let fee_payers = config.fee_payers.iter().map(|entry| {
             let schedule = entry.default_from_slot.map(|slot| format!(", default from slot {slot}"));
             (entry.address, format!("fee payer{}", schedule.unwrap_or_default()))
@@ -40,7 +47,15 @@ impl ConfigurationSummary {
         let mut fee_payers: Vec<_> =
             config.fee_payers.iter().map(|entry| (entry.address, entry.default_from_slot)).collect();
         fee_payers.sort_by_key(|(address, _)| address.0);
-        Self { limits_hash, keys, fee_payers, strategies, hash }
+        Self { limits_hash, transaction_limits, keys, fee_payers, strategies, hash }
+    }
+}
+
+/// Returns the numbers in `value`, which has the key `path`, by their dotted keys.
+fn list_numbers(path: &str, value: &Value) -> BTreeMap<String, u64> {
+    match value.as_object() {
+        Some(table) => table.iter().flat_map(|(key, value)| list_numbers(&format!("{path}.{key}"), value)).collect(),
+        None => value.as_u64().map(|number| (path.to_owned(), number)).into_iter().collect(),
     }
 }
 

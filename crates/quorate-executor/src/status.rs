@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
-use quorate_api::proto::FeePayerStatus;
+use quorate_api::proto::{CapStatus, FeePayerStatus};
 use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_protocol::node::NodeState;
-use quorate_protocol::{Coordinator, ExecutorIndex, FeePayerId, Judgement, Slot};
+use quorate_protocol::{CapUsage, Coordinator, ExecutorIndex, FeePayerId, Judgement, Slot};
 use quorate_transport::PeerLinks;
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
@@ -37,6 +37,7 @@ impl StatusSources<'_> {
             problems: list_problems(&self.judgement, self.config),
             quorum_margin: self.judgement.margin,
             ledger: Some(self.collect_ledger_status()),
+            caps: self.node.get_spending().list_usage().into_iter().map(to_cap_status).collect(),
             configuration: Some(self.collect_configuration()),
             newest_slot: driver.ledger.get_newest_slot().unwrap_or(0),
             followed_slot: self.followed_slot,
@@ -116,6 +117,7 @@ impl StatusSources<'_> {
         Configuration {
             hash: hex::encode(status.summary.hash),
             limits_hash: hex::encode(status.summary.limits_hash),
+            transaction_limits: status.summary.transaction_limits.clone(),
             keys: status.summary.keys.iter().map(describe_key).collect(),
             strategies: status.summary.strategies.clone(),
             reload_error: status.reload_error.clone(),
@@ -144,6 +146,10 @@ impl StatusSources<'_> {
             handshake_error: self.links.get_link(peer).get_statistics(get_monotonic_us()).rejection,
         }
     }
+}
+
+fn to_cap_status(CapUsage { cap, spent, reserved, period_end_s }: CapUsage) -> CapStatus {
+    CapStatus { name: cap.name, maximum: cap.maximum, spent, reserved, period_end_s }
 }
 
 fn to_ms(time_us: i64) -> f64 {

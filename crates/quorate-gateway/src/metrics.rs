@@ -6,7 +6,7 @@ use prometheus::core::{Collector, Metric};
 use prometheus::{
     CounterVec, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
 };
-use quorate_api::proto::{ExecutorStatus, LatencyBucket, LedgerStatus, PeerStatus};
+use quorate_api::proto::{CapStatus, ExecutorStatus, LatencyBucket, LedgerStatus, PeerStatus};
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
 use quorate_protocol::{Condition, RefusalReason};
 
@@ -101,6 +101,7 @@ impl Metrics {
         add_executor_metrics(&scrape, status);
         add_health_metrics(&scrape, status);
         status.ledger.iter().for_each(|ledger| add_ledger_metrics(&scrape, ledger));
+        add_cap_metrics(&scrape, &status.caps);
         add_peer_metrics(&scrape, &status.peers);
         let call_counts = call_counts.iter().map(|(name, count)| ([name.as_str()], *count as f64));
         scrape.add_series("quorate_api_calls_total", "Calls, by the name of the token.", ["token"], call_counts);
@@ -196,6 +197,16 @@ fn add_ledger_metrics(scrape: &Scrape, ledger: &LedgerStatus) {
     add("quorate_fee_payer_balance_lamports", "The balance, on Solana.", "address", &ledger.fee_payer_balances);
     scrape.add_value("quorate_feed_lag_slots", "Slots by which the state feed trails the ledger.", ledger.feed_lag_slots as f64);
     scrape.add_value("quorate_follower_lag_slots", "Final blocks that are not processed.", ledger.follower_lag_slots as f64);
+}
+
+#[rustfmt::skip]
+fn add_cap_metrics(scrape: &Scrape, caps: &[CapStatus]) {
+    let add = |name, help, get_value: fn(&CapStatus) -> u64| {
+        scrape.add_series(name, help, ["cap"], caps.iter().map(|cap| ([cap.name.as_str()], get_value(cap) as f64)));
+    };
+    add("quorate_cap_maximum", "A cap per period, in lamports or a mint's base units.", |cap| cap.maximum);
+    add("quorate_cap_spent", "What has landed in the present period.", |cap| cap.spent);
+    add("quorate_cap_reserved", "The amounts of this executor's votes on intents without an outcome.", |cap| cap.reserved);
 }
 
 #[rustfmt::skip]

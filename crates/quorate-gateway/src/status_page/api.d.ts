@@ -47,7 +47,15 @@ interface ExecutorStatus {
     errors: string[];
     fee_payer_balances: Record<string, number>;
   };
-  configuration: { hash: string; limits_hash: string; keys: string[]; strategies: string[]; reload_error?: string | null };
+  configuration: {
+    hash: string;
+    limits_hash: string;
+    transaction_limits: Record<string, number>;
+    keys: string[];
+    strategies: string[];
+    reload_error?: string | null;
+  };
+  caps: { name: string; maximum: number; spent: number; reserved: number; period_end_s: number }[];
 }
 
 interface HistorySample {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use quorate_api::proto::{ExecutorStatus, Problem};
+use quorate_api::proto::{CapStatus, ExecutorStatus, Problem};
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
@@ -111,7 +111,15 @@ fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
     let Some(configuration) = &status.configuration else { return Vec::new() };
     let keys = configuration.keys.iter().map(|key| format!("key {key}"));
     let strategies = configuration.strategies.iter().map(|strategy| format!("strategy {strategy}"));
-    keys.chain(strategies).chain([format!("limits {}", configuration.limits_hash)]).collect()
+    let limits = configuration.transaction_limits.iter().map(|(key, maximum)| format!("{key} = {maximum}"));
+    keys.chain(strategies).chain([format!("limits {}", configuration.limits_hash)]).chain(limits).collect()
+}
+
+fn list_caps(status: &ExecutorStatus) -> Vec<String> {
+    let format_cap = |CapStatus { name, maximum, spent, reserved, period_end_s }: &CapStatus| {
+        format!("{name}\t{spent}\t{reserved}\t{maximum}\t{period_end_s}")
+    };
+    status.caps.iter().map(format_cap).collect()
 }
 
 fn list_notes(status: &ExecutorStatus) -> Vec<String> {
@@ -150,6 +158,8 @@ impl fmt::Display for ClusterStatus {
         write_table(formatter, "EXECUTORS\tNOTE", self.group_executors(list_notes))?;
         let header = "EXECUTOR\tSTATE\tVERSION\tMARGIN\tSLOT\tLAG\tCLOCK\tLEDGER\tOPEN\tSUBMITTED\tFAILED\tREFUSED\tOUTVOTED\tALARMS";
         write_table(formatter, header, self.list_executor_rows())?;
+        let header = "EXECUTORS\tCAP\tSPENT\tRESERVED\tMAXIMUM\tPERIOD ENDS, UNIX TIME";
+        write_table(formatter, header, self.group_executors(list_caps))?;
         write_table(formatter, "EXECUTORS\tCONFIGURATION", self.group_executors(list_configuration))?;
         let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";
         write_table(formatter, header, self.list_link_rows())?;

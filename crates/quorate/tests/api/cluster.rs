@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quorate_api::{Intent, format_intent_json, format_signature};
 use quorate_client::{Client, ClientOptions};
 use quorate_cluster::{ClusterDescription, ClusterOptions, Fault, FaultId, FaultKind, LocalCluster};
-use quorate_config::{ClusterLayout, Topology};
+use quorate_config::{ClientConfig, ClusterDirectory, ClusterLayout, Topology};
 use quorate_protocol::IntentKey;
 use quorate_simulated_ledger::LedgerRecords;
 use quorate_simulated_ledger::market::{ActionKind, Market};
@@ -96,6 +96,15 @@ impl TestCluster {
 
     pub fn get_config_path(&self, executor_name: &str) -> PathBuf {
         ClusterLayout::new(self.directory.path()).unwrap().get_executor_config_path(executor_name)
+    }
+
+    /// Gives the token a new secret, which the HTTP calls use from then on.
+    pub async fn rotate_token(&mut self, token_name: &str) {
+        let path = ClusterDirectory::open(self.directory.path()).unwrap().rotate_token(token_name).unwrap();
+        self.description.api_token = ClientConfig::load(&path).unwrap().load_token().unwrap().expose_secret().into();
+        for executor in 0..EXECUTOR_COUNT {
+            wait_until(async || self.get(executor, "/v1/status").await.0 == 200).await;
+        }
     }
 
     pub async fn call_ledger(&self, method: &str, parameters: Value) -> Value {

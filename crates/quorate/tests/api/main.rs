@@ -7,3 +7,4 @@ mod exports;
 mod fee_payers;
 mod health;
 mod intents;
+mod spending;

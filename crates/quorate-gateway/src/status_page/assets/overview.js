@@ -169,6 +169,24 @@ function renderLedger({ ledger, ledger_send_count, failed_count }) {
 }
 
 /** @param {ExecutorStatus} status */
+function renderLimits({ caps, configuration }) {
+  const capRows = caps.map(({ name, maximum, spent, reserved }) => [
+    name,
+    createElement("span", spent + reserved >= 0.9 * maximum ? "warning" : "", formatCount(spent)),
+    formatCount(reserved),
+    formatCount(maximum),
+  ]);
+  const periodEnds = caps.slice(0, 1).map(({ period_end_s }) => new Date(period_end_s * 1000).toLocaleString());
+  const limitRows = Object.entries(configuration.transaction_limits).map(([name, maximum]) => [name, formatCount(maximum)]);
+  renderChildren(
+    "limits",
+    createTable(["Cap", "Spent", "Reserved", "Maximum"], capRows, "No cap per period is configured."),
+    ...periodEnds.map((text) => createElement("p", "muted", `The period ends at ${text}.`)),
+    createTable(["Limit per transaction", "Maximum"], limitRows),
+  );
+}
+
+/** @param {ExecutorStatus} status */
 function renderConfiguration({ configuration: { hash, limits_hash, keys, strategies }, peers }) {
   const differing = peers.filter((peer) => peer.configuration_hash && peer.configuration_hash !== hash);
   const rows = [
@@ -202,5 +220,6 @@ export function renderOverview(status, history, windowMs, staleAgeMs) {
   renderRefusals(samples.at(0), status);
   renderDivergence(status);
   renderLedger(status);
+  renderLimits(status);
   renderConfiguration(status);
 }

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "caps")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -50,6 +50,7 @@ class ExecutorStatus(_message.Message):
     FAILED_COUNT_FIELD_NUMBER: _ClassVar[int]
     RETAINED_SINCE_MS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_NAMES_FIELD_NUMBER: _ClassVar[int]
+    CAPS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     version: str
@@ -85,7 +86,22 @@ class ExecutorStatus(_message.Message):
     failed_count: int
     retained_since_ms: int
     token_names: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ...) -> None: ...
+    caps: _containers.RepeatedCompositeFieldContainer[CapStatus]
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ...) -> None: ...
+
+class CapStatus(_message.Message):
+    __slots__ = ("name", "maximum", "spent", "reserved", "period_end_s")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    MAXIMUM_FIELD_NUMBER: _ClassVar[int]
+    SPENT_FIELD_NUMBER: _ClassVar[int]
+    RESERVED_FIELD_NUMBER: _ClassVar[int]
+    PERIOD_END_S_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    maximum: int
+    spent: int
+    reserved: int
+    period_end_s: int
+    def __init__(self, name: _Optional[str] = ..., maximum: _Optional[int] = ..., spent: _Optional[int] = ..., reserved: _Optional[int] = ..., period_end_s: _Optional[int] = ...) -> None: ...
 
 class Problem(_message.Message):
     __slots__ = ("code", "description", "executors")
@@ -135,20 +151,29 @@ class LedgerStatus(_message.Message):
     def __init__(self, feed_lag_slots: _Optional[int] = ..., follower_lag_slots: _Optional[int] = ..., rejection_counts: _Optional[_Mapping[str, int]] = ..., send_failure_counts: _Optional[_Mapping[str, int]] = ..., errors: _Optional[_Iterable[str]] = ..., fee_payer_balances: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class Configuration(_message.Message):
-    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error", "fee_payers")
+    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error", "fee_payers", "transaction_limits")
+    class TransactionLimitsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     HASH_FIELD_NUMBER: _ClassVar[int]
     LIMITS_HASH_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     STRATEGIES_FIELD_NUMBER: _ClassVar[int]
     RELOAD_ERROR_FIELD_NUMBER: _ClassVar[int]
     FEE_PAYERS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_LIMITS_FIELD_NUMBER: _ClassVar[int]
     hash: str
     limits_hash: str
     keys: _containers.RepeatedScalarFieldContainer[str]
     strategies: _containers.RepeatedScalarFieldContainer[str]
     reload_error: str
     fee_payers: _containers.RepeatedCompositeFieldContainer[FeePayerStatus]
-    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ..., fee_payers: _Optional[_Iterable[_Union[FeePayerStatus, _Mapping]]] = ...) -> None: ...
+    transaction_limits: _containers.ScalarMap[str, int]
+    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ..., fee_payers: _Optional[_Iterable[_Union[FeePayerStatus, _Mapping]]] = ..., transaction_limits: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class FeePayerStatus(_message.Message):
     __slots__ = ("address", "is_pending", "default_from_slot", "is_funded")

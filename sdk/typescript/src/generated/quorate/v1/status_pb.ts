@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/status.proto.
  */
 export const file_quorate_v1_status: GenFile = /*@__PURE__*/
-  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSK8CAoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESKAoGbGVkZ2VyGB8gASgLMhgucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMSMAoNY29uZmlndXJhdGlvbhggIAEoCzIZLnF1b3JhdGUudjEuQ29uZmlndXJhdGlvbhIUCgxmYWlsZWRfY291bnQYMiABKAQSHgoRcmV0YWluZWRfc2luY2VfbXMYMyABKARIA4gBARITCgt0b2tlbl9uYW1lcxg0IAMoCRo0ChJSZWZ1c2FsQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4AUISChBfY2xvY2tfb2Zmc2V0X21zQhcKFV9sZWRnZXJfcm91bmRfdHJpcF9tc0INCgtfbGFzdF9hbGFybUIUChJfcmV0YWluZWRfc2luY2VfbXMiPwoHUHJvYmxlbRIMCgRjb2RlGAEgASgJEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhEKCWV4ZWN1dG9ycxgDIAMoCSLgAwoMTGVkZ2VyU3RhdHVzEhYKDmZlZWRfbGFnX3Nsb3RzGAEgASgEEhoKEmZvbGxvd2VyX2xhZ19zbG90cxgCIAEoBBJHChByZWplY3Rpb25fY291bnRzGAMgAygLMi0ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuUmVqZWN0aW9uQ291bnRzRW50cnkSTAoTc2VuZF9mYWlsdXJlX2NvdW50cxgEIAMoCzIvLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLlNlbmRGYWlsdXJlQ291bnRzRW50cnkSDgoGZXJyb3JzGAUgAygJEkoKEmZlZV9wYXllcl9iYWxhbmNlcxgGIAMoCzIuLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLkZlZVBheWVyQmFsYW5jZXNFbnRyeRo2ChRSZWplY3Rpb25Db3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjgKFlNlbmRGYWlsdXJlQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARo3ChVGZWVQYXllckJhbGFuY2VzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASKwAQoNQ29uZmlndXJhdGlvbhIMCgRoYXNoGAEgASgJEhMKC2xpbWl0c19oYXNoGAIgASgJEgwKBGtleXMYAyADKAkSEgoKc3RyYXRlZ2llcxgEIAMoCRIZCgxyZWxvYWRfZXJyb3IYBSABKAlIAIgBARIuCgpmZWVfcGF5ZXJzGBQgAygLMhoucXVvcmF0ZS52MS5GZWVQYXllclN0YXR1c0IPCg1fcmVsb2FkX2Vycm9yIpEBCg5GZWVQYXllclN0YXR1cxIPCgdhZGRyZXNzGAEgASgJEhIKCmlzX3BlbmRpbmcYAiABKAgSHgoRZGVmYXVsdF9mcm9tX3Nsb3QYAyABKARIAIgBARIWCglpc19mdW5kZWQYBCABKAhIAYgBAUIUChJfZGVmYXVsdF9mcm9tX3Nsb3RCDAoKX2lzX2Z1bmRlZCKaAwoKUGVlclN0YXR1cxIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIOCgZoZWFsdGgYAyABKAkSFQoIc2xvdF9sYWcYBCABKARIAIgBARIcCg9jbG9ja19vZmZzZXRfbXMYBSABKAFIAYgBARIaCg1yb3VuZF90cmlwX21zGAYgASgBSAKIAQESFgoObWlzbWF0Y2hfY291bnQYByABKAQSIAoTbGFzdF9taXNtYXRjaF9maWVsZBgIIAEoCUgDiAEBEhwKD2hhbmRzaGFrZV9lcnJvchgJIAEoCUgEiAEBEh8KEmNvbmZpZ3VyYXRpb25faGFzaBgKIAEoCUgFiAEBEh4KFmNvbXBhcmVkX291dGNvbWVfY291bnQYFCABKARCCwoJX3Nsb3RfbGFnQhIKEF9jbG9ja19vZmZzZXRfbXNCEAoOX3JvdW5kX3RyaXBfbXNCFgoUX2xhc3RfbWlzbWF0Y2hfZmllbGRCEgoQX2hhbmRzaGFrZV9lcnJvckIVChNfY29uZmlndXJhdGlvbl9oYXNoIk4KDUxhdGVuY3lCdWNrZXQSGwoOdXBwZXJfYm91bmRfbXMYASABKAFIAIgBARINCgVjb3VudBgCIAEoBEIRCg9fdXBwZXJfYm91bmRfbXMi7AIKC0V4cGxhbmF0aW9uEhEKCWludGVudF9pZBgBIAEoCRISCgppbnRlbnRfa2V5GAIgASgJEhAKCGV4ZWN1dG9yGAMgASgJEi4KCHJlcXVlc3RzGAQgAygLMhwucXVvcmF0ZS52MS5FeHBsYWluZWRSZXF1ZXN0EigKBXZvdGVzGAUgAygLMhkucXVvcmF0ZS52MS5FeHBsYWluZWRWb3RlEigKCm1pc21hdGNoZXMYBiADKAsyFC5xdW9yYXRlLnYxLk1pc21hdGNoEisKCHRpbWVsaW5lGAcgAygLMhkucXVvcmF0ZS52MS5UaW1lbGluZUV2ZW50Ei8KB291dGNvbWUYCCABKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWVIAIgBARIfChJyZWFzb25fZGVzY3JpcHRpb24YFCABKAlIAYgBAUIKCghfb3V0Y29tZUIVChNfcmVhc29uX2Rlc2NyaXB0aW9uIlIKEEV4cGxhaW5lZFJlcXVlc3QSFAoMcmVxdWVzdF9oYXNoGAEgASgJEhMKC3Bpbm5lZF9zbG90GAIgASgEEhMKC2RlYWRsaW5lX21zGAMgASgEImUKDUV4cGxhaW5lZFZvdGUSDQoFdm90ZXIYASABKAkSDQoFcm91bmQYAiABKA0SFAoMcmVxdWVzdF9oYXNoGAMgASgJEg4KBmRpZ2VzdBgEIAEoCRIQCghleGNsdWRlZBgFIAMoCSIrCghNaXNtYXRjaBIQCghleGVjdXRvchgBIAEoCRINCgVmaWVsZBgCIAEoCSI/Cg1UaW1lbGluZUV2ZW50Eg8KB3RpbWVfdXMYASABKAQSDQoFZXZlbnQYAiABKAkSDgoGZGV0YWlsGAMgASgJIvcDCg1TdG9yZWRPdXRjb21lEhIKCmludGVudF9rZXkYASABKAkSDgoGc3RhdHVzGAIgASgJEhYKCXNpZ25hdHVyZRgDIAEoCUgAiAEBEhEKBHNsb3QYBCABKARIAYgBARIYCgtwaW5uZWRfc2xvdBgFIAEoBEgCiAEBEg4KBnZvdGVycxgGIAMoCRITCgZyZWFzb24YByABKAlIA4gBARISCgpoYXNfZmFpbGVkGAggASgIEhwKD2V4ZWN1dGlvbl9lcnJvchgJIAEoCUgEiAEBEhkKDGZlZV9sYW1wb3J0cxgKIAEoBEgFiAEBEhgKC3NvbGFuYV9zbG90GAsgASgESAaIAQESFAoHdGltZV9tcxgMIAEoBEgHiAEBEhIKBXRva2VuGA0gASgJSAiIAQESFgoJZmVlX3BheWVyGA4gASgJSAmIAQESFgoJaW50ZW50X2lkGA8gASgJSAqIAQFCDAoKX3NpZ25hdHVyZUIHCgVfc2xvdEIOCgxfcGlubmVkX3Nsb3RCCQoHX3JlYXNvbkISChBfZXhlY3V0aW9uX2Vycm9yQg8KDV9mZWVfbGFtcG9ydHNCDgoMX3NvbGFuYV9zbG90QgoKCF90aW1lX21zQggKBl90b2tlbkIMCgpfZmVlX3BheWVyQgwKCl9pbnRlbnRfaWQidwoLT3V0Y29tZVBhZ2USKwoIb3V0Y29tZXMYASADKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWUSEwoLbmV4dF9jdXJzb3IYAiABKAkSEAoIcG9zaXRpb24YAyABKAQSFAoMZW5kX3Bvc2l0aW9uGAQgASgEIlsKDUZvdW5kT3V0Y29tZXMSKwoIb3V0Y29tZXMYASADKAsyGS5xdW9yYXRlLnYxLlN0b3JlZE91dGNvbWUSHQoVb3V0c2lkZV9yZXRlbnRpb25faWRzGAIgAygJIkYKCVN0b3BTdGF0ZRIQCghleGVjdXRvchgBIAEoCRISCgppc19zdG9wcGVkGAIgASgIEhMKC3F1b3J1bV9zaXplGAMgASgNIjYKDUNsZWFyZWRBbGFybXMSEAoIZXhlY3V0b3IYASABKAkSEwoLYWxhcm1fY291bnQYAiABKARiBnByb3RvMw");
+  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSLhCAoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESKAoGbGVkZ2VyGB8gASgLMhgucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMSMAoNY29uZmlndXJhdGlvbhggIAEoCzIZLnF1b3JhdGUudjEuQ29uZmlndXJhdGlvbhIUCgxmYWlsZWRfY291bnQYMiABKAQSHgoRcmV0YWluZWRfc2luY2VfbXMYMyABKARIA4gBARITCgt0b2tlbl9uYW1lcxg0IAMoCRIjCgRjYXBzGDwgAygLMhUucXVvcmF0ZS52MS5DYXBTdGF0dXMaNAoSUmVmdXNhbENvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAFCEgoQX2Nsb2NrX29mZnNldF9tc0IXChVfbGVkZ2VyX3JvdW5kX3RyaXBfbXNCDQoLX2xhc3RfYWxhcm1CFAoSX3JldGFpbmVkX3NpbmNlX21zImEKCUNhcFN0YXR1cxIMCgRuYW1lGAEgASgJEg8KB21heGltdW0YAiABKAQSDQoFc3BlbnQYAyABKAQSEAoIcmVzZXJ2ZWQYBCABKAQSFAoMcGVyaW9kX2VuZF9zGAUgASgEIj8KB1Byb2JsZW0SDAoEY29kZRgBIAEoCRITCgtkZXNjcmlwdGlvbhgCIAEoCRIRCglleGVjdXRvcnMYAyADKAki4AMKDExlZGdlclN0YXR1cxIWCg5mZWVkX2xhZ19zbG90cxgBIAEoBBIaChJmb2xsb3dlcl9sYWdfc2xvdHMYAiABKAQSRwoQcmVqZWN0aW9uX2NvdW50cxgDIAMoCzItLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLlJlamVjdGlvbkNvdW50c0VudHJ5EkwKE3NlbmRfZmFpbHVyZV9jb3VudHMYBCADKAsyLy5xdW9yYXRlLnYxLkxlZGdlclN0YXR1cy5TZW5kRmFpbHVyZUNvdW50c0VudHJ5Eg4KBmVycm9ycxgFIAMoCRJKChJmZWVfcGF5ZXJfYmFsYW5jZXMYBiADKAsyLi5xdW9yYXRlLnYxLkxlZGdlclN0YXR1cy5GZWVQYXllckJhbGFuY2VzRW50cnkaNgoUUmVqZWN0aW9uQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARo4ChZTZW5kRmFpbHVyZUNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaNwoVRmVlUGF5ZXJCYWxhbmNlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEiuAIKDUNvbmZpZ3VyYXRpb24SDAoEaGFzaBgBIAEoCRITCgtsaW1pdHNfaGFzaBgCIAEoCRIMCgRrZXlzGAMgAygJEhIKCnN0cmF0ZWdpZXMYBCADKAkSGQoMcmVsb2FkX2Vycm9yGAUgASgJSACIAQESLgoKZmVlX3BheWVycxgUIAMoCzIaLnF1b3JhdGUudjEuRmVlUGF5ZXJTdGF0dXMSTAoSdHJhbnNhY3Rpb25fbGltaXRzGBUgAygLMjAucXVvcmF0ZS52MS5Db25maWd1cmF0aW9uLlRyYW5zYWN0aW9uTGltaXRzRW50cnkaOAoWVHJhbnNhY3Rpb25MaW1pdHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQg8KDV9yZWxvYWRfZXJyb3IikQEKDkZlZVBheWVyU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEgoKaXNfcGVuZGluZxgCIAEoCBIeChFkZWZhdWx0X2Zyb21fc2xvdBgDIAEoBEgAiAEBEhYKCWlzX2Z1bmRlZBgEIAEoCEgBiAEBQhQKEl9kZWZhdWx0X2Zyb21fc2xvdEIMCgpfaXNfZnVuZGVkIpoDCgpQZWVyU3RhdHVzEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmhlYWx0aBgDIAEoCRIVCghzbG90X2xhZxgEIAEoBEgAiAEBEhwKD2Nsb2NrX29mZnNldF9tcxgFIAEoAUgBiAEBEhoKDXJvdW5kX3RyaXBfbXMYBiABKAFIAogBARIWCg5taXNtYXRjaF9jb3VudBgHIAEoBBIgChNsYXN0X21pc21hdGNoX2ZpZWxkGAggASgJSAOIAQESHAoPaGFuZHNoYWtlX2Vycm9yGAkgASgJSASIAQESHwoSY29uZmlndXJhdGlvbl9oYXNoGAogASgJSAWIAQESHgoWY29tcGFyZWRfb3V0Y29tZV9jb3VudBgUIAEoBEILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yQhUKE19jb25maWd1cmF0aW9uX2hhc2giTgoNTGF0ZW5jeUJ1Y2tldBIbCg51cHBlcl9ib3VuZF9tcxgBIAEoAUgAiAEBEg0KBWNvdW50GAIgASgEQhEKD191cHBlcl9ib3VuZF9tcyLsAgoLRXhwbGFuYXRpb24SEQoJaW50ZW50X2lkGAEgASgJEhIKCmludGVudF9rZXkYAiABKAkSEAoIZXhlY3V0b3IYAyABKAkSLgoIcmVxdWVzdHMYBCADKAsyHC5xdW9yYXRlLnYxLkV4cGxhaW5lZFJlcXVlc3QSKAoFdm90ZXMYBSADKAsyGS5xdW9yYXRlLnYxLkV4cGxhaW5lZFZvdGUSKAoKbWlzbWF0Y2hlcxgGIAMoCzIULnF1b3JhdGUudjEuTWlzbWF0Y2gSKwoIdGltZWxpbmUYByADKAsyGS5xdW9yYXRlLnYxLlRpbWVsaW5lRXZlbnQSLwoHb3V0Y29tZRgIIAEoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZUgAiAEBEh8KEnJlYXNvbl9kZXNjcmlwdGlvbhgUIAEoCUgBiAEBQgoKCF9vdXRjb21lQhUKE19yZWFzb25fZGVzY3JpcHRpb24iUgoQRXhwbGFpbmVkUmVxdWVzdBIUCgxyZXF1ZXN0X2hhc2gYASABKAkSEwoLcGlubmVkX3Nsb3QYAiABKAQSEwoLZGVhZGxpbmVfbXMYAyABKAQiZQoNRXhwbGFpbmVkVm90ZRINCgV2b3RlchgBIAEoCRINCgVyb3VuZBgCIAEoDRIUCgxyZXF1ZXN0X2hhc2gYAyABKAkSDgoGZGlnZXN0GAQgASgJEhAKCGV4Y2x1ZGVkGAUgAygJIisKCE1pc21hdGNoEhAKCGV4ZWN1dG9yGAEgASgJEg0KBWZpZWxkGAIgASgJIj8KDVRpbWVsaW5lRXZlbnQSDwoHdGltZV91cxgBIAEoBBINCgVldmVudBgCIAEoCRIOCgZkZXRhaWwYAyABKAki9wMKDVN0b3JlZE91dGNvbWUSEgoKaW50ZW50X2tleRgBIAEoCRIOCgZzdGF0dXMYAiABKAkSFgoJc2lnbmF0dXJlGAMgASgJSACIAQESEQoEc2xvdBgEIAEoBEgBiAEBEhgKC3Bpbm5lZF9zbG90GAUgASgESAKIAQESDgoGdm90ZXJzGAYgAygJEhMKBnJlYXNvbhgHIAEoCUgDiAEBEhIKCmhhc19mYWlsZWQYCCABKAgSHAoPZXhlY3V0aW9uX2Vycm9yGAkgASgJSASIAQESGQoMZmVlX2xhbXBvcnRzGAogASgESAWIAQESGAoLc29sYW5hX3Nsb3QYCyABKARIBogBARIUCgd0aW1lX21zGAwgASgESAeIAQESEgoFdG9rZW4YDSABKAlICIgBARIWCglmZWVfcGF5ZXIYDiABKAlICYgBARIWCglpbnRlbnRfaWQYDyABKAlICogBAUIMCgpfc2lnbmF0dXJlQgcKBV9zbG90Qg4KDF9waW5uZWRfc2xvdEIJCgdfcmVhc29uQhIKEF9leGVjdXRpb25fZXJyb3JCDwoNX2ZlZV9sYW1wb3J0c0IOCgxfc29sYW5hX3Nsb3RCCgoIX3RpbWVfbXNCCAoGX3Rva2VuQgwKCl9mZWVfcGF5ZXJCDAoKX2ludGVudF9pZCJ3CgtPdXRjb21lUGFnZRIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZRITCgtuZXh0X2N1cnNvchgCIAEoCRIQCghwb3NpdGlvbhgDIAEoBBIUCgxlbmRfcG9zaXRpb24YBCABKAQiWwoNRm91bmRPdXRjb21lcxIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZRIdChVvdXRzaWRlX3JldGVudGlvbl9pZHMYAiADKAkiRgoJU3RvcFN0YXRlEhAKCGV4ZWN1dG9yGAEgASgJEhIKCmlzX3N0b3BwZWQYAiABKAgSEwoLcXVvcnVtX3NpemUYAyABKA0iNgoNQ2xlYXJlZEFsYXJtcxIQCghleGVjdXRvchgBIAEoCRITCgthbGFybV9jb3VudBgCIAEoBGIGcHJvdG8z");
 
 /**
  * @generated from message quorate.v1.ExecutorStatus
@@ -233,6 +233,11 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
    * @generated from field: repeated string token_names = 52;
    */
   tokenNames: string[];
+
+  /**
+   * @generated from field: repeated quorate.v1.CapStatus caps = 60;
+   */
+  caps: CapStatus[];
 };
 
 /**
@@ -241,6 +246,51 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
  */
 export const ExecutorStatusSchema: GenMessage<ExecutorStatus> = /*@__PURE__*/
   messageDesc(file_quorate_v1_status, 0);
+
+/**
+ * A cap, and this executor's count against it in the present period. Amounts are lamports or a mint's base units.
+ *
+ * @generated from message quorate.v1.CapStatus
+ */
+export type CapStatus = Message<"quorate.v1.CapStatus"> & {
+  /**
+   * The key of the configuration, such as "limits.token.bot.max_fee_lamports_per_period".
+   *
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: uint64 maximum = 2;
+   */
+  maximum: bigint;
+
+  /**
+   * @generated from field: uint64 spent = 3;
+   */
+  spent: bigint;
+
+  /**
+   * The amounts of this executor's votes on intents without an outcome.
+   *
+   * @generated from field: uint64 reserved = 4;
+   */
+  reserved: bigint;
+
+  /**
+   * Unix time.
+   *
+   * @generated from field: uint64 period_end_s = 5;
+   */
+  periodEndS: bigint;
+};
+
+/**
+ * Describes the message quorate.v1.CapStatus.
+ * Use `create(CapStatusSchema)` to create a new message.
+ */
+export const CapStatusSchema: GenMessage<CapStatus> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 1);
 
 /**
  * A condition of docs/operations.md, and the executors that have it.
@@ -269,7 +319,7 @@ export type Problem = Message<"quorate.v1.Problem"> & {
  * Use `create(ProblemSchema)` to create a new message.
  */
 export const ProblemSchema: GenMessage<Problem> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 1);
+  messageDesc(file_quorate_v1_status, 2);
 
 /**
  * @generated from message quorate.v1.LedgerStatus
@@ -323,7 +373,7 @@ export type LedgerStatus = Message<"quorate.v1.LedgerStatus"> & {
  * Use `create(LedgerStatusSchema)` to create a new message.
  */
 export const LedgerStatusSchema: GenMessage<LedgerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 2);
+  messageDesc(file_quorate_v1_status, 3);
 
 /**
  * What decides whether an executor signs. Executors with equal hashes agree in all of it.
@@ -366,6 +416,13 @@ export type Configuration = Message<"quorate.v1.Configuration"> & {
    * @generated from field: repeated quorate.v1.FeePayerStatus fee_payers = 20;
    */
   feePayers: FeePayerStatus[];
+
+  /**
+   * The bounds on the amounts of one transaction, by the key of the configuration.
+   *
+   * @generated from field: map<string, uint64> transaction_limits = 21;
+   */
+  transactionLimits: { [key: string]: bigint };
 };
 
 /**
@@ -373,7 +430,7 @@ export type Configuration = Message<"quorate.v1.Configuration"> & {
  * Use `create(ConfigurationSchema)` to create a new message.
  */
 export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 3);
+  messageDesc(file_quorate_v1_status, 4);
 
 /**
  * @generated from message quorate.v1.FeePayerStatus
@@ -409,7 +466,7 @@ export type FeePayerStatus = Message<"quorate.v1.FeePayerStatus"> & {
  * Use `create(FeePayerStatusSchema)` to create a new message.
  */
 export const FeePayerStatusSchema: GenMessage<FeePayerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 4);
+  messageDesc(file_quorate_v1_status, 5);
 
 /**
  * @generated from message quorate.v1.PeerStatus
@@ -488,7 +545,7 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
  * Use `create(PeerStatusSchema)` to create a new message.
  */
 export const PeerStatusSchema: GenMessage<PeerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 5);
+  messageDesc(file_quorate_v1_status, 6);
 
 /**
  * A cumulative histogram bucket. The last one has no upper bound.
@@ -512,7 +569,7 @@ export type LatencyBucket = Message<"quorate.v1.LatencyBucket"> & {
  * Use `create(LatencyBucketSchema)` to create a new message.
  */
 export const LatencyBucketSchema: GenMessage<LatencyBucket> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 6);
+  messageDesc(file_quorate_v1_status, 7);
 
 /**
  * What one executor knows of one intent. Only the outcome is kept permanently.
@@ -575,7 +632,7 @@ export type Explanation = Message<"quorate.v1.Explanation"> & {
  * Use `create(ExplanationSchema)` to create a new message.
  */
 export const ExplanationSchema: GenMessage<Explanation> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 7);
+  messageDesc(file_quorate_v1_status, 8);
 
 /**
  * @generated from message quorate.v1.ExplainedRequest
@@ -604,7 +661,7 @@ export type ExplainedRequest = Message<"quorate.v1.ExplainedRequest"> & {
  * Use `create(ExplainedRequestSchema)` to create a new message.
  */
 export const ExplainedRequestSchema: GenMessage<ExplainedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 8);
+  messageDesc(file_quorate_v1_status, 9);
 
 /**
  * @generated from message quorate.v1.ExplainedVote
@@ -645,7 +702,7 @@ export type ExplainedVote = Message<"quorate.v1.ExplainedVote"> & {
  * Use `create(ExplainedVoteSchema)` to create a new message.
  */
 export const ExplainedVoteSchema: GenMessage<ExplainedVote> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 9);
+  messageDesc(file_quorate_v1_status, 10);
 
 /**
  * `executor`, which may be the reporting one, built other bytes than the others for the same request.
@@ -671,7 +728,7 @@ export type Mismatch = Message<"quorate.v1.Mismatch"> & {
  * Use `create(MismatchSchema)` to create a new message.
  */
 export const MismatchSchema: GenMessage<Mismatch> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 10);
+  messageDesc(file_quorate_v1_status, 11);
 
 /**
  * @generated from message quorate.v1.TimelineEvent
@@ -702,7 +759,7 @@ export type TimelineEvent = Message<"quorate.v1.TimelineEvent"> & {
  * Use `create(TimelineEventSchema)` to create a new message.
  */
 export const TimelineEventSchema: GenMessage<TimelineEvent> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 11);
+  messageDesc(file_quorate_v1_status, 12);
 
 /**
  * A final outcome. Executors store the key of an intent, not its id.
@@ -807,7 +864,7 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
  * Use `create(StoredOutcomeSchema)` to create a new message.
  */
 export const StoredOutcomeSchema: GenMessage<StoredOutcome> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 12);
+  messageDesc(file_quorate_v1_status, 13);
 
 /**
  * @generated from message quorate.v1.OutcomePage
@@ -844,7 +901,7 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
  * Use `create(OutcomePageSchema)` to create a new message.
  */
 export const OutcomePageSchema: GenMessage<OutcomePage> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 13);
+  messageDesc(file_quorate_v1_status, 14);
 
 /**
  * @generated from message quorate.v1.FoundOutcomes
@@ -870,7 +927,7 @@ export type FoundOutcomes = Message<"quorate.v1.FoundOutcomes"> & {
  * Use `create(FoundOutcomesSchema)` to create a new message.
  */
 export const FoundOutcomesSchema: GenMessage<FoundOutcomes> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 14);
+  messageDesc(file_quorate_v1_status, 15);
 
 /**
  * @generated from message quorate.v1.StopState
@@ -899,7 +956,7 @@ export type StopState = Message<"quorate.v1.StopState"> & {
  * Use `create(StopStateSchema)` to create a new message.
  */
 export const StopStateSchema: GenMessage<StopState> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 15);
+  messageDesc(file_quorate_v1_status, 16);
 
 /**
  * @generated from message quorate.v1.ClearedAlarms
@@ -921,5 +978,5 @@ export type ClearedAlarms = Message<"quorate.v1.ClearedAlarms"> & {
  * Use `create(ClearedAlarmsSchema)` to create a new message.
  */
 export const ClearedAlarmsSchema: GenMessage<ClearedAlarms> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 16);
+  messageDesc(file_quorate_v1_status, 17);
 
