@@ -7,13 +7,15 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::task::JoinSet;
 
 use super::bot_thread::PreciseTimer;
 
@@ -50,7 +52,7 @@ impl DelayQueue {
 
 /// The part of a link that the timer's wake-ups share. Waking it writes the bytes that are due.
 struct Socket {
-    stream: Mutex<TcpStream>,
+    stream: OwnedWriteHalf,
     outgoing: Mutex<DelayQueue>,
     timer: Arc<PreciseTimer>,
 }
@@ -59,7 +61,7 @@ impl Wake for Socket {
     fn wake(self: Arc<Self>) {
         let (mut outgoing, now) = (self.outgoing.lock(), Instant::now());
         while let Some(bytes) = outgoing.get_due_bytes(now) {
-            match self.stream.lock().try_write(bytes) {
+            match self.stream.try_write(bytes) {
                 Ok(byte_count) => outgoing.consume_bytes(byte_count),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     // Otherwise a later wake-up tries again, or the link is closed.
@@ -75,57 +77,81 @@ impl Wake for Socket {
     }
 }
 
+/// What the executor has sent.
+#[derive(Default)]
+struct Incoming {
+    queue: DelayQueue,
+    /// How the executor's side ended. It is reported behind the queued bytes.
+    end: Option<io::Result<()>>,
+    /// The task that waits for the next chunk.
+    waker: Option<Waker>,
+}
+
+/// Reads `stream` until it ends. It is a task of its own, so that HTTP/2 runs only when bytes are due.
+async fn read_socket(
+    mut stream: OwnedReadHalf,
+    incoming: Arc<Mutex<Incoming>>,
+    delay: Duration,
+    timer: Arc<PreciseTimer>,
+) {
+    std::future::poll_fn(|context| {
+        let (mut incoming, mut storage) = (incoming.lock(), [std::mem::MaybeUninit::uninit(); READ_BYTES]);
+        while incoming.end.is_none() {
+            if incoming.queue.byte_count >= WINDOW_BYTES {
+                timer.wake_at(Instant::now() + RETRY_INTERVAL, context.waker().clone());
+                return Poll::Pending;
+            }
+            let mut buffer = ReadBuf::uninit(&mut storage);
+            let result = ready!(Pin::new(&mut stream).poll_read(context, &mut buffer));
+            let due_at = Instant::now() + delay;
+            match buffer.filled() {
+                [] => incoming.end = Some(result),
+                bytes => incoming.queue.push_chunk(due_at, bytes),
+            }
+            incoming.waker.take().into_iter().for_each(|waker| timer.wake_at(due_at, waker));
+        }
+        Poll::Ready(())
+    })
+    .await;
+}
+
 /// A TCP stream whose bytes take `delay` longer each way.
 pub(super) struct LocalLink {
     socket: Arc<Socket>,
     delay: Duration,
-    incoming: DelayQueue,
-    /// How the executor's side ended. It is reported behind the incoming bytes.
-    end: Option<io::Result<()>>,
+    incoming: Arc<Mutex<Incoming>>,
+    /// Dropping it cancels the task.
+    _reader: JoinSet<()>,
 }
 
 impl LocalLink {
     pub fn new(stream: TcpStream, delay: Duration, timer: Arc<PreciseTimer>) -> Self {
-        let socket = Arc::new(Socket { stream: Mutex::new(stream), outgoing: Mutex::default(), timer });
-        Self { socket, delay, incoming: DelayQueue::default(), end: None }
-    }
-
-    fn read_socket(&mut self, context: &mut Context<'_>) {
-        let mut storage = [std::mem::MaybeUninit::uninit(); READ_BYTES];
-        while self.end.is_none() && self.incoming.byte_count < WINDOW_BYTES {
-            let mut buffer = ReadBuf::uninit(&mut storage);
-            let Poll::Ready(result) = Pin::new(&mut *self.socket.stream.lock()).poll_read(context, &mut buffer) else {
-                return;
-            };
-            if buffer.filled().is_empty() {
-                self.end = Some(result);
-            } else {
-                let due_at = Instant::now() + self.delay;
-                self.incoming.push_chunk(due_at, buffer.filled());
-                self.socket.timer.wake_at(due_at, context.waker().clone());
-            }
+        let ((read_half, stream), incoming, mut reader) = (stream.into_split(), Arc::default(), JoinSet::new());
+        reader.spawn(read_socket(read_half, Arc::clone(&incoming), delay, timer.clone()));
+        Self {
+            socket: Arc::new(Socket { stream, outgoing: Mutex::default(), timer }),
+            delay,
+            incoming,
+            _reader: reader,
         }
     }
 }
 
 impl AsyncRead for LocalLink {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        self.read_socket(context);
-        if let Some(bytes) = self.incoming.get_due_bytes(Instant::now()) {
-            let byte_count = bytes.len().min(buffer.remaining());
-            buffer.put_slice(&bytes[..byte_count]);
-            self.incoming.consume_bytes(byte_count);
-            return Poll::Ready(Ok(()));
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Incoming { queue, end, waker } = &mut *self.incoming.lock();
+        match (queue.chunks.front(), end) {
+            (Some((due_at, bytes)), _) if *due_at <= Instant::now() => {
+                let byte_count = bytes.len().min(buffer.remaining());
+                buffer.put_slice(&bytes[..byte_count]);
+                queue.consume_bytes(byte_count);
+                return Poll::Ready(Ok(()));
+            }
+            (Some((due_at, _)), _) => self.socket.timer.wake_at(*due_at, context.waker().clone()),
+            (None, Some(end)) => return Poll::Ready(std::mem::replace(end, Ok(()))),
+            (None, None) => *waker = Some(context.waker().clone()),
         }
-        let is_drained = self.incoming.chunks.is_empty();
-        match &mut self.end {
-            Some(end) if is_drained => Poll::Ready(std::mem::replace(end, Ok(()))),
-            _ => Poll::Pending,
-        }
+        Poll::Pending
     }
 }
 
