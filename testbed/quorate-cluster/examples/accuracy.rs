@@ -2,7 +2,8 @@
 //!
 //! Each message carries the time directly before its send. The error is its arrival less that time and the link's
 //! delay, so it includes the sender's system call. Datagrams arrive at the kernel's receive timestamp. Stream messages
-//! arrive when the receiver has read them, which adds that thread's wake-up.
+//! arrive when the receiver has read them, which adds that thread's wake-up. The error of a submission delays only its
+//! receipt, because the ledger records the time at which it was due.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -18,6 +19,7 @@ use quorate_cluster::emulator::{
     Emulator, LedgerLink, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
 };
 use quorate_ledger::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
+use quorate_simulated_ledger::RelayBatch;
 
 /// The allocator of the `quorate` binary.
 #[global_allocator]
@@ -100,7 +102,11 @@ impl Run {
         let (mut buffers, mut errors_us) = (ReceiveBuffers::default(), Vec::new());
         while !self.is_finished.load(Relaxed) {
             let result = socket.receive_datagrams(&mut buffers, DRAIN_TIME, |bytes, metadata| {
-                errors_us.push(compute_error_us(bytes, metadata.timestamp.unwrap().as_nanos() as u64));
+                let received_ns = metadata.timestamp.unwrap().as_nanos() as u64;
+                match RelayBatch::decode(bytes) {
+                    Some(relayed) => errors_us.extend(relayed.map(|(_, bytes)| compute_error_us(bytes, received_ns))),
+                    None => errors_us.push(compute_error_us(bytes, received_ns)),
+                }
             });
             result.unwrap();
         }

@@ -9,7 +9,7 @@ mod network;
 mod process;
 mod timeline;
 
-pub use crate::emulator::{DroppedSubmission, Lateness, SubmissionStall, TrafficClass};
+pub use crate::emulator::{DroppedSubmission, Lateness, TrafficClass};
 pub use active_fault::{FaultId, check_fault};
 pub use cluster::{
     ClusterDescription, ClusterOptions, CpuCounts, CpuPlan, ExecutorDescription, LedgerDescription, LocalCluster,

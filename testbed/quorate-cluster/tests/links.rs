@@ -8,8 +8,10 @@ use quorate_cluster::emulator::{
     Conditions, DroppedSubmission, Emulator, LedgerLink, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator,
     StreamLink, TrafficClass,
 };
+use quorate_ledger::get_unix_time_ns;
 use quorate_ledger::wire::{Datagram, Ping};
 use quorate_protocol::{Digest, IntentKey};
+use quorate_simulated_ledger::RelayBatch;
 
 const DELAY: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -36,7 +38,7 @@ fn bind_socket() -> UdpSocket {
 }
 
 fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
-    let mut buffer = [0; 4096];
+    let mut buffer = vec![0; 1 << 16];
     let (length, source) = socket.recv_from(&mut buffer).unwrap();
     (buffer[..length].to_vec(), source)
 }
@@ -183,7 +185,8 @@ fn ledger_link_answers_each_source_and_spares_pings() {
     }
     for _ in &senders {
         let (payload, source) = receive_datagram(&network.ledger);
-        network.ledger.send_to(&payload, source).unwrap();
+        let (_, submission) = RelayBatch::decode(&payload).unwrap().next().unwrap();
+        network.ledger.send_to(submission, source).unwrap();
     }
     for (index, sender) in senders.iter().enumerate() {
         assert_eq!(receive_datagram(sender), (vec![index as u8], network.ledger_relay));
@@ -198,13 +201,38 @@ fn ledger_link_answers_each_source_and_spares_pings() {
 }
 
 #[test]
+fn submissions_reach_the_ledger_in_order_with_the_times_at_which_they_were_due() {
+    let (network, sender) = (Network::start(), bind_socket());
+    // The two clocks are read up to 20 us apart, twice.
+    let (delay_ns, tolerance_ns) = (DELAY.as_nanos() as u64, 40_000);
+    let send_submission = |index: u8| {
+        let started_at_ns = get_unix_time_ns();
+        sender.send_to(&[index; 1253], network.ledger_relay).unwrap();
+        started_at_ns + delay_ns - tolerance_ns..get_unix_time_ns() + delay_ns + tolerance_ns
+    };
+    // The kernel starts to take timestamps a moment after the first socket asks for them.
+    send_submission(0);
+    receive_datagram(&network.ledger);
+    let due_times_ns: Vec<_> = (0..60).map(send_submission).collect();
+    let mut index = 0;
+    while index < due_times_ns.len() {
+        for (arrived_at_ns, bytes) in RelayBatch::decode(&receive_datagram(&network.ledger).0).unwrap() {
+            assert_eq!(bytes, [index as u8; 1253]);
+            assert!(due_times_ns[index].contains(&arrived_at_ns), "index={index}, arrived_at_ns={arrived_at_ns}");
+            assert!(get_unix_time_ns() >= due_times_ns[index].start, "index={index}");
+            index += 1;
+        }
+    }
+}
+
+#[test]
 fn dropped_submissions_are_recorded_with_their_send_time() {
     let (network, sender) = (Network::start(), bind_socket());
     let (blocked, lossy) = (
         Conditions { is_blocked: true, ..Conditions::default() },
         Conditions { loss_probability: 1.0, ..Conditions::default() },
     );
-    let started_at_ns = quorate_ledger::get_unix_time_ns();
+    let started_at_ns = get_unix_time_ns();
     for (sender_index, conditions) in (0..).zip([blocked, lossy, Conditions::default()]) {
         network.set_forward_conditions(conditions);
         let mut datagram = Vec::new();
@@ -213,11 +241,11 @@ fn dropped_submissions_are_recorded_with_their_send_time() {
         network.wait_for_packets(u64::from(sender_index) + 1);
     }
     receive_datagram(&network.ledger);
-    network.emulator.take_stalls().unwrap();
+    network.emulator.flush_drops().unwrap();
     let drops: Vec<_> = DroppedSubmission::read_file(network.drops_file.path()).unwrap().map(Result::unwrap).collect();
     assert_eq!(drops.iter().map(|dropped| dropped.sender_index).collect::<Vec<_>>(), [0, 1]);
     assert_eq!((drops[1].key, drops[1].digest), (IntentKey([9; 16]), Digest::from_transaction(b"bytes")));
-    assert!((started_at_ns - 100_000..quorate_ledger::get_unix_time_ns()).contains(&drops[0].sent_at_ns));
+    assert!((started_at_ns - 100_000..get_unix_time_ns()).contains(&drops[0].sent_at_ns));
 }
 
 #[test]

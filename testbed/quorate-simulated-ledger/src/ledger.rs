@@ -20,7 +20,7 @@ use tokio::sync::{Notify, watch};
 use crate::pipeline::body_writer::run_body_writer;
 use crate::pipeline::committer::{AbandonedBlock, Committer, VerdictCounts};
 use crate::pipeline::publisher::{Publication, Publisher};
-use crate::pipeline::receiver::run_receiver;
+use crate::pipeline::receiver::Receiver;
 use crate::pipeline::verifier::{VerifiedDigests, run_verifier};
 use crate::pipeline::{BatchSender, MAX_QUEUED_BATCH_COUNT};
 use crate::recovery::{DirectoryLock, RecoveredLedger, recover_ledger};
@@ -152,7 +152,7 @@ impl Ledger {
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {
-            run_receiver(&socket, datagram_batch_sender, hello, &newest_slot, &is_stopping)
+            Receiver::new(&socket, datagram_batch_sender, hello, &newest_slot).run(&is_stopping)
         })?;
 
         let _runtime_context = runtime_handle.enter();

@@ -18,8 +18,6 @@ pub(crate) const MAX_PAUSED_SEND_COUNT: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Timeliness {
     InTime,
-    /// In time only after the emulator's measured stall is subtracted.
-    Stalled,
     /// The deadline had not passed when this pause began, and the send came at its end.
     Paused {
         fault_index: usize,
@@ -50,17 +48,10 @@ impl SentCopy<'_> {
         time_us - self.deadline_us <= LATE_SEND_MARGIN_US
     }
 
-    /// The emulator records a dropped copy as it enters, before any stall or injected delay.
-    fn find_stall_us(&self) -> i64 {
-        match self.arrival.verdict {
-            Verdict::Dropped => 0,
-            _ => self.index.find_stall_us(self.arrival.sender.into(), self.arrival.time_us),
-        }
-    }
-
     /// Returns the longest time for which `ledger_delay` faults can have held the copy. Faults hold a copy only if all
-    /// were in effect at its send, and no copy is sent before its request.
-    fn find_injected_delay_us(&self, stall_us: i64) -> i64 {
+    /// were in effect at its send, and no copy is sent before its request. The emulator records a dropped copy as it
+    /// enters, before any injected delay.
+    fn find_injected_delay_us(&self) -> i64 {
         let sendable = Interval { start_us: self.requested_at_us, end_us: self.get_latest_send_us() };
         // Each combination of faults, as the interval in which all were in effect and the sum of their delays.
         let mut combinations = vec![(Interval { start_us: i64::MIN / 2, end_us: i64::MAX / 2 }, 0)];
@@ -73,12 +64,11 @@ impl SentCopy<'_> {
             combinations.extend(extended);
         }
         let is_consistent = |&(interval, delay_us): &(Interval, i64)| {
-            let send = Interval { start_us: sendable.end_us - delay_us - stall_us, end_us: sendable.end_us - delay_us };
             let held = Interval {
                 start_us: interval.start_us - MAX_READ_LAG_US,
                 end_us: interval.end_us + LATE_SEND_MARGIN_US,
             };
-            !send.intersect(held).intersect(sendable).is_empty()
+            held.intersect(sendable).contains(sendable.end_us - delay_us)
         };
         combinations.into_iter().filter(is_consistent).map(|(_, delay_us)| delay_us).max().unwrap_or(0)
     }
@@ -86,31 +76,21 @@ impl SentCopy<'_> {
     /// Returns whether the copy arrived too late for the link's and the injected delay to explain, whatever the reason.
     pub fn is_late_arrival(&self) -> bool {
         let latest_send_us = self.get_latest_send_us();
-        !self.is_in_time(latest_send_us)
-            && !self.is_in_time(latest_send_us - self.find_injected_delay_us(self.find_stall_us()))
+        !self.is_in_time(latest_send_us) && !self.is_in_time(latest_send_us - self.find_injected_delay_us())
     }
 
     pub fn classify_timeliness(&self) -> Timeliness {
+        if !self.is_late_arrival() {
+            return Timeliness::InTime;
+        }
         let latest_send_us = self.get_latest_send_us();
-        if self.is_in_time(latest_send_us) {
-            return Timeliness::InTime;
-        }
-        let sent_at_us = latest_send_us - self.find_injected_delay_us(0);
-        if self.is_in_time(sent_at_us) {
-            return Timeliness::InTime;
-        }
-        // A stall can move an arrival past the end of the fault that delayed it, so the stall is subtracted first.
-        let stall_us = self.find_stall_us();
-        let earliest_send_us = latest_send_us - stall_us - self.find_injected_delay_us(stall_us);
-        if self.is_in_time(earliest_send_us) {
-            return Timeliness::Stalled;
-        }
+        let sent_at_us = latest_send_us - self.find_injected_delay_us();
         let (sender, lateness_us) = (usize::from(self.arrival.sender), sent_at_us - self.deadline_us);
         let mut pauses =
             self.index.faults.iter().filter(|fault| fault.kind == FaultKind::Pause && fault.targets.contains(sender));
         let interrupting_pause = pauses.find(|pause| {
             let resume = Interval { start_us: pause.certain.end_us, end_us: pause.possible.end_us + RESUME_MARGIN_US };
-            let send = Interval { start_us: earliest_send_us, end_us: latest_send_us + LATE_SEND_MARGIN_US };
+            let send = Interval { start_us: sent_at_us, end_us: latest_send_us + LATE_SEND_MARGIN_US };
             self.is_in_time(pause.possible.start_us) && resume.overlaps(send)
         });
         match interrupting_pause {

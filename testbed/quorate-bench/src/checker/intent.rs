@@ -243,7 +243,6 @@ impl Intent<'_> {
         };
         match copy.classify_timeliness() {
             Timeliness::InTime => {}
-            Timeliness::Stalled => findings.stalled_send_count += 1,
             Timeliness::Paused { fault_index, lateness_us } => {
                 findings.add_paused_sends((fault_index, arrival.sender), 1, build_violation(lateness_us));
             }

@@ -28,5 +28,5 @@ pub use ledger::check_ledger;
 pub use report::{CheckReport, KindReport, RegionReport, SecondReport, compute_mean};
 pub use run::{CheckOptions, check_arrivals};
 pub use summary::Summary;
-pub use timeline::{AppliedFault, EmulatorStall, Restart, Timeline};
+pub use timeline::{AppliedFault, Restart, Timeline};
 pub use violation::{Violation, ViolationKind};

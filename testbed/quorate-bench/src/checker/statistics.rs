@@ -27,7 +27,6 @@ pub(crate) struct Findings {
     /// By kind, the count and the first violations by id, which do not depend on the order of checking.
     pub violations: BTreeMap<ViolationKind, (u64, BTreeSet<Violation>)>,
     paused_sends: BTreeMap<PauseKey, (usize, Violation)>,
-    pub stalled_send_count: u64,
     /// It leaves out the warm-up.
     pub late_landing_count: u64,
     pub corrupt_submission_count: u64,
@@ -60,7 +59,6 @@ impl Findings {
             .into_iter()
             .for_each(|(pause, (count, example))| self.add_paused_sends(pause, count, example));
         self.late_landing_count += other.late_landing_count;
-        self.stalled_send_count += other.stalled_send_count;
         self.corrupt_submission_count += other.corrupt_submission_count;
         self.foreign_intent_count += other.foreign_intent_count;
         self.preloaded_checked_count += other.preloaded_checked_count;

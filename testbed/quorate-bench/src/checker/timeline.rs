@@ -6,12 +6,10 @@ use crate::load::clock::convert_ms_to_us;
 use anyhow::{Context, ensure};
 use quorate_cluster::{Fault, FaultKind};
 use quorate_config::Topology;
-use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_protocol::ExecutorSet;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
-/// Covers the conversions between the clocks of the emulator and the ledger.
-const STALL_TOLERANCE_US: i64 = 100;
 const BUCKET_US: i64 = 1_000_000;
 /// A bucket lists the faults of this span, so that one bucket answers a query of up to the span less one bucket.
 const BUCKET_SPAN_US: i64 = 8 * BUCKET_US;
@@ -25,8 +23,6 @@ pub struct Timeline {
     pub faults: Vec<AppliedFault>,
     #[serde(default)]
     pub restarts: Vec<Restart>,
-    #[serde(default)]
-    pub emulator_stalls: Vec<EmulatorStall>,
     /// The emulator's record of the submissions that it dropped. They are checked like those that arrived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dropped_submissions_path: Option<PathBuf>,
@@ -52,27 +48,9 @@ pub struct Restart {
     pub is_ready: bool,
 }
 
-/// An interval in which submissions arrived that the emulator held for up to `delay_ms` beyond their configured delay.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EmulatorStall {
-    /// The sender of those submissions. A stall without one excuses nothing.
-    #[serde(default)]
-    pub executor: Option<String>,
-    pub start_ms: f64,
-    pub end_ms: f64,
-    pub delay_ms: f64,
-}
-
 impl Default for Timeline {
     fn default() -> Self {
-        Self {
-            version: FORMAT_VERSION,
-            faults: Vec::new(),
-            restarts: Vec::new(),
-            emulator_stalls: Vec::new(),
-            dropped_submissions_path: None,
-        }
+        Self { version: FORMAT_VERSION, faults: Vec::new(), restarts: Vec::new(), dropped_submissions_path: None }
     }
 }
 
@@ -143,8 +121,6 @@ pub(crate) struct FaultIndex {
     pub faults: Vec<ResolvedFault>,
     /// From each start of an executor to its first success of `/readyz`.
     pub restarts: Vec<(ExecutorSet, Interval)>,
-    /// By sender, in the order of their ends.
-    stalls: [Vec<(Interval, i64)>; MAX_EXECUTOR_COUNT],
     buckets_start_us: i64,
     buckets: Vec<Vec<ResolvedFault>>,
 }
@@ -178,19 +154,13 @@ impl FaultIndex {
                 Interval::from_ms(*started_at_ms, *ended_at_ms),
             ));
         }
-        let mut stalls: [Vec<_>; MAX_EXECUTOR_COUNT] = Default::default();
-        for EmulatorStall { executor, start_ms, end_ms, delay_ms } in &timeline.emulator_stalls {
-            let stall = (Interval::from_ms(*start_ms, *end_ms), convert_ms_to_us(*delay_ms));
-            resolve_names(executor.as_slice())?.iter().for_each(|sender| stalls[sender].push(stall));
-        }
-        stalls.iter_mut().for_each(|stalls| stalls.sort_by_key(|(interval, _)| interval.end_us));
         let build_bucket = |start_us| {
             let span = Interval { start_us, end_us: start_us + BUCKET_SPAN_US };
             faults.iter().filter(|fault| fault.possible.overlaps(span)).cloned().collect()
         };
         let buckets = (run.start_us..run.end_us).step_by(BUCKET_US as usize).map(build_bucket).collect();
 
-        Ok(Self { faults, restarts, stalls, buckets_start_us: run.start_us, buckets })
+        Ok(Self { faults, restarts, buckets_start_us: run.start_us, buckets })
     }
 
     /// Returns the faults that may have been in effect at some time in `interval`.
@@ -199,14 +169,5 @@ impl FaultIndex {
         let is_short = interval.end_us - interval.start_us <= BUCKET_SPAN_US - BUCKET_US;
         let bucket = bucket_index.filter(|_| is_short).and_then(|index| self.buckets.get(index));
         bucket.unwrap_or(&self.faults).iter().filter(move |fault| fault.possible.overlaps(interval))
-    }
-
-    /// Returns the longest time for which the emulator may have stalled a submission that arrived at `time_us`.
-    pub fn find_stall_us(&self, sender: ExecutorIndex, time_us: i64) -> i64 {
-        let arrival = Interval { start_us: time_us - STALL_TOLERANCE_US, end_us: time_us + STALL_TOLERANCE_US };
-        let stalls = &self.stalls[sender];
-        let later = &stalls[stalls.partition_point(|(interval, _)| interval.end_us < arrival.start_us)..];
-        let overlapping = later.iter().take_while(|(interval, _)| interval.overlaps(arrival));
-        overlapping.map(|(_, delay_us)| *delay_us).max().unwrap_or(0)
     }
 }

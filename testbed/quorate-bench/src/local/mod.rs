@@ -33,6 +33,7 @@ use self::run_directory::RunDirectory;
 use crate::support::{RESEND_TIMEOUT, register_cancellation, sleep_until, write_json};
 
 const DROPPED_SUBMISSIONS_FILE_NAME: &str = "dropped-submissions";
+const BODY_LIMIT_OPTION: &str = "--body-limit-bytes";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// After the load, an executor gets one more second to become ready for this many intents that it may have to copy.
 const MIN_REFILL_RATE: f64 = 100_000.0;
@@ -153,6 +154,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     };
     let measurements = drive_run(&session, &run, grid, options)?;
     run.finish()?;
+    cluster.flush_drops()?;
     cluster.shutdown()?;
     machine_cpus.confine_thread()?;
 
@@ -160,7 +162,6 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let timeline = Timeline {
         faults: timeline::list_faults(&events, &workload.topology),
         restarts: measurements.restarts.clone(),
-        emulator_stalls: measurements.emulator_stalls.clone(),
         dropped_submissions_path,
         ..Timeline::default()
     };
@@ -201,6 +202,10 @@ fn create_cluster_options(
     cluster.load_shim = workload.faults.iter().any(|scheduled| scheduled.fault.kind.needs_shim());
     cluster.executor_program.clone_from(&options.executor_binary);
     cluster.ledger_arguments.clone_from(&options.ledger_arguments);
+    if !cluster.ledger_arguments.iter().any(|argument| argument.starts_with(BODY_LIMIT_OPTION)) {
+        // The checker reads the digests of the arrivals, and no body.
+        cluster.ledger_arguments.push(format!("{BODY_LIMIT_OPTION}=0"));
+    }
     if !options.no_pinning {
         cluster.cpu_plan = pinning::choose_cpu_plan(workload, cluster.settings.slot_ms, cpus)?;
     }

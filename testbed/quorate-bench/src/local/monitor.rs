@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::sync::atomic::AtomicBool;
 
-use crate::checker::{EmulatorStall, Restart, compute_mean};
+use crate::checker::{Restart, compute_mean};
 use crate::load::generator::Run;
 use quorate_cluster::{NetworkCounters, ProcessUsage, TimelineEventKind, TrafficClass};
 use quorate_simulated_ledger::VerdictCounts;
@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::Session;
 use super::cpu_ticks::CpuTicks;
-use super::timeline::{convert_ns_to_ms, convert_stall};
+use super::timeline::convert_ns_to_ms;
 use crate::support::sleep_until;
 
 const READINESS_INTERVAL_US: i64 = 20_000;
@@ -54,7 +54,6 @@ pub(super) struct Measurements {
     pub vote_count: u64,
     pub memory_samples: Vec<MemorySample>,
     pub restarts: Vec<Restart>,
-    pub emulator_stalls: Vec<EmulatorStall>,
     pub emulator_errors: BTreeMap<TrafficClass, EmulatorError>,
 }
 
@@ -71,11 +70,11 @@ pub(super) fn measure_run(
         let votes: Vec<_> = executor_indexes.map(|index| scope.spawn(move || count_votes(session, index))).collect();
         let usage = session.cancel_on_error(sample_usage(session, run));
         let restarts = restarts.join().expect("the restart watcher does not panic");
-        let (emulator_stalls, emulator_errors) = emulator.join().expect("the emulator watcher does not panic")?;
+        let emulator_errors = emulator.join().expect("the emulator watcher does not panic")?;
         let vote_count = votes.into_iter().map(|votes| votes.join().expect("a vote counter does not panic")).sum();
         let Some((at_start, at_end, memory_samples)) = usage? else { return Ok(None) };
         let totals = [at_start, at_end, read_totals(session)?];
-        Ok(Some(Measurements { totals, vote_count, memory_samples, restarts, emulator_stalls, emulator_errors }))
+        Ok(Some(Measurements { totals, vote_count, memory_samples, restarts, emulator_errors }))
     })
 }
 
@@ -133,16 +132,13 @@ fn sample_usage(session: &Session, run: &Run) -> anyhow::Result<Option<(Totals, 
 fn watch_emulator(
     session: &Session,
     is_finished: &AtomicBool,
-) -> anyhow::Result<(Vec<EmulatorStall>, BTreeMap<TrafficClass, EmulatorError>)> {
-    let (mut stalls, mut samples) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+) -> anyhow::Result<BTreeMap<TrafficClass, EmulatorError>> {
+    let mut samples = BTreeMap::<_, Vec<_>>::new();
     let mut start_us = session.clock.get_time_us();
     loop {
         let is_running = sleep_until(session.clock, start_us + LATENESS_INTERVAL_US, is_finished);
         session.cluster.check_emulator()?;
         let next_start_us = session.clock.get_time_us();
-        stalls.extend(
-            session.cluster.take_stalls()?.iter().map(|stall| convert_stall(stall, &session.workload.topology)),
-        );
         for (class, lateness) in session.cluster.take_lateness()? {
             if lateness.delivery_count > 0
                 && (session.origin_us..session.to_unix_us(session.workload.duration_s)).contains(&start_us)
@@ -169,7 +165,7 @@ fn watch_emulator(
         };
         (class, error)
     });
-    Ok((stalls, errors.collect()))
+    Ok(errors.collect())
 }
 
 /// Polls `/readyz` of every restarted executor until it succeeds or the process exits.

@@ -1,7 +1,7 @@
 //! Translates the cluster's events into the checker's timeline.
 
-use crate::checker::{AppliedFault, EmulatorStall};
-use quorate_cluster::{Fault, FaultKind, SubmissionStall, TimelineEvent, TimelineEventKind};
+use crate::checker::AppliedFault;
+use quorate_cluster::{Fault, FaultKind, TimelineEvent, TimelineEventKind};
 use quorate_config::Topology;
 
 pub(super) fn convert_ns_to_ms(time_ns: u64) -> f64 {
@@ -10,12 +10,6 @@ pub(super) fn convert_ns_to_ms(time_ns: u64) -> f64 {
 
 fn get_bounds_ms(event: &TimelineEvent) -> [f64; 2] {
     [event.started_at_ns, event.finished_at_ns].map(convert_ns_to_ms)
-}
-
-pub(super) fn convert_stall(stall: &SubmissionStall, topology: &Topology) -> EmulatorStall {
-    let [start_ms, end_ms, delay_ms] = [stall.start_ns, stall.end_ns, stall.delay_ns].map(convert_ns_to_ms);
-    let executor = topology.get_executor_names().get(usize::from(stall.sender_index)).cloned();
-    EmulatorStall { executor, start_ms, end_ms, delay_ms }
 }
 
 /// A snapshot stops its executor for a moment, so it is listed as a pause.

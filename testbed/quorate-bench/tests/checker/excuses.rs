@@ -110,15 +110,6 @@ fn executors_that_never_become_ready_are_excused_only_for_the_recovery_time() {
 }
 
 #[test]
-fn stall_excuses_only_the_executor_whose_submissions_it_held() {
-    for (sender, expected) in [(EU_CENTRAL_1, &[][..]), (US_EAST_1, &[LateSend])] {
-        let mut scenario = create_landed_scenario(sender, 1310.0);
-        scenario.add_stall(1309.0, 1311.0, 20.0);
-        scenario.assert_violations(expected);
-    }
-}
-
-#[test]
 fn dropped_submission_is_checked_like_an_arrival() {
     let cases = [
         (EU_CENTRAL_1, 1041.0, &[][..]),
@@ -127,7 +118,6 @@ fn dropped_submission_is_checked_like_an_arrival() {
     ];
     for (sender, sent_at_ms, expected) in cases {
         let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1100.0);
-        scenario.add_stall(1000.0, 1400.0, 20.0);
         scenario.dropped.push(Arrival { sender, time_us: to_unix_us(sent_at_ms), ..scenario.arrivals[0] });
         let report = scenario.assert_violations(expected);
         assert_eq!((report.dropped_send_count, report.ledger_copies_per_intent), (1, 1.0));
@@ -145,11 +135,11 @@ fn late_landings_are_totalled_whatever_excuses_their_sends() {
     for number in 0..150 {
         scenario.add_landing(create_trigger(number, US_EAST, 1000.0), US_EAST_1, 1303.1);
     }
-    // In time, in the warm-up, after a stall, and a late duplicate of a landing in time.
+    // In time, in the warm-up, after a pause, and a late duplicate of a landing in time.
     scenario.add_landing(create_trigger(150, US_EAST, 1000.0), US_EAST_1, 1302.9);
     scenario.add_landing(create_trigger(151, US_EAST, -1000.0), US_EAST_1, -600.0);
     scenario.add_landing(create_trigger(152, US_EAST, 1000.0), EU_CENTRAL_1, 1310.0);
-    scenario.add_stall(1309.0, 1311.0, 20.0);
+    scenario.add_fault(FaultKind::Pause, &["eu-central-1"], 1100.0, 1308.0);
     let landing = scenario.add_landing(create_trigger(153, US_EAST, 1000.0), US_EAST_1, 1100.0);
     scenario.arrivals.push(Arrival { verdict: Verdict::Declined, time_us: to_unix_us(1400.0), ..landing });
     let report = scenario.check();

@@ -75,37 +75,13 @@ fn injected_delay_excuses_only_its_own_length() {
         scenario.add_fault(FaultKind::LedgerDelay { delay_ms }, &[], 500.0, end_ms);
         scenario.assert_violations(expected);
     }
-    for (delay_ms, expected) in [(8.0, &[][..]), (5.0, &[LateSend])] {
-        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 1310.0);
-        scenario.add_stall(1300.0, 1400.0, delay_ms);
-        assert_eq!(scenario.assert_violations(expected).stalled_send_count, 1 - expected.len() as u64);
-    }
 }
 
 #[test]
-fn stall_at_the_end_of_an_injected_delay_excuses_both_and_no_more() {
-    // The deadline is at 1,300 ms. A delay of 500 ms that ends at `end_ms` releases its last copy 500 ms later.
-    let cases = [
-        ("both explain the arrival", 1200.0, 1750.0, 50.0, &[][..]),
-        ("the stall does not reach back to the last release", 1200.0, 1750.0, 40.0, &[LateSend]),
-        ("the copy is late even without both", 1400.0, 1950.0, 50.0, &[LateSend]),
-    ];
-    for (name, end_ms, arrival_ms, stall_ms, expected) in cases {
-        let mut scenario = create_landed_scenario(EU_CENTRAL_1, arrival_ms);
-        scenario.add_fault(FaultKind::LedgerDelay { delay_ms: 500.0 }, &[], 500.0, end_ms);
-        scenario.add_stall(1700.0, 2000.0, stall_ms);
-        assert_eq!(scenario.assert_violations(expected).stalled_send_count, 1 - expected.len() as u64, "case={name}");
-    }
-}
-
-#[test]
-fn stall_after_a_pause_counts_only_if_it_reaches_back_to_the_resume() {
-    for (stall_ms, expected) in [(200.0, &[][..]), (50.0, &[LateSend])] {
-        let mut scenario = create_landed_scenario(EU_CENTRAL_1, 3202.0);
-        scenario.add_fault(FaultKind::Pause, &["eu-central-1"], 1041.0, 3000.0);
-        scenario.add_stall(3000.0, 3300.0, stall_ms);
-        assert_eq!(scenario.assert_violations(expected).paused_send_count, 1 - expected.len() as u64);
-    }
+fn late_send_long_after_a_pause_is_not_excused_by_it() {
+    let mut scenario = create_landed_scenario(EU_CENTRAL_1, 3202.0);
+    scenario.add_fault(FaultKind::Pause, &["eu-central-1"], 1041.0, 3000.0);
+    assert_eq!(scenario.assert_violations(&[LateSend]).paused_send_count, 0);
 }
 
 #[test]

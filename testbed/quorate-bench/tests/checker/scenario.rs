@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use quorate_bench::checker::{
-    AppliedFault, Arrival, CheckOptions, CheckReport, EmulatorStall, ExpectedTransactions, Timeline, Verdict,
-    ViolationKind, check_arrivals,
+    AppliedFault, Arrival, CheckOptions, CheckReport, ExpectedTransactions, Timeline, Verdict, ViolationKind,
+    check_arrivals,
 };
 use quorate_bench::load::clock::{ClockSample, convert_ms_to_us};
 use quorate_bench::load::history::{
@@ -126,17 +126,6 @@ impl Scenario {
     pub fn add_fault(&mut self, kind: FaultKind, targets: &[&str], start_ms: f64, end_ms: f64) {
         let [start_ms, end_ms] = [start_ms, end_ms].map(|time_ms| [ORIGIN_MS + time_ms, ORIGIN_MS + time_ms + 1.0]);
         self.timeline.faults.push(AppliedFault { fault: Fault::new(kind, targets), start_ms, end_ms });
-    }
-
-    /// The stall is on the path of eu-central-1.
-    pub fn add_stall(&mut self, start_ms: f64, end_ms: f64, delay_ms: f64) {
-        let stall = EmulatorStall {
-            executor: Some("eu-central-1".into()),
-            start_ms: ORIGIN_MS + start_ms,
-            end_ms: ORIGIN_MS + end_ms,
-            delay_ms,
-        };
-        self.timeline.emulator_stalls.push(stall);
     }
 
     fn write_history(&self, path: &Path, region: Option<(usize, f64)>) {

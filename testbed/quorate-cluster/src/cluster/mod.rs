@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::emulator::{Lateness, SubmissionStall, TrafficClass};
+use crate::emulator::{Lateness, TrafficClass};
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use quorate_config::{ClientConfig, ExecutorConfig, Topology};
@@ -158,10 +158,9 @@ impl LocalCluster {
         self.lock_supervisor().get_emulator_control()?.take_lateness()
     }
 
-    /// Returns the emulator's late deliveries of submissions since the previous call, and completes its file of dropped
-    /// submissions. It fails after the shutdown.
-    pub fn take_stalls(&self) -> Result<Vec<SubmissionStall>> {
-        self.lock_supervisor().get_emulator_control()?.take_stalls()
+    /// Completes the emulator's file of dropped submissions. It fails after the shutdown.
+    pub fn flush_drops(&self) -> Result<()> {
+        self.lock_supervisor().get_emulator_control()?.flush_drops()
     }
 
     /// Stops every process. The ledger's directory is complete afterwards.

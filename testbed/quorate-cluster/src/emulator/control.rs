@@ -9,14 +9,14 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::emulator::{Conditions, Emulator, Lateness, PathCounters, Plan, SubmissionStall, TrafficClass};
+use crate::emulator::{Conditions, Emulator, Lateness, PathCounters, Plan, TrafficClass};
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     SetConditions(Vec<Conditions>),
     GetCounters,
     TakeLateness,
-    TakeStalls,
+    FlushDrops,
 }
 
 fn write_line(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
@@ -35,7 +35,7 @@ pub fn serve_control(input: impl BufRead, mut output: impl Write) -> Result<()> 
             Request::SetConditions(conditions) => write_line(&mut output, &emulator.set_conditions(&conditions)?)?,
             Request::GetCounters => write_line(&mut output, &emulator.get_counters())?,
             Request::TakeLateness => write_line(&mut output, &emulator.take_lateness())?,
-            Request::TakeStalls => write_line(&mut output, &emulator.take_stalls()?)?,
+            Request::FlushDrops => write_line(&mut output, &emulator.flush_drops()?)?,
         }
     }
     Ok(())
@@ -71,8 +71,8 @@ impl ControlClient {
         self.call(&Request::TakeLateness)
     }
 
-    pub fn take_stalls(&mut self) -> Result<Vec<SubmissionStall>> {
-        self.call(&Request::TakeStalls)
+    pub fn flush_drops(&mut self) -> Result<()> {
+        self.call(&Request::FlushDrops)
     }
 
     fn call<Response: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<Response> {

@@ -8,6 +8,7 @@
 mod clock;
 mod control;
 mod datagram;
+mod drop_log;
 mod lateness;
 mod ledger_traffic;
 mod path;
@@ -17,13 +18,12 @@ mod ports;
 mod service;
 mod socket;
 mod stream;
-mod submission_log;
 mod worker;
 
 pub use control::{ControlClient, serve_control};
+pub use drop_log::DroppedSubmission;
 pub use lateness::Lateness;
 pub use path::PathCounters;
 pub use plan::{Conditions, LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, StreamLink, TrafficClass};
 pub use ports::PortAllocator;
 pub use service::Emulator;
-pub use submission_log::{DroppedSubmission, SubmissionStall};

@@ -8,19 +8,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use mio::Waker;
 use quorate_scheduling::{Placement, get_process_cpu_count, place_thread};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::emulator::datagram::{DatagramRelay, Route};
+use crate::emulator::datagram::{DatagramQueue, DatagramRelay, Route};
+use crate::emulator::drop_log::DropLog;
 use crate::emulator::lateness::{Lateness, LatenessRecorder, take_lateness};
 use crate::emulator::path::{Path, PathCounters};
 use crate::emulator::plan::{Conditions, Plan, TrafficClass};
 use crate::emulator::poller::Poller;
 use crate::emulator::socket::bind_datagram_socket;
 use crate::emulator::stream::{Acceptor, StreamRelay, StreamRelayHandle, StreamRoute};
-use crate::emulator::submission_log::{SubmissionLog, SubmissionStall};
 use crate::emulator::worker::Worker;
 
 /// A running emulator. Dropping it stops its threads and closes its ports.
@@ -29,7 +30,7 @@ pub struct Emulator {
     paths: Vec<Arc<Path>>,
     stream_relays: Vec<StreamRelayHandle>,
     recorders: Vec<LatenessRecorder>,
-    submission_log: Arc<SubmissionLog>,
+    drop_log: Arc<DropLog>,
     is_stopping: Arc<AtomicBool>,
     wakers: Vec<Arc<Waker>>,
     threads: Vec<JoinHandle<()>>,
@@ -55,7 +56,7 @@ impl Emulator {
         unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64) };
         let mut emulator = Self::default();
         emulator.paths = Path::create_all(plan);
-        emulator.submission_log = Arc::new(SubmissionLog::create(plan.dropped_submissions_path.as_deref())?);
+        emulator.drop_log = Arc::new(DropLog::create(plan.dropped_submissions_path.as_deref())?);
         let mut workers =
             (0..get_worker_count()).map(|_| emulator.create_worker(plan.seed)).collect::<io::Result<Vec<_>>>()?;
         emulator.add_datagram_links(plan, &mut workers)?;
@@ -85,9 +86,9 @@ impl Emulator {
         take_lateness(&self.recorders)
     }
 
-    /// Returns the late deliveries of submissions since the previous call, and writes out the dropped submissions.
-    pub fn take_stalls(&self) -> Result<Vec<SubmissionStall>> {
-        self.submission_log.take_stalls()
+    /// Writes out the dropped submissions.
+    pub fn flush_drops(&self) -> Result<()> {
+        self.drop_log.flush_drops()
     }
 
     /// Distributes the ports over `workers` in turn.
@@ -98,28 +99,23 @@ impl Emulator {
             let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
             datagrams.add_ledger_port(bind_port(link.relay_address)?, link, &self.paths, poller)?;
         }
-        for link in &plan.peer_links {
+        // Executors send more packets on shorter links, so this order spreads them evenly.
+        for link in plan.peer_links.iter().sorted_by_key(|link| plan.paths[link.ends[0].path].delay_us) {
             let sockets = [bind_port(link.ends[0].relay_address)?, bind_port(link.ends[1].relay_address)?];
             // Both directions use both sockets, whose state then stays in the cache of one CPU.
             let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
             for (from, to) in [(0, 1), (1, 0)] {
                 // A connected socket keeps its route, whose look-up is a tenth of a send.
                 sockets[to].connect(link.ends[to].node_address)?;
-                let route = Route {
-                    class: TrafficClass::Peer,
-                    socket: sockets[to].clone(),
-                    destination: None,
-                    path: self.paths[link.ends[from].path].clone(),
-                    probe_path: None,
-                };
+                let route =
+                    Route::new(TrafficClass::Peer, sockets[to].clone(), self.paths[link.ends[from].path].clone());
                 datagrams.add_port(sockets[from].clone(), route, poller)?;
             }
         }
         for link in plan.stream_links.iter().filter(|link| link.class == TrafficClass::Client) {
             let socket = bind_port(SocketAddr::new(link.relay_address.ip(), 0))?;
             socket.connect(link.server_address)?;
-            let path = self.paths[link.to_server_path].clone();
-            let route = Route { class: link.class, socket, destination: None, path, probe_path: None };
+            let route = Route::new(link.class, socket, self.paths[link.to_server_path].clone());
             let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
             datagrams.add_port(bind_port(link.relay_address)?, route, poller)?;
         }
@@ -156,7 +152,8 @@ impl Emulator {
         let (streams, handle) = StreamRelay::new(waker, SmallRng::from_rng(&mut random), lateness.clone());
         self.stream_relays.push(handle);
         self.recorders.push(lateness.clone());
-        Ok(Worker { poller, datagrams: DatagramRelay::new(random, lateness, self.submission_log.clone()), streams })
+        let datagrams = DatagramRelay::new(DatagramQueue::new(random, lateness, self.drop_log.clone()));
+        Ok(Worker { poller, datagrams, streams })
     }
 
     /// A failure of `run` aborts the process: an emulator that lost some links would falsify every measurement.

@@ -6,8 +6,6 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use quorate_scheduling::ThreadPacer;
-
 use crate::emulator::clock::get_time_ns;
 use crate::emulator::datagram::DatagramRelay;
 use crate::emulator::poller::{EventSource, Poller};
@@ -21,16 +19,16 @@ pub struct Worker {
 
 impl Worker {
     pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
-        let mut pacer = ThreadPacer::start();
+        quorate_scheduling::request_prompt_wake_ups();
         while !is_stopping.load(Ordering::Relaxed) {
             let deadlines = [self.datagrams.get_deadline_ns(), self.streams.get_deadline_ns()];
-            self.poller.wait_until(deadlines.into_iter().flatten().min(), &mut pacer)?;
+            self.poller.wait_until(deadlines.into_iter().flatten().min())?;
             // Due bytes go first: reads lose nothing by waiting, because arrivals have timestamps.
             self.datagrams.send_due();
             self.streams.expire_timers(get_time_ns());
             for (source, event) in self.poller.get_events() {
                 match source {
-                    EventSource::Port(index) => self.datagrams.mark_readable(index),
+                    EventSource::Port(index) => self.datagrams.mark_readable(index, &self.poller)?,
                     EventSource::Connection(index, side) => self.streams.handle_event(index, side, event),
                 }
             }
@@ -39,7 +37,7 @@ impl Worker {
             while self.streams.advance_next_connection(&self.poller) {
                 self.datagrams.send_due();
             }
-            self.datagrams.read_ports(&self.poller)?;
+            self.datagrams.read_ports(&mut self.poller)?;
         }
         Ok(())
     }

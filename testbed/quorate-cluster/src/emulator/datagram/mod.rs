@@ -2,6 +2,9 @@
 
 mod queue;
 mod relay;
+mod route;
+mod sender;
 
-pub use queue::Route;
+pub use queue::DatagramQueue;
 pub use relay::DatagramRelay;
+pub use route::Route;

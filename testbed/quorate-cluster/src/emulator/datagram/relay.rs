@@ -1,4 +1,7 @@
 //! The datagram ports of one relay thread.
+//!
+//! A quiet port is registered with the poller. A busy one is instead read at intervals of half its path's delay, so that
+//! neither the sender nor the emulator pays for a wake-up or a read per datagram. The timestamps keep the delay exact.
 
 use std::collections::VecDeque;
 use std::io;
@@ -7,21 +10,20 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use mio::Interest;
-use rand::rngs::SmallRng;
 use slab::Slab;
 
-use super::queue::{DatagramQueue, Route};
+use super::queue::DatagramQueue;
+use super::route::Route;
 use crate::emulator::clock::{NS_PER_MS, get_time_ns};
-use crate::emulator::lateness::LatenessRecorder;
 use crate::emulator::path::Path;
 use crate::emulator::plan::{LedgerLink, TrafficClass};
 use crate::emulator::poller::{EventSource, Poller};
 use crate::emulator::socket::{RECEIVE_BATCH_SIZE, ReceiveBuffers, bind_datagram_socket};
-use crate::emulator::submission_log::SubmissionLog;
 
-/// A port whose path is at least twice this long is read at this interval instead of at each arrival. The timestamps
-/// keep the delay exact, and neither the sender nor the emulator pays for a wake-up per datagram.
-const POLLING_INTERVAL_NS: u64 = 2 * NS_PER_MS;
+/// Bounds the time for which a datagram waits in a socket's buffer.
+const MAX_READ_INTERVAL_NS: u64 = 4 * NS_PER_MS;
+/// A port is quiet after this many reads in a row without a datagram.
+const QUIET_READ_COUNT: usize = 8;
 /// The most batches that one pass reads from a port, so that a flooded port does not starve the other links.
 const MAX_PASS_BATCH_COUNT: usize = 16;
 /// Each start of an executor brings new source ports. Beyond this count, the oldest mapping is dropped.
@@ -30,10 +32,10 @@ const MAX_SOURCES_PER_LEDGER_LINK: usize = 256;
 /// Maps each source address of one executor to its own socket toward the ledger, as a NAT does.
 struct SourceTable {
     ledger_address: SocketAddr,
-    submission_path: Arc<Path>,
-    receipt_path: Arc<Path>,
-    ping_path: Arc<Path>,
-    pong_path: Arc<Path>,
+    /// Those of the submissions and of the pings.
+    outbound_paths: [Arc<Path>; 2],
+    /// Those of the receipts and of the pongs.
+    inbound_paths: [Arc<Path>; 2],
     mappings: VecDeque<SourceMapping>,
 }
 
@@ -51,48 +53,40 @@ enum Routing {
 struct Port {
     socket: Arc<UdpSocket>,
     routing: Routing,
+    /// Nothing that arrives after a read is due within this time of it.
+    read_interval_ns: u64,
+    /// While the port is busy, the latest time of its next read.
+    read_deadline_ns: u64,
+    empty_read_count: usize,
     last_arrival_ns: u64,
     total_overflow_count: u32,
 }
 
 pub struct DatagramRelay {
     ports: Slab<Port>,
-    readable_port_indexes: VecDeque<usize>,
-    polled_port_indexes: Vec<usize>,
-    /// The polled ports that the current round has not read yet.
-    unread_port_indexes: VecDeque<usize>,
-    next_polling_ns: Option<u64>,
+    busy_port_indexes: Vec<usize>,
     /// `None` while a read uses them.
     buffers: Option<ReceiveBuffers>,
     queue: DatagramQueue,
 }
 
+fn create_ledger_route(socket: &Arc<UdpSocket>, destination: SocketAddr, paths: &[Arc<Path>; 2]) -> Route {
+    let [route, probe_route] = paths.clone().map(|path| Route {
+        destination: Some(destination.into()),
+        ..Route::new(TrafficClass::Ledger, socket.clone(), path)
+    });
+    Route { probe_route: Some(Arc::new(probe_route)), ..route }
+}
+
 impl DatagramRelay {
-    pub fn new(random: SmallRng, lateness: LatenessRecorder, submission_log: Arc<SubmissionLog>) -> Self {
-        Self {
-            ports: Slab::new(),
-            readable_port_indexes: VecDeque::new(),
-            polled_port_indexes: Vec::new(),
-            unread_port_indexes: VecDeque::new(),
-            next_polling_ns: None,
-            buffers: Some(ReceiveBuffers::new()),
-            queue: DatagramQueue::new(random, lateness, submission_log),
-        }
+    pub fn new(queue: DatagramQueue) -> Self {
+        Self { ports: Slab::new(), busy_port_indexes: Vec::new(), buffers: Some(ReceiveBuffers::new()), queue }
     }
 
-    /// Relays everything that arrives on `socket` along `route`.
-    pub fn add_port(&mut self, socket: Arc<UdpSocket>, route: Route, poller: &mut Poller) -> io::Result<()> {
+    /// Relays everything that arrives on `socket` along `route`. Returns the port's index.
+    pub fn add_port(&mut self, socket: Arc<UdpSocket>, route: Route, poller: &mut Poller) -> io::Result<usize> {
         let delay_ns = route.path.base_delay_ns;
-        let is_polled = delay_ns >= 2 * POLLING_INTERVAL_NS;
-        let routing = Routing::Fixed(Arc::new(route));
-        if is_polled {
-            let index = self.insert_port(socket, routing);
-            self.polled_port_indexes.push(index);
-            self.next_polling_ns = Some(0);
-            return Ok(());
-        }
-        poller.add_path_delay(delay_ns);
-        self.register_port(socket, routing, poller).map(drop)
+        self.insert_port(socket, Routing::Fixed(Arc::new(route)), delay_ns, poller)
     }
 
     pub fn add_ledger_port(
@@ -101,92 +95,100 @@ impl DatagramRelay {
         link: &LedgerLink,
         paths: &[Arc<Path>],
         poller: &mut Poller,
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
         let table = SourceTable {
             ledger_address: link.ledger_address,
-            submission_path: paths[link.submission_path].clone(),
-            receipt_path: paths[link.receipt_path].clone(),
-            ping_path: paths[link.ping_path].clone(),
-            pong_path: paths[link.pong_path].clone(),
+            outbound_paths: [link.submission_path, link.ping_path].map(|index| paths[index].clone()),
+            inbound_paths: [link.receipt_path, link.pong_path].map(|index| paths[index].clone()),
             mappings: VecDeque::new(),
         };
-        for path in [&table.submission_path, &table.receipt_path, &table.ping_path, &table.pong_path] {
-            poller.add_path_delay(path.base_delay_ns);
-        }
-        self.register_port(socket, Routing::BySource(table), poller).map(drop)
+        self.insert_port(socket, Routing::BySource(table), paths[link.submission_path].base_delay_ns, poller)
     }
 
-    fn insert_port(&mut self, socket: Arc<UdpSocket>, routing: Routing) -> usize {
-        self.ports.insert(Port { socket, routing, last_arrival_ns: 0, total_overflow_count: 0 })
-    }
-
-    fn register_port(&mut self, socket: Arc<UdpSocket>, routing: Routing, poller: &Poller) -> io::Result<usize> {
+    fn insert_port(
+        &mut self,
+        socket: Arc<UdpSocket>,
+        routing: Routing,
+        delay_ns: u64,
+        poller: &mut Poller,
+    ) -> io::Result<usize> {
+        poller.add_path_delay(delay_ns);
         poller.register(socket.as_raw_fd(), EventSource::Port(self.ports.vacant_key()), Interest::READABLE)?;
-        Ok(self.insert_port(socket, routing))
+        Ok(self.ports.insert(Port {
+            socket,
+            routing,
+            read_interval_ns: delay_ns.min(MAX_READ_INTERVAL_NS),
+            read_deadline_ns: 0,
+            empty_read_count: 0,
+            last_arrival_ns: 0,
+            total_overflow_count: 0,
+        }))
     }
 
     pub fn get_deadline_ns(&self) -> Option<u64> {
-        if !self.readable_port_indexes.is_empty() {
-            return Some(0);
-        }
-        self.queue.get_next_due_ns().into_iter().chain(self.next_polling_ns).min()
+        let read_deadlines_ns = self.busy_port_indexes.iter().map(|&index| self.ports[index].read_deadline_ns);
+        read_deadlines_ns.chain(self.queue.get_next_send_ns()).min()
     }
 
     pub fn send_due(&mut self) {
         self.queue.send_due(get_time_ns());
     }
 
-    pub fn mark_readable(&mut self, port_index: usize) {
-        if !self.readable_port_indexes.contains(&port_index) {
-            self.readable_port_indexes.push_back(port_index);
-        }
+    /// Makes a quiet port busy.
+    pub fn mark_readable(&mut self, port_index: usize, poller: &Poller) -> io::Result<()> {
+        let port = &mut self.ports[port_index];
+        (port.read_deadline_ns, port.empty_read_count) = (0, 0);
+        self.busy_port_indexes.push(port_index);
+        poller.deregister(port.socket.as_raw_fd())
     }
 
-    /// Reads the readable ports, and the polled ones whose turn has come.
-    pub fn read_ports(&mut self, poller: &Poller) -> io::Result<()> {
+    /// Reads the busy ports of which half the interval has passed, so that their reads rarely need a pass of their own.
+    pub fn read_ports(&mut self, poller: &mut Poller) -> io::Result<()> {
         let mut buffers = self.buffers.take().expect("no other read is in progress");
-        for _ in 0..self.readable_port_indexes.len() {
-            let Some(index) = self.readable_port_indexes.pop_front() else { break };
-            self.read_port(index, &mut buffers, poller)?;
-        }
-        let now_ns = get_time_ns();
-        // A round is spread evenly over the polling interval, so that no pass is long.
-        let remaining_ns = self.next_polling_ns.unwrap_or(0).saturating_sub(now_ns);
-        let deferred_count = self.polled_port_indexes.len() * remaining_ns as usize / POLLING_INTERVAL_NS as usize;
-        while self.unread_port_indexes.len() > deferred_count
-            && let Some(index) = self.unread_port_indexes.pop_front()
-        {
-            self.read_port(index, &mut buffers, poller)?;
-        }
-        if self.next_polling_ns.is_some_and(|polling_ns| polling_ns <= now_ns) {
-            self.unread_port_indexes.extend(&self.polled_port_indexes);
-            self.next_polling_ns = Some(now_ns + POLLING_INTERVAL_NS);
+        let (mut position, now_ns) = (0, get_time_ns());
+        while let Some(&index) = self.busy_port_indexes.get(position) {
+            if self.ports[index].read_deadline_ns <= now_ns + self.ports[index].read_interval_ns / 2 {
+                self.read_port(index, &mut buffers, poller)?;
+            }
+            position += 1;
         }
         self.buffers = Some(buffers);
-        Ok(())
+        let is_quiet = |index: &mut usize| self.ports[*index].empty_read_count >= QUIET_READ_COUNT;
+        // A registration reports a datagram that is already waiting.
+        self.busy_port_indexes.extract_if(.., is_quiet).try_for_each(|index| {
+            poller.register(self.ports[index].socket.as_raw_fd(), EventSource::Port(index), Interest::READABLE)
+        })
     }
 
-    fn read_port(&mut self, port_index: usize, buffers: &mut ReceiveBuffers, poller: &Poller) -> io::Result<()> {
+    fn read_port(&mut self, port_index: usize, buffers: &mut ReceiveBuffers, poller: &mut Poller) -> io::Result<()> {
+        self.ports[port_index].empty_read_count += 1;
         for _ in 0..MAX_PASS_BATCH_COUNT {
+            let read_at_ns = get_time_ns();
             let message_count = self.receive_batch(port_index, buffers, poller)?;
             self.send_due();
             if message_count < RECEIVE_BATCH_SIZE {
-                return Ok(());
+                let port = &mut self.ports[port_index];
+                port.read_deadline_ns = read_at_ns + port.read_interval_ns;
+                break;
             }
         }
-        self.mark_readable(port_index);
         Ok(())
     }
 
     /// Returns the number of messages read.
-    fn receive_batch(&mut self, port_index: usize, buffers: &mut ReceiveBuffers, poller: &Poller) -> io::Result<usize> {
-        let Some(port) = self.ports.get(port_index) else { return Ok(0) };
-        let socket = port.socket.clone();
+    fn receive_batch(
+        &mut self,
+        port_index: usize,
+        buffers: &mut ReceiveBuffers,
+        poller: &mut Poller,
+    ) -> io::Result<usize> {
+        let socket = self.ports[port_index].socket.clone();
         let messages = buffers.receive(&socket)?;
         let message_count = messages.len();
         for message in messages {
             let route = self.find_route(port_index, message.source, poller)?;
             let port = &mut self.ports[port_index];
+            port.empty_read_count = 0;
             if message.total_overflow_count > port.total_overflow_count {
                 route.path.count_overflows((message.total_overflow_count - port.total_overflow_count) as usize);
                 port.total_overflow_count = message.total_overflow_count;
@@ -198,7 +200,7 @@ impl DatagramRelay {
         Ok(message_count)
     }
 
-    fn find_route(&mut self, port_index: usize, source: SocketAddr, poller: &Poller) -> io::Result<Arc<Route>> {
+    fn find_route(&mut self, port_index: usize, source: SocketAddr, poller: &mut Poller) -> io::Result<Arc<Route>> {
         let receipt_port_index = self.ports.vacant_key();
         let port = &mut self.ports[port_index];
         let table = match &mut port.routing {
@@ -209,26 +211,19 @@ impl DatagramRelay {
             return Ok(mapping.route.clone());
         }
         let socket = Arc::new(bind_datagram_socket(SocketAddr::new(port.socket.local_addr()?.ip(), 0))?);
-        let route = Arc::new(Route {
-            class: TrafficClass::Ledger,
-            socket: socket.clone(),
-            destination: Some(table.ledger_address.into()),
-            path: table.submission_path.clone(),
-            probe_path: Some(table.ping_path.clone()),
-        });
-        let receipt_route = Route {
-            class: TrafficClass::Ledger,
-            socket: port.socket.clone(),
-            destination: Some(source.into()),
-            path: table.receipt_path.clone(),
-            probe_path: Some(table.pong_path.clone()),
-        };
+        let route = create_ledger_route(&socket, table.ledger_address, &table.outbound_paths);
+        let route = Arc::new(Route { carries_submissions: true, ..route });
+        let receipt_route = create_ledger_route(&port.socket, source, &table.inbound_paths);
         table.mappings.push_back(SourceMapping { source, route: route.clone(), receipt_port_index });
         let is_full = table.mappings.len() > MAX_SOURCES_PER_LEDGER_LINK;
         let evicted = table.mappings.pop_front_if(|_| is_full);
-        self.register_port(socket, Routing::Fixed(Arc::new(receipt_route)), poller)?;
-        if let Some(evicted) = evicted {
-            self.ports.remove(evicted.receipt_port_index);
+        self.add_port(socket, receipt_route, poller)?;
+        if let Some(SourceMapping { receipt_port_index, .. }) = evicted {
+            // A queued submission can keep the socket open, and with it its registration.
+            let port = self.ports.remove(receipt_port_index);
+            if self.busy_port_indexes.extract_if(.., |index| *index == receipt_port_index).count() == 0 {
+                poller.deregister(port.socket.as_raw_fd())?;
+            }
         }
         Ok(route)
     }

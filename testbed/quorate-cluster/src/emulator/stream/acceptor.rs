@@ -9,7 +9,6 @@ use std::{io, vec};
 
 use mio::Interest;
 use mio::net::TcpListener;
-use quorate_scheduling::ThreadPacer;
 use socket2::SockRef;
 
 use super::{StreamRelayHandle, StreamRoute};
@@ -46,12 +45,9 @@ impl Acceptor {
     }
 
     pub fn run(mut self, is_stopping: &AtomicBool) -> io::Result<()> {
-        let (mut ready_indexes, mut pacer) = (Vec::new(), ThreadPacer::start());
+        let mut ready_indexes = Vec::new();
         while !is_stopping.load(Ordering::Relaxed) {
-            self.poller.wait_until(
-                (!ready_indexes.is_empty()).then(|| get_time_ns() + ACCEPT_RETRY_INTERVAL_NS),
-                &mut pacer,
-            )?;
+            self.poller.wait_until((!ready_indexes.is_empty()).then(|| get_time_ns() + ACCEPT_RETRY_INTERVAL_NS))?;
             ready_indexes.extend(self.poller.get_events().filter_map(|(source, _)| match source {
                 EventSource::Port(index) => Some(index),
                 EventSource::Connection(..) => None,

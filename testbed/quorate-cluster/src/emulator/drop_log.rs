@@ -1,7 +1,5 @@
-//! What the emulator did to submissions that the ledger's arrival record cannot show: it dropped them, or it delivered
-//! them later than their path's conditions say. The history checker reads both.
+//! The submissions that the emulator dropped, which the ledger's arrival record cannot show. The history checker reads them.
 
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
@@ -12,19 +10,12 @@ use parking_lot::Mutex;
 use quorate_ledger::wire::Datagram;
 use quorate_protocol::{Digest, IntentKey, Signature};
 use quorate_transaction::parse_transaction;
-use serde::{Deserialize, Serialize};
 
-use crate::emulator::clock::{ClockReading, NS_PER_MS, NS_PER_US};
+use crate::emulator::clock::ClockReading;
 
 /// The format's name and version.
 const FILE_HEADER: &[u8; 8] = b"QRTDROP1";
 const RECORD_BYTES: usize = 105;
-/// A shorter stall is inside the margin of a late send.
-const MIN_STALL_NS: u64 = 500 * NS_PER_US;
-/// The late deliveries of one sender within this time form one stall.
-const MAX_STALL_SPAN_NS: u64 = 5 * NS_PER_MS;
-/// Bounds the memory if nobody takes the stalls.
-const MAX_STALL_COUNT: usize = 1 << 16;
 
 /// A submission that never reached the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,15 +28,6 @@ pub struct DroppedSubmission {
     pub digest: Digest,
     /// Zero if the transaction does not parse.
     pub signature: Signature,
-}
-
-/// Submissions of one sender that reached the ledger between two Unix times were up to `delay_ns` late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SubmissionStall {
-    pub sender_index: u8,
-    pub start_ns: u64,
-    pub end_ns: u64,
-    pub delay_ns: u64,
 }
 
 impl DroppedSubmission {
@@ -84,20 +66,19 @@ impl DroppedSubmission {
     }
 }
 
-/// Shared by all relay threads. Its locks are taken only for a dropped or a late submission.
+/// Shared by all relay threads. Its lock is taken only for a dropped submission.
 #[derive(Default)]
-pub struct SubmissionLog {
+pub struct DropLog {
     drops: Option<Mutex<BufWriter<File>>>,
-    stalls: Mutex<VecDeque<SubmissionStall>>,
 }
 
-impl SubmissionLog {
+impl DropLog {
     /// Without `drops_path`, dropped submissions are not recorded.
     pub fn create(drops_path: Option<&Path>) -> Result<Self> {
         let Some(path) = drops_path else { return Ok(Self::default()) };
         let mut file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         file.write_all(FILE_HEADER)?;
-        Ok(Self { drops: Some(Mutex::new(BufWriter::with_capacity(1 << 16, file))), ..Self::default() })
+        Ok(Self { drops: Some(Mutex::new(BufWriter::with_capacity(1 << 16, file))) })
     }
 
     /// Ignores a datagram that is no submission. `arrival_ns` is on the emulator's clock.
@@ -117,48 +98,8 @@ impl SubmissionLog {
         drops.lock().write_all(&record)
     }
 
-    /// Records a system call from `started_ns` to `delivered_ns` that sent `datagram`, if it is a late submission.
-    pub fn record_delivery(&self, datagram: &[u8], due_ns: u64, started_ns: u64, delivered_ns: u64) {
-        let delay_ns = delivered_ns.saturating_sub(due_ns);
-        if delay_ns < MIN_STALL_NS {
-            return;
-        }
-        let Ok(Datagram::Submission { sender_index, .. }) = Datagram::decode(datagram) else { return };
-        let clocks = ClockReading::read_clocks();
-        let [start_ns, end_ns] = [started_ns, delivered_ns].map(|time_ns| clocks.to_unix_ns(time_ns));
-        let mut stalls = self.stalls.lock();
-        let mut recent = stalls.iter_mut().rev().take_while(|stall| stall.start_ns + MAX_STALL_SPAN_NS >= end_ns);
-        if let Some(stall) = recent.find(|stall| stall.sender_index == sender_index) {
-            (stall.end_ns, stall.delay_ns) = (stall.end_ns.max(end_ns), stall.delay_ns.max(delay_ns));
-        } else if stalls.len() < MAX_STALL_COUNT {
-            stalls.push_back(SubmissionStall { sender_index, start_ns, end_ns, delay_ns });
-        }
-    }
-
-    /// Writes out the dropped submissions, and returns the stalls since the previous call.
-    pub fn take_stalls(&self) -> Result<Vec<SubmissionStall>> {
+    pub fn flush_drops(&self) -> Result<()> {
         let flushed = self.drops.as_ref().map_or(Ok(()), |drops| drops.lock().flush());
-        flushed.context("cannot write the dropped submissions")?;
-        Ok(std::mem::take(&mut *self.stalls.lock()).into())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::emulator::clock::get_time_ns;
-
-    #[test]
-    fn stalls_are_kept_apart_by_sender_and_time() {
-        let (log, now_ns) = (SubmissionLog::default(), get_time_ns());
-        for (sender_index, time_ms, delay_us) in [(0, 0, 900), (1, 1, 2000), (0, 2, 700), (2, 3, 100), (0, 20, 600)] {
-            let (mut datagram, time_ns) = (Vec::new(), now_ns + time_ms * NS_PER_MS);
-            Datagram::Submission { sender_index, tag: IntentKey([1; 16]), bytes: &[7] }.encode(&mut datagram);
-            log.record_delivery(&datagram, time_ns - delay_us * NS_PER_US, time_ns, time_ns);
-        }
-        let stalls = log.take_stalls().unwrap();
-        let delays_us: Vec<_> = stalls.iter().map(|stall| (stall.sender_index, stall.delay_ns / NS_PER_US)).collect();
-        assert_eq!(delays_us, [(0, 900), (1, 2000), (0, 600)]);
-        assert_eq!(log.take_stalls().unwrap(), []);
+        flushed.context("cannot write the dropped submissions")
     }
 }
