@@ -16,6 +16,7 @@ use super::driver::Output;
 use super::stream::{SimulatedStream, Socket};
 use super::{Input, Process, SimulatedNode};
 use crate::environment::{Environment, Event, to_executor_index};
+use crate::transaction::FEE_PAYERS;
 
 /// The peers whose state recovery has copied.
 #[derive(Clone, Copy, Default)]
@@ -99,7 +100,9 @@ impl Process {
         self.spawn(async move |node| {
             while let Some((slot, entries)) = blocks.next().await {
                 let note_unwatched = |entry: &BlockEntry| {
-                    if !node.get_fee_payers().watched.contains(&entry.fee_payer) {
+                    if FEE_PAYERS.contains(&entry.fee_payer)
+                        && !node.get_fee_payers().watched.contains(&entry.fee_payer)
+                    {
                         node.get_driver().push_output(Output::Unwatched(entry.key));
                     }
                 };

@@ -2,9 +2,9 @@
 
 use quorate_protocol::Answer;
 use quorate_simulator::checkers::{Guarantee, check_history};
-use quorate_simulator::{ChainSettings, MS, RunReport, Scenario, Settings, Trigger};
+use quorate_simulator::{ChainSettings, FaultKind, MS, RunReport, Scenario, Settings, Trigger};
 
-use crate::fixture::create_settings;
+use crate::fixture::*;
 
 const CHAIN: ChainSettings = ChainSettings {
     skip_fraction: 0.3,
@@ -54,6 +54,21 @@ fn answers_are_true_in_every_case_that_a_chain_produces() {
     ];
     for (description, has_occurred) in cases {
         assert!(has_occurred, "the run lacks {description}");
+    }
+}
+
+#[test]
+fn copy_that_the_connection_did_not_take_is_sent_again() {
+    let reliable = ChainSettings { skip_fraction: 0.0, queued_fraction: 0.0, ..CHAIN };
+    for chain in [None, Some(reliable)] {
+        let mut world = start_world(Settings { chain, ..create_settings() });
+        let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+        let call = world.fire_trigger(&Trigger { window_ms: 500, ..create_trigger(A) });
+        world.run_for(150 * MS);
+        assert!(get_intent(&world).certified_us.is_some() && get_intent(&world).sends.is_empty());
+        world.undo_fault(failure);
+        assert!(await_outcome(&mut world, call).get_signature().is_some(), "chain={chain:?}");
+        finish_run(&mut world);
     }
 }
 

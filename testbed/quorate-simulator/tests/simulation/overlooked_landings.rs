@@ -1,7 +1,7 @@
 //! An executor that does not see a landing in its blocks never causes a refusal.
 
 use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags};
-use quorate_simulator::{ActionKind, FaultId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_simulator::{ActionKind, CallId, FaultId, FaultKind, MS, SECOND, Trigger, World};
 
 use crate::fixture::*;
 
@@ -56,7 +56,7 @@ fn fee_payer_that_is_added_after_three_disk_replacements_causes_no_refusal() {
 }
 
 /// Returns a cluster in which the intent has landed without a receipt, and only A and B get blocks, which omit it.
-fn land_in_omitted_block() -> (World, quorate_simulator::CallId) {
+fn land_in_omitted_block() -> (World, CallId) {
     let mut world = start_world(create_settings());
     world.apply_fault(RECEIPT_LOSS.with_targets(ALL));
     world.apply_fault(FaultKind::OmittedLandings.with_targets([A, B]));
