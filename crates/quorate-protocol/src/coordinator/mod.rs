@@ -377,7 +377,7 @@ impl Coordinator {
             slow: find_slow(0),
             suspected,
             lagging: all_peers.filter(is_lagging),
-            unable_to_submit: suspected | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
+            unable_to_submit: inactive | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
             quorum_excess_us: quorum_reply

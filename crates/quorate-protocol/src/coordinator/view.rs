@@ -20,7 +20,7 @@ pub struct View {
     pub suspected: ExecutorSet,
     /// Peers whose state feed is overdue with a slot that this executor has.
     pub lagging: ExecutorSet,
-    /// `suspected`, and the peers without a ledger connection or a bounded clock.
+    /// `inactive`, and the peers that are stopped, or lack a ledger connection or a bounded clock.
     pub unable_to_submit: ExecutorSet,
     /// The executors that each peer does not hear.
     pub silent_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
