@@ -35,7 +35,8 @@ pub enum IntentStatus {
     /// Final: the intent never lands, and the action may be fired under a new id.
     Refused {
         reason: Cow<'static, str>,
-        /// Only for a dry run: the values behind `reason`. `explain` has those of other intents.
+        /// For a dry run, the values behind `reason`; `explain` has those of other intents. For `ledger_timeout`, why
+        /// an endpoint did not take the transaction.
         detail: Option<String>,
     },
     /// Not final. Ask again, and never fire the action under a new id.

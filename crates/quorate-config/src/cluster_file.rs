@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
 use crate::executor_config::ExecutorAddresses;
-use crate::files::{parse_toml, read_text};
+use crate::files::{get_directory, parse_toml, read_text};
 use crate::initialize::{ClusterPlan, ExecutorPlan};
 use crate::ledger::{LedgerConfig, SolanaConfig};
 use crate::settings::Settings;
@@ -138,7 +138,13 @@ struct ClusterFile {
 impl ClusterPlan {
     /// Reads a cluster file. The plan has one new fee payer.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&read_text(path)?).with_path(path)
+        let mut plan = Self::parse(&read_text(path)?).with_path(path)?;
+        for executor in &mut plan.executors {
+            if let LedgerConfig::Solana(solana) = &mut executor.ledger {
+                solana.tpu_identity_file = solana.tpu_identity_file.take().map(|file| get_directory(path).join(file));
+            }
+        }
+        Ok(plan)
     }
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
@@ -146,12 +152,18 @@ impl ClusterPlan {
         let mut ledgers = file.regions.values().filter_map(|region| region.ledger.as_ref()).chain(&file.ledger);
         if ledgers.any(|ledger| matches!(ledger, LedgerConfig::Solana(_))) {
             let (table, defaults) = (parse_toml::<toml::Table>(text)?, SolanaConfig::create_default_settings());
-            let is_absent = |key| table.get("settings").and_then(|settings| settings.get(key)).is_none();
-            if is_absent("lifetime_slots") {
-                file.settings.lifetime_slots = defaults.lifetime_slots;
+            let is_absent = |name, key| table.get(name).and_then(|table| table.get(key)).is_none();
+            for (key, value, default) in [
+                ("slot_ms", &mut file.settings.slot_ms, defaults.slot_ms),
+                ("lifetime_slots", &mut file.settings.lifetime_slots, defaults.lifetime_slots),
+                ("max_blockhash_age", &mut file.settings.max_blockhash_age, defaults.max_blockhash_age),
+            ] {
+                if is_absent("settings", key) {
+                    *value = default;
+                }
             }
-            if is_absent("max_blockhash_age") {
-                file.settings.max_blockhash_age = defaults.max_blockhash_age;
+            if is_absent("limits", "allowed_programs") {
+                file.limits.allowed_programs = SolanaConfig::list_default_programs();
             }
         }
         file.settings.validate()?;

@@ -19,6 +19,8 @@ use crate::signers::KeyEntry;
 use crate::tokens::{Token, TokenGrant, TokenSet};
 use crate::topology::Topology;
 
+const TPU_IDENTITY_FILE: &str = "tpu-identity.json";
+
 /// Where one executor runs and what it connects to.
 #[derive(Clone, Debug)]
 pub struct ExecutorPlan {
@@ -108,9 +110,10 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     let secrets = (names.iter().zip(&plan.executors))
         .map(|(name, executor)| ExecutorSecrets::generate(&authority, name, &executor.api_url))
         .collect::<Result<Vec<_>, _>>()?;
-    let configs: Vec<_> =
+    let mut configs: Vec<_> =
         (0..names.len()).map(|index| build_config(plan, &layout, cluster_id, &secrets, index)).collect();
     configs.iter().try_for_each(ExecutorConfig::validate)?;
+    let tpu_identities = configs.iter_mut().map(import_tpu_identity).collect::<Result<Vec<_>, _>>()?;
     let mut token_set = TokenSet::default();
     let tokens = plan.tokens.iter().map(|grant| token_set.issue_token(grant)).collect::<Result<Vec<_>, _>>()?;
     token_set.check_limits(&plan.limits)?;
@@ -118,10 +121,11 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     let ca_pem = authority.create_certificate_pem()?;
     write_text(&layout.get_ca_key_path(), &authority.to_key_pem())?;
     write_text(&layout.get_ca_certificate_path(), &ca_pem)?;
-    for (config, secrets) in configs.iter().zip(&secrets) {
+    for ((config, secrets), tpu_identity) in configs.iter().zip(&secrets).zip(&tpu_identities) {
         DataDirectory::format(&layout.get_data_directory(&config.name), cluster_id.0, config.get_own_index())
             .map_err(ConfigError::from_message)?;
         secrets.save(config)?;
+        tpu_identity.iter().try_for_each(|key| key.save(&config.base_directory.join(TPU_IDENTITY_FILE)))?;
         write_text(&config.base_directory.join(&config.identity.ca_file), &ca_pem)?;
         for (keypair, entry) in plan.fee_payers.iter().zip(&config.fee_payers) {
             keypair.save(&config.base_directory.join(&entry.key_file))?;
@@ -138,6 +142,13 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     }
     let default_fee_payer = plan.fee_payers[0].get_public_key();
     Ok(InitializedCluster { layout, cluster_id, default_fee_payer, configs, tokens })
+}
+
+/// Reads the staked key that `config` names, and points `config` at the copy in the executor's own directory.
+fn import_tpu_identity(config: &mut ExecutorConfig) -> Result<Option<Keypair>, ConfigError> {
+    let LedgerConfig::Solana(solana) = &mut config.ledger else { return Ok(None) };
+    let Some(path) = &mut solana.tpu_identity_file else { return Ok(None) };
+    Keypair::load(KeyAlgorithm::Ed25519, &std::mem::replace(path, TPU_IDENTITY_FILE.into())).map(Some)
 }
 
 fn build_config(

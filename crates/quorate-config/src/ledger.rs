@@ -1,8 +1,12 @@
 //! The `[ledger]` table: which ledger an executor uses, and how it reaches it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM};
+use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
+use quorate_transaction::{Address, Limits};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -13,15 +17,20 @@ use crate::settings::Settings;
 
 /// The value of `settings.max_blockhash_age` that the Solana connection accepts.
 const SOLANA_MAX_BLOCKHASH_AGE: u64 = 151;
-/// A pin may be four blocks old, and a leader that drops a transaction has four more.
-const SOLANA_LIFETIME_SLOTS: u64 = 16;
+const SOLANA_SLOT_MS: u64 = 200;
+/// A pin may be four blocks old, a window of 2 s takes ten, and each leader that drops a transaction has four more.
+const SOLANA_LIFETIME_SLOTS: u64 = 32;
 const MAX_WATCHED_ACCOUNT_COUNT: usize = 99;
+const MAX_PRICE_ACCOUNT_COUNT: usize = 128;
+/// With 200 ms slots, a lower rate leaves too little for the polls and for catching up.
+const MIN_NODE_REQUESTS_PER_S: u32 = 30;
+const MAX_REQUESTS_PER_S: u32 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(untagged)]
 pub enum LedgerConfig {
     Simulated(LedgerAddresses),
-    Solana(SolanaConfig),
+    Solana(Box<SolanaConfig>),
 }
 
 /// The ports of the simulated ledger.
@@ -39,21 +48,56 @@ pub struct LedgerAddresses {
 pub struct SolanaConfig {
     /// The executor's own node.
     pub rpc_url: String,
+    /// The nodes that get a call after the own node has failed it.
+    #[serde(default)]
+    pub fallback_rpc_urls: Vec<String>,
+    /// The limit on the calls to each node.
+    #[serde(default = "get_default_request_rate")]
+    pub max_requests_per_s: u32,
     pub genesis_hash: PublicKey,
     /// No block below this height holds a transaction of the cluster.
     pub first_block_height: u64,
-    /// The accounts that strategies may read, and the lookup tables. It affects the bytes.
+    /// The accounts that strategies may read. It affects the bytes.
     #[serde(default)]
     pub watched_accounts: Vec<PublicKey>,
-    /// The price of a request that names none, in micro-lamports. It affects the bytes.
+    /// The lowest price of a request that names none, in micro-lamports. It affects the bytes.
     #[serde(default)]
     pub compute_unit_price: u64,
+    /// A request that names no price pays this percentile of the recent fees. Zero turns that off.
+    #[serde(default = "get_default_percentile")]
+    pub price_percentile: u8,
+    /// The recent fees are those of transactions that write these accounts.
+    #[serde(default)]
+    pub price_accounts: Vec<PublicKey>,
     #[serde(default = "get_true")]
     pub send_to_leaders: bool,
     /// The key by whose stake leaders rate-limit the executor. Absent: a new key without stake.
     pub tpu_identity_file: Option<PathBuf>,
     #[serde(default)]
     pub send_rpc_urls: Vec<String>,
+    #[serde(default, rename = "send_endpoint", skip_serializing_if = "Vec::is_empty")]
+    pub send_endpoints: Vec<SendEndpoint>,
+}
+
+/// An entry of `send_rpc_urls` with options.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SendEndpoint {
+    pub url: String,
+    #[serde(default)]
+    pub headers: BTreeMap<String, String>,
+    pub max_requests_per_s: Option<u32>,
+    /// If there are any, the endpoint gets the transactions that name one, and no other target gets those.
+    #[serde(default)]
+    pub tip_accounts: Vec<PublicKey>,
+}
+
+fn get_default_request_rate() -> u32 {
+    50
+}
+
+fn get_default_percentile() -> u8 {
+    75
 }
 
 fn get_true() -> bool {
@@ -78,6 +122,12 @@ impl<'de> Deserialize<'de> for LedgerConfig {
 impl From<LedgerAddresses> for LedgerConfig {
     fn from(addresses: LedgerAddresses) -> Self {
         Self::Simulated(addresses)
+    }
+}
+
+impl From<SolanaConfig> for LedgerConfig {
+    fn from(config: SolanaConfig) -> Self {
+        Self::Solana(Box::new(config))
     }
 }
 
@@ -111,23 +161,43 @@ impl SolanaConfig {
     pub fn new(rpc_url: String, genesis_hash: PublicKey, first_block_height: u64) -> Self {
         Self {
             rpc_url,
+            fallback_rpc_urls: Vec::new(),
+            max_requests_per_s: get_default_request_rate(),
             genesis_hash,
             first_block_height,
             watched_accounts: Vec::new(),
             compute_unit_price: 0,
+            price_percentile: get_default_percentile(),
+            price_accounts: Vec::new(),
             send_to_leaders: true,
             tpu_identity_file: None,
             send_rpc_urls: Vec::new(),
+            send_endpoints: Vec::new(),
         }
     }
 
     /// Returns the defaults of `[settings]` on Solana.
     pub fn create_default_settings() -> Settings {
         Settings {
+            slot_ms: SOLANA_SLOT_MS,
             lifetime_slots: SOLANA_LIFETIME_SLOTS,
             max_blockhash_age: SOLANA_MAX_BLOCKHASH_AGE,
             ..Settings::default()
         }
+    }
+
+    /// Returns the default of `limits.allowed_programs` on Solana, which has no simulated market.
+    pub fn list_default_programs() -> Vec<Address> {
+        let mut programs = Limits::default().allowed_programs;
+        programs.retain(|program| ![LENDING_PROGRAM, EXCHANGE_PROGRAM].contains(program));
+        programs.extend([TOKEN_PROGRAM, TOKEN_2022_PROGRAM, ASSOCIATED_TOKEN_PROGRAM]);
+        programs
+    }
+
+    /// Returns `send_rpc_urls` and `send_endpoints` in one form.
+    pub fn list_send_endpoints(&self) -> Vec<SendEndpoint> {
+        let plain = self.send_rpc_urls.iter().map(|url| SendEndpoint { url: url.clone(), ..SendEndpoint::default() });
+        plain.chain(self.send_endpoints.iter().cloned()).collect()
     }
 
     fn validate(&self, settings: &Settings) -> Result<(), ConfigError> {
@@ -139,13 +209,29 @@ impl SolanaConfig {
         let count = self.watched_accounts.len();
         check_range("number of ledger.watched_accounts", count, 0..=MAX_WATCHED_ACCOUNT_COUNT)?;
         check_unique("ledger.watched_accounts", self.watched_accounts.iter().copied())?;
-        let urls = self.send_rpc_urls.iter().map(|url| ("ledger.send_rpc_urls", url));
-        for (key, url) in [("ledger.rpc_url", &self.rpc_url)].into_iter().chain(urls) {
-            let (scheme, rest) = url.split_once("://").unwrap_or_default();
-            let is_valid = ["http", "https"].contains(&scheme) && !rest.is_empty();
-            check_value(is_valid, key, HIDDEN_URL, "expected an http or https URL")?;
+        check_range("number of ledger.price_accounts", self.price_accounts.len(), 0..=MAX_PRICE_ACCOUNT_COUNT)?;
+        check_range("ledger.price_percentile", self.price_percentile, 0..=100)?;
+        check_range(
+            "ledger.max_requests_per_s",
+            self.max_requests_per_s,
+            MIN_NODE_REQUESTS_PER_S..=MAX_REQUESTS_PER_S,
+        )?;
+        check_url("ledger.rpc_url", &self.rpc_url)?;
+        self.fallback_rpc_urls.iter().try_for_each(|url| check_url("ledger.fallback_rpc_urls", url))?;
+        self.send_rpc_urls.iter().try_for_each(|url| check_url("ledger.send_rpc_urls", url))?;
+        for endpoint in &self.send_endpoints {
+            check_url("ledger.send_endpoint.url", &endpoint.url)?;
+            let rate = endpoint.max_requests_per_s.unwrap_or(1);
+            check_range("ledger.send_endpoint.max_requests_per_s", rate, 1..=MAX_REQUESTS_PER_S)?;
         }
-        let has_route = self.send_to_leaders || !self.send_rpc_urls.is_empty();
-        check_value(has_route, "ledger.send_to_leaders", false, "expected true while ledger.send_rpc_urls is empty")
+        let has_route = self.send_to_leaders || !self.list_send_endpoints().is_empty();
+        let requirement = "expected true while there is no ledger.send_endpoint and ledger.send_rpc_urls is empty";
+        check_value(has_route, "ledger.send_to_leaders", false, requirement)
     }
+}
+
+fn check_url(key: &str, url: &str) -> Result<(), ConfigError> {
+    let (scheme, rest) = url.split_once("://").unwrap_or_default();
+    let is_valid = ["http", "https"].contains(&scheme) && !rest.is_empty();
+    check_value(is_valid, key, HIDDEN_URL, "expected an http or https URL")
 }

@@ -30,7 +30,7 @@ pub use files::{parse_toml, read_secret_text, read_text, write_toml};
 pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_cluster};
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
-pub use ledger::{LedgerAddresses, LedgerConfig, SolanaConfig};
+pub use ledger::{LedgerAddresses, LedgerConfig, SendEndpoint, SolanaConfig};
 use quorate_api::config::{client_config, error};
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use signers::KeyEntry;

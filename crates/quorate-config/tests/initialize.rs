@@ -9,10 +9,13 @@ use std::path::{Path, PathBuf};
 
 use common::{CLUSTER_FILE, assert_error, create_cluster};
 use quorate_config::{
-    ClientConfig, ClusterPlan, ExecutorConfig, LedgerConfig, PublicKey, Scope, SolanaConfig, initialize_cluster,
+    ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, KeyAlgorithm, Keypair, LedgerConfig, Machine,
+    PublicKey, Scope, SolanaConfig, initialize_cluster,
 };
 use quorate_storage::{DataDirectory, DirectoryState};
 use quorate_transaction::StrategyRegistry;
+use quorate_transaction::builtin::LENDING_PROGRAM;
+use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
@@ -187,13 +190,46 @@ fn solana_cluster_gets_its_own_defaults_and_a_node_per_machine() {
     let (cluster, _directory) = create_cluster(&file);
     let [first, last] = ["us-east-1", "ap-northeast-1"]
         .map(|name| ExecutorConfig::load(&cluster.layout.get_executor_config_path(name)).unwrap());
-    assert_eq!((first.settings.lifetime_slots, first.settings.max_blockhash_age), (16, 151));
-    let create_table = |url: &str| LedgerConfig::Solana(SolanaConfig::new(url.into(), PublicKey([0; 32]), 500));
+    assert_eq!(
+        (first.settings.slot_ms, first.settings.lifetime_slots, first.settings.max_blockhash_age),
+        (200, 32, 151)
+    );
+    let is_allowed = |program| first.limits.allowed_programs.contains(&program);
+    assert_eq!(
+        [TOKEN_PROGRAM, TOKEN_2022_PROGRAM, ASSOCIATED_TOKEN_PROGRAM, LENDING_PROGRAM].map(is_allowed),
+        [true, true, true, false]
+    );
+    let create_table = |url: &str| LedgerConfig::from(SolanaConfig::new(url.into(), PublicKey([0; 32]), 500));
     assert_eq!(
         [&first.ledger, &last.ledger],
         [&create_table("http://127.0.0.1:8899"), &create_table("http://10.3.0.9:8899")]
     );
     assert_eq!(first.ledger.list_shared_values(), last.ledger.list_shared_values());
+}
+
+#[test]
+fn staked_key_is_copied_and_a_moved_executor_needs_its_new_node() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), Keypair::generate(KeyAlgorithm::Ed25519));
+    let file = create_solana_file()
+        .replace("first_block_height = 500", "first_block_height = 500\ntpu_identity_file = \"staked.json\"")
+        .replace("\"10.3.0.1\"", "\"10.3.0.1\", solana_rpc_url = \"http://10.3.0.1:8899\"");
+    std::fs::write(directory.path().join("cluster.toml"), file).unwrap();
+    key.save(&directory.path().join("staked.json")).unwrap();
+    let (plan, root) =
+        (ClusterPlan::load(&directory.path().join("cluster.toml")).unwrap(), directory.path().join("out"));
+    initialize_cluster(&plan, &root).unwrap();
+
+    let mut cluster = ClusterDirectory::open(&root).unwrap();
+    let machine = Machine::from_address("10.3.0.9".parse().unwrap());
+    assert_error(cluster.replace_machine("ap-northeast-1", &machine), "--solana-rpc-url");
+    let machine = Machine { solana_rpc_url: Some("http://10.3.0.9:8899".into()), ..machine };
+    cluster.replace_machine("ap-northeast-1", &machine).unwrap();
+    let config = &cluster.get_configs()[4];
+    let LedgerConfig::Solana(solana) = &config.ledger else { panic!("ledger={:?}", config.ledger) };
+    assert_eq!(solana.rpc_url, "http://10.3.0.9:8899");
+    let path = config.base_directory.join(solana.tpu_identity_file.as_ref().unwrap());
+    assert!(path.starts_with(&root), "path={path:?}");
+    assert_eq!(Keypair::load(KeyAlgorithm::Ed25519, &path).unwrap().get_public_key(), key.get_public_key());
 }
 
 #[test]
@@ -208,6 +244,9 @@ fn invalid_solana_table_is_named() {
         ("first_block_height = 500", "", "missing field `first_block_height`"),
         ("first_block_height = 500", "first_block_height = 500\nwatched_accounts = [\"x\"]", "watched_accounts"),
         ("first_block_height = 500", "first_block_height = 500\nsend_to_leaders = false", "send_rpc_urls is empty"),
+        ("first_block_height = 500", "first_block_height = 500\nprice_percentile = 101", "price_percentile = 101"),
+        ("first_block_height = 500", "first_block_height = 500\nmax_requests_per_s = 5", "max_requests_per_s = 5"),
+        ("first_block_height = 500", "first_block_height = 500\nfallback_rpc_urls = [\"x\"]", "fallback_rpc_urls"),
         ("http://127", "ws://127", "the scheme of ledger.rpc_url = \"ws\""),
     ];
     let directory = tempfile::tempdir().unwrap();

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
-use quorate_gateway::{Engine, ExecutorStatus, Explanation, Waiter};
+use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_protocol::node::{Backup, NodeState};
 use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
 use quorate_storage::{OutcomeStore, Probe};
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::driver::ProcessNode;
 use crate::explain::explain_intent;
+use crate::pinning::pin_request;
 use crate::simulation::Simulator;
 
 pub struct ExecutorEngine {
@@ -36,6 +37,32 @@ impl ExecutorEngine {
             self.node.get_driver().provisional.add_waiter(key, waiter);
         }
     }
+
+    /// Returns `None` if the call is rejected, or is submitted once its lookup tables have been read.
+    fn prepare_solana_call(&self, (request, waiter): (Request, Waiter)) -> Option<(Request, Waiter, u64)> {
+        // A finished intent gets its answer whatever the state of the ledger and the tables.
+        if matches!(self.get_store().probe(request.key), Probe::Found(_)) {
+            return Some(add_timeout((request, waiter)));
+        }
+        if self.health.lock().is_ledger_unavailable() {
+            waiter.send_reply(Reply::Rejected(Rejection::LedgerUnavailable));
+            return None;
+        }
+        let simulator =
+            request.flags.is_dry_run.then(|| self.simulator.get_or_init(|| Simulator::start(&self.node)).clone());
+        if simulator.is_none() {
+            self.subscribe_to_provisional(request.key, &waiter);
+        }
+        pin_request(&self.node, (request, waiter), move |request, waiter| {
+            let waiter = simulator.map_or(waiter.clone(), |simulator| simulator.wrap_waiter(&request, waiter));
+            add_timeout((request, waiter))
+        })
+    }
+}
+
+fn add_timeout((request, waiter): (Request, Waiter)) -> (Request, Waiter, u64) {
+    let timeout_us = get_timeout_us(&waiter);
+    (request, waiter, timeout_us)
 }
 
 fn get_timeout_us(waiter: &Waiter) -> u64 {
@@ -44,16 +71,11 @@ fn get_timeout_us(waiter: &Waiter) -> u64 {
 
 impl Engine for ExecutorEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
-        let has_previews = self.node.get_driver().ledger.lacks_receipts();
-        self.node.submit(batch.drain(..).map(|(request, mut waiter)| {
-            if has_previews && request.flags.is_dry_run {
-                waiter = self.simulator.get_or_init(|| Simulator::start(&self.node)).wrap_waiter(&request, waiter);
-            } else if has_previews {
-                self.subscribe_to_provisional(request.key, &waiter);
-            }
-            let timeout_us = get_timeout_us(&waiter);
-            (request, waiter, timeout_us)
-        }));
+        if self.node.get_driver().ledger.lacks_receipts() {
+            self.node.submit(batch.drain(..).filter_map(|call| self.prepare_solana_call(call)));
+        } else {
+            self.node.submit(batch.drain(..).map(add_timeout));
+        }
     }
 
     fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {
@@ -94,6 +116,10 @@ impl Engine for ExecutorEngine {
     fn explain(&self, key: IntentKey) -> io::Result<(Explanation, Option<Outcome>)> {
         let outcome = self.get_store().read(key)?;
         Ok((explain_intent(self.node.get_driver(), &self.config, key), outcome))
+    }
+
+    fn find_send_rejection(&self, key: IntentKey) -> Option<String> {
+        self.node.get_driver().ledger.get_connection().find_rejection(key)
     }
 
     fn get_outcome_store(&self) -> &OutcomeStore {

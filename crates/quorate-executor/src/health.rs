@@ -67,11 +67,13 @@ impl HealthPublisher {
                 .get_fee_payers()
                 .usable
                 .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
+            has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
             accepts_submissions: report.link.accepts_submissions,
             ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),
             ledger_slot: driver.ledger.get_ledger_slot(),
             feed_slot: driver.ledger.get_feed_slot(),
+            final_slot: report.link.final_slot,
             followed_slot,
             backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,
             configuration_hash: driver.configuration.get_status().summary.hash,

@@ -21,6 +21,7 @@ struct Job {
     reply: Reply,
 }
 
+#[derive(Clone)]
 pub struct Simulator(Sender<Job>);
 
 impl Simulator {

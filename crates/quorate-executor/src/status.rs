@@ -91,7 +91,7 @@ impl StatusSources<'_> {
             follower_lag_slots: report.link.final_slot.saturating_sub(self.followed_slot),
             rejection_counts: rejection_counts.into(),
             send_failure_counts: send_failure_counts.into(),
-            errors: report.subscription_errors.into_values().chain(send_error).collect(),
+            errors: report.errors.into_values().chain(send_error).collect(),
             fee_payer_balances: report
                 .fee_payer_balances
                 .iter()

@@ -149,6 +149,11 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
         Rejection::Damaged => ErrorCode::Damaged.with_message("this executor's copy of the outcome is damaged"),
         Rejection::StaleFeed => ErrorCode::StaleFeed
             .with_message(format_args!("the state feeds are more than {MAX_FEED_LAG_SLOTS} slots behind the ledger")),
+        Rejection::LedgerUnavailable => ErrorCode::LedgerUnavailable
+            .with_message("the executors cannot reach the ledger, so the intent would not land"),
+        Rejection::TableUnavailable => ErrorCode::LookupTableUnavailable.with_message(
+            "lookup_tables: a table cannot be read, or the transaction is too large with the finalized entries",
+        ),
         Rejection::Stopped => ErrorCode::Stopped.with_message("the emergency stop is applied on this executor"),
     }
 }

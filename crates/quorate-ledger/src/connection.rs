@@ -1,12 +1,16 @@
 //! The interface between an executor and a ledger.
 
 use std::io;
+use std::sync::Arc;
 
 use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
 use quorate_types::{Execution, ExecutionError, IntentKey, Signature, Slot};
 
-use crate::Receipt;
+use crate::{Receipt, TableCache};
+
+/// Tells whether the executor needs the transactions of a fee payer.
+pub type FeePayerFilter = Box<dyn Fn(&Address) -> bool + Send + Sync>;
 
 /// The properties on which a refusal's proof depends. A ledger states them at every connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +25,9 @@ pub enum LedgerError {
     /// A later attempt can succeed.
     #[error(transparent)]
     Unavailable(#[from] io::Error),
+    /// The ledger's nodes have a gap in their history, or have purged it.
+    #[error("{0}")]
+    MissingBlock(String),
     /// This endpoint cannot prove what became of the executor's transactions, so the executor must stop.
     #[error("{0}")]
     Unusable(String),
@@ -130,25 +137,49 @@ pub trait LedgerConnection: Send + Sync {
     /// Returns whether the connection itself rejects every ledger but a configured one.
     fn has_configured_identity(&self) -> bool;
 
-    /// Hands each submission to the transport at most once, and only if `clock()` (Unix microseconds) is at most its
-    /// deadline directly before. It never blocks.
+    /// Hands each submission to the transport, and only if `clock()` (Unix microseconds) is at most its deadline directly
+    /// before. It never blocks, and sends nothing later. It may omit a copy whose target has a recent one.
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport;
+
+    /// Returns why an endpoint did not take the transaction of a recent intent.
+    fn find_rejection(&self, _key: IntentKey) -> Option<String> {
+        None
+    }
+
+    /// Returns a recent error while many of the connection's requests fail, even if their retries succeed.
+    fn find_problem(&self) -> Option<String> {
+        None
+    }
 
     /// Maintains the link, and blocks until it has news or for some milliseconds. One thread calls it in a loop. A
     /// receipt that names a slot is final. An unreachable ledger is not an error.
     fn poll_link(&self, handle_receipt: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError>;
 
-    /// Yields the recent slots' state whenever a later slot has one. Its blocks need not be final yet.
+    /// Yields the recent slots' state whenever a later slot has one, or another input of builds has arrived. Its blocks
+    /// need not be final yet.
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError>;
+
+    /// Lets blocks omit an invalid transaction whose fee payer `filter` rejects. Only the first call counts.
+    fn set_fee_payer_filter(&self, _filter: FeePayerFilter) {}
 
     /// Yields the final blocks from `from_slot` on, without a gap. If the blocks before some later slot cannot hold a
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
 
-    /// Yields each block after the newest final one once it is confirmed, which proves nothing. Returns `None` if the
-    /// ledger has no such stage.
-    fn subscribe_confirmed_blocks(&self) -> Result<Option<Subscription<Block>>, LedgerError> {
-        Ok(None)
+    /// Yields the blocks of [`Self::subscribe_blocks`] once they are confirmed, which proves nothing. Returns `None` if
+    /// the ledger has no such stage.
+    fn subscribe_confirmed_blocks(&self) -> Option<Subscription<Block>> {
+        None
+    }
+
+    /// Returns the price that the ingress pins for a request without one, in micro-lamports, or zero for none.
+    fn get_market_price(&self) -> u64 {
+        0
+    }
+
+    /// Returns `None` if the state of a slot holds every lookup table.
+    fn get_table_cache(&self) -> Option<&Arc<TableCache>> {
+        None
     }
 
     /// Returns the lamports of each address, or `None` if the ledger charges no fees.

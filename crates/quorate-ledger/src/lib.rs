@@ -7,12 +7,12 @@ mod simulated;
 mod solana;
 
 pub use connection::{
-    Block, BlockEntry, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure, SendReport, Simulation,
-    Submission, Subscription,
+    Block, BlockEntry, FeePayerFilter, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure,
+    SendReport, Simulation, Submission, Subscription,
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{
     DatagramSocket, DelayEstimator, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection,
     StateMessage, get_unix_time_ns,
 };
-pub use solana::{SolanaConnection, SolanaSettings};
+pub use solana::{EndpointSettings, SolanaConnection, SolanaSettings, TableCache, TableEntries};

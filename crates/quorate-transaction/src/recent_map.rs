@@ -8,7 +8,7 @@ use quorate_types::IntentKey;
 const CAPACITY: usize = 50_000;
 
 #[derive(Debug)]
-pub(crate) struct RecentMap<Value> {
+pub struct RecentMap<Value> {
     values: HashMap<IntentKey, Value>,
     /// The keys of `values`, oldest first.
     keys: VecDeque<IntentKey>,

@@ -6,6 +6,7 @@ pub mod dev;
 pub mod emulator;
 mod fault;
 mod network;
+mod node_proxy;
 mod process;
 mod timeline;
 
@@ -17,5 +18,6 @@ pub use cluster::{
 };
 pub use fault::{Fault, FaultKind, ScheduledFault};
 pub use network::NetworkCounters;
+pub use node_proxy::NodeFault;
 pub use process::{launch_program, raise_open_file_limit};
 pub use timeline::{TimelineEvent, TimelineEventKind};

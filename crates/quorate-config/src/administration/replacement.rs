@@ -5,9 +5,10 @@ use crate::certificates::CertificateAuthority;
 use crate::client_config::ClientConfig;
 use crate::cluster_file::Machine;
 use crate::error::ConfigError;
-use crate::executor_config::Member;
+use crate::executor_config::{ExecutorConfig, Member};
 use crate::files::write_toml;
 use crate::initialize::ExecutorSecrets;
+use crate::ledger::LedgerConfig;
 
 impl ClusterDirectory {
     /// Gives executor `name` a new address, peer key and certificate, so that peers no longer accept the old machine.
@@ -31,6 +32,7 @@ impl ClusterDirectory {
             ..machine.clone()
         };
         machine.validate()?;
+        self.check_node_change(index, &machine)?;
         let (addresses, api_url) = (machine.get_public_addresses(), machine.get_api_url());
         let authority = CertificateAuthority::load(self.configs[0].cluster_id, &self.layout.get_ca_key_path())?;
         let secrets = ExecutorSecrets::generate(&authority, name, &api_url)?;
@@ -51,9 +53,26 @@ impl ClusterDirectory {
             }
         })?;
         machine.update_ledger(&mut configs[index].ledger)?;
+        configs[index].validate()?;
         secrets.save(&configs[index])?;
         self.save_configs(configs)?;
         self.update_client_configs(&member)
+    }
+
+    /// A Solana node that only this executor uses belongs to the old machine, so a move must name the new one's.
+    fn check_node_change(&self, index: usize, machine: &Machine) -> Result<(), ConfigError> {
+        let get_rpc_url = |config: &ExecutorConfig| match &config.ledger {
+            LedgerConfig::Solana(solana) => Some(solana.rpc_url.clone()),
+            LedgerConfig::Simulated(_) => None,
+        };
+        let own = &self.configs[index];
+        let user_count = self.configs.iter().filter(|config| get_rpc_url(config) == get_rpc_url(own)).count();
+        let has_moved = machine.address != own.executors[index].peer_address.ip();
+        if has_moved && user_count == 1 && machine.solana_rpc_url.is_none() {
+            let message = format!("{} has a Solana node of its own; name the new one with --solana-rpc-url", own.name);
+            return Err(ConfigError::from_message(message));
+        }
+        Ok(())
     }
 
     fn update_client_configs(&self, member: &Member) -> Result<(), ConfigError> {

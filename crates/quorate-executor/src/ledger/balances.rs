@@ -22,7 +22,7 @@ impl LedgerState {
                     self.report.lock().fee_payer_balances = addresses.into_iter().zip(balances).collect()
                 }
                 // The subscriptions report an outage.
-                Err(LedgerError::Unavailable(_)) => {}
+                Err(LedgerError::Unavailable(_) | LedgerError::MissingBlock(_)) => {}
                 Err(LedgerError::Unusable(cause)) => return self.reject_ledger(cause),
             }
             std::thread::sleep(POLL_INTERVAL);

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use quorate_config::{ExecutorConfig, KeyAlgorithm, Keypair, LedgerConfig, SolanaConfig};
-use quorate_ledger::{LedgerAddresses, LedgerConnection, SimulatedConnection, SolanaConnection, SolanaSettings};
+use quorate_config::{ExecutorConfig, KeyAlgorithm, Keypair, LedgerConfig, PublicKey, SendEndpoint, SolanaConfig};
+use quorate_ledger::{
+    EndpointSettings, LedgerAddresses, LedgerConnection, SimulatedConnection, SolanaConnection, SolanaSettings,
+};
 use quorate_transaction::Hash;
 
 /// Returns the connection that `config` names. The ledger need not be running.
@@ -19,7 +21,7 @@ pub fn connect_ledger(config: &ExecutorConfig) -> anyhow::Result<Box<dyn LedgerC
             Ok(Box::new(connection.context("cannot open the ledger socket")?))
         }
         LedgerConfig::Solana(solana) => {
-            let connection = SolanaConnection::connect(&create_solana_settings(config, solana)?);
+            let connection = SolanaConnection::connect(create_solana_settings(config, solana)?);
             Ok(Box::new(connection.context("cannot create the connection to the Solana ledger")?))
         }
     }
@@ -30,13 +32,24 @@ fn create_solana_settings(config: &ExecutorConfig, solana: &SolanaConfig) -> any
         Some(path) => Keypair::load(KeyAlgorithm::Ed25519, &config.base_directory.join(path))?,
         None => Keypair::generate(KeyAlgorithm::Ed25519),
     };
+    let convert_addresses = |keys: &[PublicKey]| keys.iter().map(|key| key.0.into()).collect();
+    let convert_endpoint = |SendEndpoint { url, headers, max_requests_per_s, tip_accounts }| EndpointSettings {
+        url,
+        headers,
+        max_requests_per_s,
+        tip_accounts: convert_addresses(&tip_accounts),
+    };
     Ok(SolanaSettings {
-        rpc_url: solana.rpc_url.clone(),
+        rpc_urls: [&solana.rpc_url].into_iter().chain(&solana.fallback_rpc_urls).cloned().collect(),
+        max_requests_per_s: solana.max_requests_per_s,
+        slot_duration: Duration::from_millis(config.settings.slot_ms),
         genesis_hash: Hash::new_from_array(solana.genesis_hash.0),
         first_block_height: solana.first_block_height,
-        watched_accounts: solana.watched_accounts.iter().map(|address| address.0.into()).collect(),
+        watched_accounts: convert_addresses(&solana.watched_accounts),
         compute_unit_price: solana.compute_unit_price,
+        price_percentile: solana.price_percentile,
+        price_accounts: convert_addresses(&solana.price_accounts),
         tpu_identity_seed: solana.send_to_leaders.then(|| *identity.expose_secret()),
-        send_rpc_urls: solana.send_rpc_urls.clone(),
+        send_endpoints: solana.list_send_endpoints().into_iter().map(convert_endpoint).collect(),
     })
 }

@@ -25,8 +25,8 @@ pub struct LedgerReport {
     /// Copies that were not handed to the transport.
     pub send_failure_counts: BTreeMap<SendFailure, u64>,
     pub last_send_error: Option<String>,
-    /// Why each subscription that is down has failed.
-    pub subscription_errors: BTreeMap<&'static str, String>,
+    /// Why each subscription that is down has failed, and why requests fail if many do.
+    pub errors: BTreeMap<&'static str, String>,
     /// In lamports. Empty on a ledger without balances.
     pub fee_payer_balances: BTreeMap<Address, u64>,
 }
@@ -94,7 +94,12 @@ impl LedgerState {
             }
             landings.clear();
             self.publish_link(&link);
+            let problem = self.connection.find_problem();
             let mut report = self.report.lock();
+            match problem {
+                Some(problem) => report.errors.insert("requests", problem),
+                None => report.errors.remove("requests"),
+            };
             let lost_count = link.lost_count - std::mem::replace(&mut report.link, link).lost_count;
             if lost_count > 0 {
                 *report.send_failure_counts.entry(SendFailure::TransportError).or_default() += lost_count;

@@ -24,6 +24,8 @@ use self::link::LedgerReport;
 use self::state_feed::Feed;
 
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
+/// The search for a block that no node has takes several calls.
+const GAP_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,
@@ -74,9 +76,8 @@ impl LedgerState {
     /// Passes each confirmed block to `handle_block`, and may repeat or omit some. Returns at once on a ledger whose
     /// blocks have no such stage.
     pub fn follow_confirmed_blocks(&self, mut handle_block: impl FnMut(Block)) -> anyhow::Result<()> {
-        // The state and block subscriptions report the failures that matter.
-        while let Some(subscription) = self.connection.subscribe_confirmed_blocks().transpose() {
-            subscription.into_iter().flat_map(|blocks| blocks.messages).flatten().for_each(&mut handle_block);
+        while let Some(subscription) = self.connection.subscribe_confirmed_blocks() {
+            subscription.messages.flatten().for_each(&mut handle_block);
             std::thread::sleep(RESUBSCRIBE_DELAY);
         }
         Ok(())
@@ -110,7 +111,7 @@ impl LedgerState {
                             Err(error) => break error,
                         };
                         if std::mem::take(&mut is_failing) {
-                            self.report.lock().subscription_errors.remove(kind);
+                            self.report.lock().errors.remove(kind);
                             tracing::info!("the {kind} subscription has resumed");
                         }
                         if let Some(result) = handle_message(message)? {
@@ -127,8 +128,12 @@ impl LedgerState {
             if !std::mem::replace(&mut is_failing, true) {
                 tracing::warn!("{message}");
             }
-            self.report.lock().subscription_errors.insert(kind, message);
-            std::thread::sleep(RESUBSCRIBE_DELAY);
+            self.report.lock().errors.insert(kind, message);
+            std::thread::sleep(if matches!(error, LedgerError::MissingBlock(_)) {
+                GAP_RETRY_DELAY
+            } else {
+                RESUBSCRIBE_DELAY
+            });
         }
     }
 

@@ -23,14 +23,15 @@ impl LedgerState {
         Some(self.feed.load().as_ref()?.window.get_newest_slot()).filter(|&slot| slot >= start_slot)
     }
 
-    /// Publishes each new slot in [`LedgerState::feed`], and then calls `handle_new_slot`. Returns only a failure.
-    pub fn run_state_feed(&self, mut handle_new_slot: impl FnMut()) -> anyhow::Result<()> {
+    /// Publishes each new slot in [`LedgerState::feed`], and calls `handle_input` after any new input of builds. Returns
+    /// only a failure.
+    pub fn run_state_feed(&self, mut handle_input: impl FnMut()) -> anyhow::Result<()> {
         let handle_message = |window: SlotWindow| {
             // A new subscription starts some slots back. The published state never does.
             if self.feed.load().as_ref().is_none_or(|feed| feed.window.get_newest_slot() < window.get_newest_slot()) {
                 self.feed.store(Some(Arc::new(Feed { window, updated_us: get_monotonic_us() })));
-                handle_new_slot();
             }
+            handle_input();
             Ok(None)
         };
         self.run_subscription("state", || self.connection.subscribe_state(), handle_message)

@@ -9,6 +9,7 @@ use quorate_config::ExecutorConfig;
 use quorate_protocol::Slot;
 use quorate_protocol::node::{BlockEntry, ShardInput, Task};
 use quorate_scheduling::Placement;
+use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
 
 use crate::driver::ProcessNode;
@@ -104,7 +105,9 @@ impl Tasks {
     }
 
     fn scan_blocks(&self, followed_slot: Slot) -> anyhow::Result<()> {
-        let driver = self.node.get_driver();
+        let (driver, node) = (self.node.get_driver(), Arc::clone(&self.node));
+        let is_watched = move |fee_payer: &Address| node.get_fee_payers().watched.contains(fee_payer.as_array());
+        driver.ledger.get_connection().set_fee_payer_filter(Box::new(is_watched));
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, |block| {
             let builder = driver.builder.load();
             let (own_addresses, entries) = (builder.get_fee_payer_addresses(), block.transactions.iter());

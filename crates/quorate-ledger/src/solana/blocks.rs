@@ -1,196 +1,268 @@
-//! Reads whole blocks by height, and accepts each only as the child of the one before.
+//! Fetches each block once, as soon as it is confirmed, and passes it on when it is final.
 //!
-//! No error of the node proves that a slot was skipped, so only this chain check shows that nothing is missing.
+//! No error of a node proves that a slot was skipped. A block is accepted only as the child of the one before, which
+//! shows that nothing is missing.
 
-use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 
-use quorate_transaction::{Address, Hash, decode_intent_address};
-use quorate_types::{Execution, ExecutionError, Signature, Slot};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use futures::future::RemoteHandle;
+use futures::{FutureExt, StreamExt};
+use quorate_transaction::Hash;
+use quorate_types::Slot;
+use serde_json::json;
+use tokio::sync::{broadcast, mpsc};
 
-use super::rpc::{Base58, Node, create_error};
-use super::tip::{Position, Tip, TipReceiver};
-use crate::{Block, BlockEntry, LedgerError};
+use super::block_json::{BlockJson, ParsedBlock};
+use super::pool::{NodePool, ROUND_COUNT};
+use super::rate_limiter::{Priority, compute_backoff};
+use super::rpc::{CallError, ClusterCheck, Reply, create_error};
+use super::sender::TransactionSender;
+use super::tip::{Position, TipPoller};
+use crate::{Block, FeePayerFilter, LedgerError};
 
-const MAX_LISTED_SLOT_COUNT: usize = 1000;
-/// A block that the node has announced is requested again after each of this many polls.
-const MAX_PENDING_POLL_COUNT: usize = 100;
+/// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
+const MAX_CONCURRENT_FETCH_COUNT: usize = 32;
+/// Under Tower about 32 blocks are confirmed and not final.
+const MAX_UNFINALIZED_COUNT: usize = 128;
+/// After this many slots without a block, a search for the next height needs fewer calls than going on.
+const MAX_EMPTY_SLOT_COUNT: Slot = 64;
+/// A longer run of slots without a block is a gap in the nodes' history.
+const MAX_SKIPPED_SLOT_COUNT: Slot = 1024;
+/// The node has purged the slot, or keeps no history.
+const NO_HISTORY_CODES: [i64; 2] = [-32001, -32011];
+/// The slot was skipped, or the node lacks its block.
+const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
+/// The node has confirmed the block, but has not finished storing it.
+const BLOCK_PENDING_CODE: i64 = -32014;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Commitment {
-    Confirmed,
-    Finalized,
+struct FetchedBlock {
+    block: ParsedBlock,
+    node_index: usize,
+    /// The call had the finalized commitment.
+    is_final: bool,
 }
 
-impl Commitment {
-    fn to_code(self) -> &'static str {
-        match self {
-            Self::Confirmed => "confirmed",
-            Self::Finalized => "finalized",
-        }
-    }
-
-    pub fn select_position(self, tip: &Tip) -> Position {
-        match self {
-            Self::Confirmed => tip.confirmed,
-            Self::Finalized => tip.finalized,
-        }
-    }
+/// One node's valid reply to `getBlock`.
+enum BlockReply {
+    Found(ParsedBlock),
+    Pending,
+    NoBlock,
+    NoHistory,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct BlockJson {
-    block_height: Slot,
-    parent_slot: Slot,
-    blockhash: Base58<Hash>,
-    previous_blockhash: Base58<Hash>,
-    /// Absent only if no transaction details were requested.
-    transactions: Option<Vec<EntryJson>>,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// The search for a height, which needs no transactions.
+    Search,
+    /// The next slot, which may have been skipped.
+    NextSlot,
+    /// A block that another names as its parent.
+    Parent,
 }
 
-#[derive(Deserialize)]
-struct EntryJson {
-    transaction: TransactionJson,
-    meta: MetaJson,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct TransactionJson {
-    signatures: Vec<String>,
-    account_keys: Vec<AccountKeyJson>,
-}
-
-#[derive(Deserialize)]
-struct AccountKeyJson {
-    pubkey: Base58<Address>,
-    source: KeySource,
-}
-
-#[derive(Deserialize, PartialEq)]
-#[serde(rename_all = "camelCase")]
-enum KeySource {
-    Transaction,
-    LookupTable,
-}
-
-#[derive(Deserialize)]
-struct MetaJson {
-    err: Value,
-    fee: u64,
-}
-
-impl EntryJson {
-    fn to_block_entry(&self, solana_slot: Slot) -> Option<BlockEntry> {
-        let (keys, MetaJson { err, fee }) = (&self.transaction.account_keys, &self.meta);
-        let last_static_key = keys.iter().rfind(|key| key.source == KeySource::Transaction)?;
-        let error = (!err.is_null()).then(|| ExecutionError::from_json(err));
-        Some(BlockEntry {
-            signature: Signature(bs58::decode(self.transaction.signatures.first()?).into_vec().ok()?.try_into().ok()?),
-            fee_payer: keys.first()?.pubkey.0,
-            intent_key: decode_intent_address(&last_static_key.pubkey.0),
-            execution: Execution { error, fee_lamports: Some(*fee), solana_slot: Some(solana_slot) },
-        })
-    }
+pub(super) struct BlockSource {
+    pub pool: Arc<NodePool>,
+    pub tips: Arc<TipPoller>,
+    pub sender: Arc<TransactionSender>,
+    /// Gets each block before it is final.
+    pub confirmed_blocks: broadcast::Sender<Block>,
+    /// Unset: every fee payer is watched.
+    pub fee_payer_filter: OnceLock<FeePayerFilter>,
 }
 
 pub(super) struct BlockReader {
-    node: Node,
-    tips: TipReceiver,
-    commitment: Commitment,
-    next_height: Slot,
-    /// The slot and the hash of the last block.
-    previous: Option<(Slot, Hash)>,
-    listed_slots: VecDeque<Slot>,
+    source: Arc<BlockSource>,
+    blocks: mpsc::Receiver<FetchedBlock>,
+    /// Dropping it cancels the fetches.
+    task: RemoteHandle<Result<(), LedgerError>>,
+}
+
+/// Runs `future` on the current runtime until it ends or the result is dropped.
+fn spawn_cancellable<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
+    let (task, handle) = future.remote_handle();
+    tokio::spawn(task);
+    handle
 }
 
 impl BlockReader {
-    pub fn new(node: Node, tips: TipReceiver, commitment: Commitment, first_height: Slot) -> Self {
-        Self { node, tips, commitment, next_height: first_height, previous: None, listed_slots: VecDeque::new() }
+    /// Starts fetching on the current runtime.
+    pub fn start(source: Arc<BlockSource>, first_height: Slot) -> Self {
+        let (sender, blocks) = mpsc::channel(MAX_UNFINALIZED_COUNT);
+        let task = spawn_cancellable(Arc::clone(&source).fetch_chain(first_height, sender));
+        Self { source, blocks, task }
     }
 
-    /// Waits for the block of the next height.
+    /// Waits until the block of the next height is final.
     pub async fn read_block(&mut self) -> Result<Block, LedgerError> {
-        let (commitment, height) = (self.commitment, self.next_height);
-        let tip = self.tips.wait_for_tip(|tip| commitment.select_position(tip).height >= height).await?;
-        let solana_slot = match self.previous {
-            None => self.find_slot(commitment.select_position(&tip)).await?,
-            Some((previous_slot, _)) => {
-                if self.listed_slots.is_empty() {
-                    self.listed_slots = self.list_slots(previous_slot + 1, MAX_LISTED_SLOT_COUNT).await?.into();
-                }
-                self.listed_slots.pop_front().expect("list_slots returns at least one slot")
-            }
+        let Some(FetchedBlock { block, node_index, is_final }) = self.blocks.recv().await else {
+            return Err((&mut self.task).await.expect_err("the task ends by an error while this reader exists"));
         };
-        let block = self.fetch_block(solana_slot, "accounts").await?;
-        let expected_parent = self.previous.map_or(block.previous_blockhash.0, |previous| previous.1);
-        if (block.block_height, block.previous_blockhash.0) != (height, expected_parent) {
+        let (BlockSource { pool, tips, fee_payer_filter, .. }, height) = (&*self.source, block.position.height);
+        if !is_final {
+            let (finalized, finalized_hash) = tips.wait_for_finalized(|position| position.height >= height).await;
+            let bank = tips.wait_for_bank(|position| position.height >= finalized.height).await;
+            if [bank.find_blockhash(height), bank.find_blockhash(finalized.height)]
+                != [Some(block.blockhash), Some(finalized_hash)]
+            {
+                return Err(create_error(format!("the confirmed block of height {height} is not known to be final")));
+            }
+        }
+        let is_watched = |fee_payer| fee_payer_filter.get().is_none_or(|is_watched| is_watched(fee_payer));
+        if let Some(fee_payer) = block.unparsed_fee_payers.iter().find(|fee_payer| is_watched(fee_payer)) {
+            pool.demote_node(node_index);
             return Err(create_error(format!(
-                "the block of slot {solana_slot} has height {} and parent {}; expected {height} and {expected_parent}",
-                block.block_height, block.previous_blockhash.0
+                "the block of height {height} has an invalid transaction of {fee_payer}"
             )));
         }
-        let convert_entries =
-            |entries: Vec<EntryJson>| entries.iter().map(|entry| entry.to_block_entry(solana_slot)).collect();
-        let transactions = (block.transactions.and_then(convert_entries))
-            .ok_or_else(|| create_error(format!("the block of slot {solana_slot} has invalid transactions")))?;
-        (self.next_height, self.previous) = (height + 1, Some((solana_slot, block.blockhash.0)));
-        Ok(Block { slot: height, transactions })
+        Ok(Block { slot: height, transactions: block.transactions })
     }
+}
 
-    /// Returns the slot of the next height. Each step goes back from `later` as far as it would without skipped slots,
-    /// so the search never needs a block before its result.
-    async fn find_slot(&mut self, mut later: Position) -> Result<Slot, LedgerError> {
-        let height = self.next_height;
-        while later.height > height {
-            let slot = self.list_slots(later.solana_slot - (later.height - height), 1).await?[0];
-            let block = self.fetch_block(slot, "none").await?;
-            if block.block_height == height {
-                return Ok(slot);
+impl BlockSource {
+    /// Sends the confirmed blocks from `first_height` on to `output`, until that is closed.
+    async fn fetch_chain(
+        self: Arc<Self>,
+        first_height: Slot,
+        output: mpsc::Sender<FetchedBlock>,
+    ) -> Result<(), LedgerError> {
+        let first = self.find_block(first_height).await?;
+        let mut parent = Position { solana_slot: first.parent_slot, height: first_height - 1 };
+        let mut parent_hash = first.previous_blockhash;
+        let start_fetch = |slot| {
+            let source = Arc::clone(&self);
+            spawn_cancellable(async move { (slot, source.fetch_block(slot, Purpose::NextSlot).await) })
+        };
+        let slots = futures::stream::iter(first.position.solana_slot..);
+        let mut fetches = slots.map(start_fetch).buffered(MAX_CONCURRENT_FETCH_COUNT);
+        while let Some((slot, result)) = fetches.next().await {
+            let Some(fetched) = result? else {
+                if slot > parent.solana_slot.max(first.position.solana_slot) + MAX_EMPTY_SLOT_COUNT {
+                    return Err(create_error(format!("no node has a block after that of height {}", parent.height)));
+                }
+                continue;
+            };
+            for fetched in self.fetch_ancestors(fetched, parent).await?.into_iter().rev() {
+                self.check_parent(&fetched, parent, parent_hash)?;
+                (parent, parent_hash) = (fetched.block.position, fetched.block.blockhash);
+                let entries = fetched.block.transactions.iter().filter(|entry| entry.intent_key.is_some());
+                let block = Block { slot: parent.height, transactions: entries.copied().collect() };
+                self.sender.record_confirmed_block(&block);
+                let _ = self.confirmed_blocks.send(block);
+                if output.send(fetched).await.is_err() {
+                    return Ok(());
+                }
             }
-            if slot > later.solana_slot || block.block_height < height {
-                return Err(LedgerError::Unusable(format!(
-                    "it lacks the block of height {height}; the nearest that it holds has height {}",
-                    block.block_height
-                )));
-            }
-            later = Position { solana_slot: block.parent_slot, height: block.block_height - 1 };
         }
-        Ok(later.solana_slot)
+        Ok(())
     }
 
-    /// Returns the first slots with a block from `first_slot` on: at least one, and at most `max_count`.
-    async fn list_slots(&mut self, first_slot: Slot, max_count: usize) -> Result<Vec<Slot>, LedgerError> {
-        for _ in 0..MAX_PENDING_POLL_COUNT {
-            let parameters = json!([first_slot, max_count, {"commitment": self.commitment.to_code()}]);
-            let slots: Vec<Slot> = self.node.call_method("getBlocksWithLimit", parameters).await?;
-            if !slots.is_empty() {
-                return Ok(slots);
+    /// Returns `newest` and its ancestors after `known`, newest first. A node may have reported them as skipped.
+    async fn fetch_ancestors(&self, newest: FetchedBlock, known: Position) -> Result<Vec<FetchedBlock>, LedgerError> {
+        let (mut slot, mut missing_count) = (newest.block.parent_slot, 0);
+        let mut chain = vec![newest];
+        while slot > known.solana_slot && chain.len() as Slot <= MAX_EMPTY_SLOT_COUNT {
+            if let Some(fetched) = self.fetch_block(slot, Purpose::Parent).await? {
+                (slot, missing_count) = (fetched.block.parent_slot, 0);
+                chain.push(fetched);
+            } else if missing_count < ROUND_COUNT {
+                tokio::time::sleep(compute_backoff(missing_count)).await;
+                missing_count += 1;
+            } else {
+                return Err(LedgerError::MissingBlock(format!("no node has the block of slot {slot}")));
             }
-            self.tips.receive_tip().await?;
         }
-        Err(create_error(format!("getBlocksWithLimit lists no block from slot {first_slot}")))
+        Ok(chain)
     }
 
-    async fn fetch_block(&mut self, slot: Slot, details: &str) -> Result<BlockJson, LedgerError> {
-        // Without the newest version, other people's transactions would make the call fail.
+    fn check_parent(&self, fetched: &FetchedBlock, parent: Position, parent_hash: Hash) -> Result<(), LedgerError> {
+        let ParsedBlock { position: Position { solana_slot, height }, previous_blockhash, .. } = fetched.block;
+        let expected_height = parent.height + 1;
+        if (height, previous_blockhash) == (expected_height, parent_hash) {
+            return Ok(());
+        }
+        self.pool.demote_node(fetched.node_index);
+        Err(create_error(format!(
+            "the block of slot {solana_slot} has height {height} and parent {previous_blockhash}; \
+             expected {expected_height} and {parent_hash}"
+        )))
+    }
+
+    /// Returns the header of the block of `height`. Each step goes back as far as it would without skipped slots, so
+    /// the search never needs a block before its result.
+    async fn find_block(&self, height: Slot) -> Result<ParsedBlock, LedgerError> {
+        let newest = self.tips.wait_for_bank(|position| position.height >= height).await.position;
+        let mut slot = newest.solana_slot.saturating_sub(newest.height - height);
+        let mut empty_count = 0;
+        loop {
+            let block = self.fetch_block(slot, Purpose::Search).await?.map(|fetched| fetched.block);
+            empty_count = if block.is_some() { 0 } else { empty_count + 1 };
+            let earlier_slot = match block {
+                Some(block) if block.position.height == height => return Ok(block),
+                Some(block) => (block.position.height.checked_sub(height + 1))
+                    .and_then(|distance| block.parent_slot.checked_sub(distance)),
+                None => slot.checked_sub(1).filter(|_| empty_count < MAX_SKIPPED_SLOT_COUNT),
+            };
+            slot = earlier_slot
+                .ok_or_else(|| LedgerError::MissingBlock(format!("no node has the block of height {height}")))?;
+        }
+    }
+
+    /// Waits until `slot` is not after the confirmed block. Returns `None` if a node says that it has no block, and no
+    /// other has one.
+    async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
+        self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
+        let is_final = self.tips.get_tip().finalized.is_some_and(|(position, _)| position.solana_slot >= slot);
+        let (details, check) = match purpose {
+            Purpose::Search => ("none", ClusterCheck::Genesis),
+            Purpose::NextSlot | Purpose::Parent => ("accounts", ClusterCheck::Blockhash),
+        };
+        // With any lower version, a stranger's transaction could make the call fail.
         let options = json!({
-            "commitment": self.commitment.to_code(),
+            "commitment": if is_final { "finalized" } else { "confirmed" },
             "transactionDetails": details,
             "rewards": false,
-            "maxSupportedTransactionVersion": 1,
+            "maxSupportedTransactionVersion": u8::MAX,
         });
-        let mut poll_count = 0;
-        loop {
-            let [reply] = self.node.call_batch([("getBlock", json!([slot, options]))]).await?;
-            if !reply.is_block_pending() || poll_count == MAX_PENDING_POLL_COUNT {
-                let block: Option<BlockJson> = reply.parse_result()?;
-                return block.ok_or_else(|| create_error(format!("it lacks the block of slot {slot}, or its parent")));
+        let calls = [("getBlock", json!([slot, options]))];
+        let mut last_error = create_error(format!("no node has finished storing the block of slot {slot}"));
+        for round in 0..ROUND_COUNT {
+            self.pool.check_cluster()?;
+            let mut is_absent = false;
+            for node_index in self.pool.list_nodes() {
+                // A node that hangs must not delay every skipped slot.
+                if is_absent && purpose == Purpose::NextSlot && self.pool.is_demoted(node_index) {
+                    break;
+                }
+                let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, slot, purpose);
+                match self.pool.call_node(node_index, &calls, (Priority::Bulk, check), parse_replies).await {
+                    Ok(BlockReply::Found(block)) => return Ok(Some(FetchedBlock { block, node_index, is_final })),
+                    Ok(BlockReply::Pending) => {}
+                    Ok(BlockReply::NoBlock) => is_absent = true,
+                    // The next call to a load balancer can reach a backend with a longer history.
+                    Ok(BlockReply::NoHistory) => {
+                        last_error = LedgerError::MissingBlock(format!("no node's history reaches back to slot {slot}"))
+                    }
+                    Err(error) => last_error = error,
+                }
             }
-            self.tips.receive_tip().await?;
-            poll_count += 1;
+            if is_absent {
+                return Ok(None);
+            }
+            tokio::time::sleep(compute_backoff(round)).await;
         }
+        Err(last_error)
+    }
+}
+
+fn parse_reply(reply: &Reply, slot: Slot, purpose: Purpose) -> Result<BlockReply, CallError> {
+    match reply.parse_result::<Option<BlockJson<'_>>>() {
+        Ok(Some(json)) => json.parse_block(slot, purpose != Purpose::Search).map(BlockReply::Found),
+        Ok(None) => Ok(BlockReply::NoBlock),
+        Err(error) => match error.get_code() {
+            Some(BLOCK_PENDING_CODE) => Ok(BlockReply::Pending),
+            Some(code) if NO_BLOCK_CODES.contains(&code) => Ok(BlockReply::NoBlock),
+            Some(code) if NO_HISTORY_CODES.contains(&code) => Ok(BlockReply::NoHistory),
+            _ => Err(error),
+        },
     }
 }

@@ -1,5 +1,6 @@
-//! Sends transactions through other nodes' `sendTransaction`.
+//! Sends transactions through the `sendTransaction` of an RPC node or a sending service.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,80 +9,182 @@ use std::time::Duration;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
-use reqwest::Url;
+use quorate_transaction::Address;
+use reqwest::header::HeaderMap;
+use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::rpc::{convert_http_error, create_error, create_http_client, describe_url};
-use crate::{LedgerError, SendFailure, Submission};
+use super::rate_limiter::{Priority, RateLimiter};
+use super::rpc::{CallError, create_http_client, describe_url, redact_message};
+use crate::{SendFailure, Submission};
 
 /// Over HTTP/1.1 each request in progress takes a connection.
 const MAX_REQUEST_COUNT: usize = 256;
-/// An endpoint counts as down for this long after a failure, unless a request succeeds.
-const FAILURE_EXPIRY: Duration = Duration::from_secs(2);
+/// A request without a reply is abandoned after this long, so that a later copy takes another connection.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// An endpoint is down once it has only failed for this long. Repeats cover a shorter outage.
+const MAX_OUTAGE: Duration = Duration::from_secs(2);
+/// A probe keeps a connection open, and shows the end of an outage.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default)]
+pub struct EndpointSettings {
+    pub url: String,
+    /// Sent with every request. The values are secret.
+    pub headers: BTreeMap<String, String>,
+    /// `None`: no limit.
+    pub max_requests_per_s: Option<u32>,
+    /// If there are any, the endpoint gets the transactions that name one, and no other target gets those.
+    pub tip_accounts: Vec<Address>,
+}
+
+/// The text names the endpoint, and holds no secret.
+pub(super) enum SendError {
+    /// The endpoint works, and does not take this transaction.
+    Rejected(String),
+    Unavailable(String),
+}
+
+#[derive(Default)]
+struct EndpointStatus {
+    answered_at: Option<Instant>,
+    /// The first of the failures since the last answer.
+    failing_since: Option<Instant>,
+}
 
 pub(super) struct EndpointSender {
     client: reqwest::Client,
     url: Url,
+    secrets: Vec<String>,
+    tip_accounts: Vec<Address>,
+    limiter: Option<RateLimiter>,
     permits: Arc<Semaphore>,
-    failed_at: Mutex<Option<Instant>>,
+    status: Mutex<EndpointStatus>,
     lost_count: Arc<AtomicU64>,
 }
 
 impl EndpointSender {
-    /// `lost_count` counts the requests that fail.
-    pub fn new(url: Url, lost_count: Arc<AtomicU64>) -> io::Result<Self> {
-        let permits = Arc::new(Semaphore::new(MAX_REQUEST_COUNT));
-        Ok(Self { client: create_http_client()?, url, permits, failed_at: Mutex::default(), lost_count })
+    /// Starts probing on the current runtime. `lost_count` counts the copies that fail or are rejected.
+    pub fn start(settings: &EndpointSettings, lost_count: Arc<AtomicU64>) -> io::Result<Arc<Self>> {
+        let url = Url::parse(&settings.url).map_err(io::Error::other)?;
+        let parse_header = |(name, value): (&String, &String)| Some((name.parse().ok()?, value.parse().ok()?));
+        let headers: Option<HeaderMap> = settings.headers.iter().map(parse_header).collect();
+        let headers = headers.ok_or_else(|| io::Error::other(format!("invalid headers of {}", describe_url(&url))))?;
+        let sender = Arc::new(Self {
+            client: create_http_client().default_headers(headers).build().map_err(io::Error::other)?,
+            url,
+            secrets: settings.headers.values().cloned().collect(),
+            tip_accounts: settings.tip_accounts.clone(),
+            limiter: settings.max_requests_per_s.map(RateLimiter::new),
+            permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            status: Mutex::default(),
+            lost_count,
+        });
+        tokio::spawn(Arc::clone(&sender).probe_continuously());
+        Ok(sender)
+    }
+
+    pub fn get_tip_accounts(&self) -> &[Address] {
+        &self.tip_accounts
     }
 
     pub fn is_up(&self) -> bool {
-        self.failed_at.lock().is_none_or(|failed_at| failed_at.elapsed() > FAILURE_EXPIRY)
+        self.status.lock().failing_since.is_none_or(|failing_since| failing_since.elapsed() < MAX_OUTAGE)
+    }
+
+    fn try_acquire(&self, priority: Priority) -> bool {
+        self.limiter.as_ref().is_none_or(|limiter| limiter.try_acquire(1, priority).is_ok())
     }
 
     /// Starts a request that is abandoned at the deadline. It must run inside the runtime's context.
     pub fn send_copy(
         self: &Arc<Self>,
         submission: &Submission<'_>,
+        priority: Priority,
         clock: &dyn Fn() -> u64,
+        handle_error: impl FnOnce(SendError) + Send + 'static,
     ) -> Result<(), SendFailure> {
-        let permit = Arc::clone(&self.permits).try_acquire_owned().map_err(|_| SendFailure::NoCapacity)?;
+        let now = Instant::now();
+        let remaining_us = submission.deadline_us.checked_sub(clock()).ok_or(SendFailure::DeadlinePassed)?;
+        let permit = Arc::clone(&self.permits).try_acquire_owned().ok().filter(|_| self.try_acquire(priority));
+        let permit = permit.ok_or(SendFailure::NoCapacity)?;
         // Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
         let options = json!({"encoding": "base64", "skipPreflight": true, "maxRetries": 0});
         let parameters = json!([BASE64_STANDARD.encode(submission.bytes), options]);
-        let body = json!({"jsonrpc": "2.0", "id": 0, "method": "sendTransaction", "params": parameters});
-        let now = Instant::now();
-        let remaining_us = submission.deadline_us.checked_sub(clock()).ok_or(SendFailure::DeadlinePassed)?;
         let sender = Arc::clone(self);
         tokio::spawn(async move {
+            // A request that the deadline ends says nothing about the endpoint.
             let result = tokio::select! {
                 biased;
-                () = tokio::time::sleep_until(now + Duration::from_micros(remaining_us)) => {
-                    Err(create_error("no reply before the deadline"))
-                }
-                result = sender.post_request(&body) => result,
+                () = tokio::time::sleep_until(now + Duration::from_micros(remaining_us)) => Ok(()),
+                result = sender.call_method("sendTransaction", parameters) => result,
             };
-            sender.record_result(result);
             drop(permit);
+            if let Err(error) = result {
+                sender.lost_count.fetch_add(1, Ordering::Relaxed);
+                handle_error(error);
+            }
         });
         Ok(())
     }
 
-    async fn post_request(&self, body: &Value) -> Result<(), LedgerError> {
-        let response = self.client.post(self.url.clone()).json(body).send().await;
-        let response = response.and_then(reqwest::Response::error_for_status).map_err(convert_http_error)?;
-        let reply: Value = response.json().await.map_err(convert_http_error)?;
-        reply.get("error").map_or(Ok(()), |error| Err(create_error(error.to_string())))
+    async fn probe_continuously(self: Arc<Self>) {
+        loop {
+            let is_due = {
+                let status = self.status.lock();
+                status.failing_since.is_some() || status.answered_at.is_none_or(|at| at.elapsed() > MAX_IDLE_DURATION)
+            };
+            if is_due && self.try_acquire(Priority::Bulk) {
+                // A service that rejects the method has answered all the same.
+                let _ = self.call_method("getHealth", json!([])).await;
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
     }
 
-    fn record_result(&self, result: Result<(), LedgerError>) {
-        let previous = std::mem::replace(&mut *self.failed_at.lock(), result.is_err().then(Instant::now));
-        if let Err(error) = result {
-            self.lost_count.fetch_add(1, Ordering::Relaxed);
-            if previous.is_none() {
-                tracing::warn!(endpoint = describe_url(&self.url), "sendTransaction failed: {error}");
+    /// Makes one call, and records whether the endpoint has answered it.
+    async fn call_method(&self, method: &str, parameters: Value) -> Result<(), SendError> {
+        let request = self.post_request(json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": parameters}));
+        let response = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
+        let result = match response.unwrap_or(Err(CallError::Timeout(REQUEST_TIMEOUT))) {
+            Ok((status, body)) => self.interpret_response(status, &body),
+            Err(error) => Err(SendError::Unavailable(self.describe_error("failed", &error.to_string()))),
+        };
+        let (mut status, now) = (self.status.lock(), Instant::now());
+        match &result {
+            Err(SendError::Unavailable(message)) if status.failing_since.is_none() => {
+                status.failing_since = Some(now);
+                tracing::warn!("{message}");
             }
+            Err(SendError::Unavailable(_)) => {}
+            _ => *status = EndpointStatus { answered_at: Some(now), failing_since: None },
         }
+        result
+    }
+
+    async fn post_request(&self, body: Value) -> Result<(StatusCode, String), CallError> {
+        let response = self.client.post(self.url.clone()).json(&body).send().await?;
+        Ok((response.status(), response.text().await?))
+    }
+
+    /// Sending services reject a transaction with the status 200, 400 or 500.
+    fn interpret_response(&self, status: StatusCode, body: &str) -> Result<(), SendError> {
+        let reply: Value = serde_json::from_str(body).unwrap_or_default();
+        if status.is_success() && reply["error"].is_null() {
+            return Ok(());
+        }
+        let message = reply["error"]["message"].as_str().or(reply["message"].as_str()).unwrap_or(body);
+        let cause = format!("HTTP {}: {message}", status.as_u16());
+        Err(match status.as_u16() {
+            401 | 403 | 408 | 429 | 501.. => SendError::Unavailable(self.describe_error("failed", &cause)),
+            _ => SendError::Rejected(self.describe_error("rejected the transaction", &cause)),
+        })
+    }
+
+    fn describe_error(&self, event: &str, cause: &str) -> String {
+        format!("{} {event}: {}", describe_url(&self.url), redact_message(cause, &self.url, &self.secrets))
     }
 }

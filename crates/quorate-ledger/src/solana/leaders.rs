@@ -17,17 +17,21 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::task::JoinHandle;
 
+use super::pool::NodePool;
 use super::quic::create_client_config;
-use super::rpc::{Base58, Node};
-use super::tip::TipReceiver;
-use crate::{LedgerError, SendFailure, Submission};
+use super::rate_limiter::Priority;
+use super::rpc::Base58;
+use super::tip::{Bank, TipPoller};
+use crate::{SendFailure, Submission};
 
-/// A leader has four consecutive slots, so this many after the newest processed one belong to the current and the next.
+/// A leader has four consecutive slots, so this many from the current one belong to the current and the next.
 const TARGET_SLOT_COUNT: usize = 5;
 /// A connection is opened this many slots before its leader's turn.
 const CONNECTED_SLOT_COUNT: usize = 20;
-const SCHEDULE_SLOT_COUNT: usize = 256;
-const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const SCHEDULE_SLOT_COUNT: usize = 512;
+const SCHEDULE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// A validator accepts eight connections per minute from one IP address, so an unused one stays open for this long.
 const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,8 +58,47 @@ impl Drop for Link {
 
 #[derive(Default)]
 struct Links {
+    current_slot: Slot,
+    /// A slot, and the leaders from that slot on.
+    schedule: (Slot, Vec<Address>),
+    addresses: HashMap<Address, SocketAddr>,
     by_address: HashMap<SocketAddr, Link>,
-    targets: Vec<SocketAddr>,
+}
+
+impl Links {
+    /// Returns the known leaders from the current slot on.
+    fn list_leaders(&self) -> &[Address] {
+        let (first_slot, leaders) = &self.schedule;
+        self.current_slot.checked_sub(*first_slot).and_then(|index| leaders.get(index as usize..)).unwrap_or_default()
+    }
+
+    fn iter_addresses(&self, slot_count: usize) -> impl Iterator<Item = SocketAddr> {
+        self.list_leaders().iter().take(slot_count).filter_map(|leader| self.addresses.get(leader).copied()).unique()
+    }
+
+    /// Returns the open connections to the leaders of the next `slot_count` slots.
+    fn iter_connections(&self, slot_count: usize) -> impl Iterator<Item = Connection> {
+        self.iter_addresses(slot_count).filter_map(|address| self.by_address.get(&address)?.connection.lock().clone())
+    }
+
+    fn is_connected(&self) -> bool {
+        self.iter_connections(CONNECTED_SLOT_COUNT).next().is_some()
+    }
+
+    /// Opens the connections that the slots from `slot` need, and closes those that were not needed for long.
+    fn advance_to_slot(&mut self, slot: Slot, endpoint: &Endpoint) {
+        self.current_slot = slot;
+        let now = Instant::now();
+        for address in self.iter_addresses(CONNECTED_SLOT_COUNT).collect_vec() {
+            let create_link = || {
+                let connection = Arc::default();
+                let task = tokio::spawn(maintain_connection(endpoint.clone(), address, Arc::clone(&connection)));
+                Link { connection, task, needed_at: now }
+            };
+            self.by_address.entry(address).or_insert_with(create_link).needed_at = now;
+        }
+        self.by_address.retain(|_, link| now < link.needed_at + UNUSED_CONNECTION_TIMEOUT);
+    }
 }
 
 pub(super) struct LeaderSender {
@@ -66,26 +109,28 @@ pub(super) struct LeaderSender {
 impl LeaderSender {
     /// Starts on the current runtime. `lost_count` counts the streams that are reset at their deadline.
     pub fn start(
-        node: Node,
-        tips: TipReceiver,
+        (pool, tips): (&Arc<NodePool>, &Arc<TipPoller>),
+        slot_duration: Duration,
         identity_seed: &[u8; 32],
         lost_count: Arc<AtomicU64>,
     ) -> io::Result<Self> {
         let mut endpoint = Endpoint::client((Ipv4Addr::UNSPECIFIED, 0).into())?;
         endpoint.set_default_client_config(create_client_config(identity_seed)?);
         let links = Arc::<Mutex<Links>>::default();
-        tokio::spawn(follow_leaders(Schedule::new(node), tips, endpoint, Arc::clone(&links)));
+        tokio::spawn(follow_addresses(Arc::clone(pool), Arc::clone(&links)));
+        tokio::spawn(follow_schedule(Arc::clone(pool), Arc::clone(&links)));
+        tokio::spawn(follow_slots((Arc::clone(pool), Arc::clone(tips)), slot_duration, endpoint, Arc::clone(&links)));
         Ok(Self { links, lost_count })
     }
 
     /// Returns the open connections to the current and the next leader.
     pub fn list_connections(&self) -> Vec<Connection> {
-        let links = self.links.lock();
-        links.targets.iter().filter_map(|address| links.by_address.get(address)?.connection.lock().clone()).collect()
+        self.links.lock().iter_connections(TARGET_SLOT_COUNT).collect()
     }
 
+    /// Returns whether a connection to one of the coming leaders is open.
     pub fn is_connected(&self) -> bool {
-        self.links.lock().by_address.values().any(|link| link.connection.lock().is_some())
+        self.links.lock().is_connected()
     }
 
     /// Writes `submission` to a new stream, if that needs no wait. A stream that the leader has not acknowledged by the
@@ -117,66 +162,56 @@ impl LeaderSender {
     }
 }
 
-/// The leaders of a range of slots, and their addresses.
-struct Schedule {
-    node: Node,
-    first_slot: Slot,
-    leaders: Vec<Base58<Address>>,
-    addresses: HashMap<Address, SocketAddr>,
-    next_refresh_at: Instant,
+/// Returns the slot that its leader is producing now. Slots pass at a steady rate, also while no block arrives.
+fn estimate_current_slot(bank: &Bank, pool: &NodePool, slot_duration: Duration) -> Slot {
+    let observations =
+        pool.get_status().processed_slot.into_iter().chain([(bank.position.solana_slot, bank.received_at)]);
+    let estimates = observations.map(|(slot, at)| slot + 1 + at.elapsed().div_duration_f64(slot_duration) as Slot);
+    estimates.max().expect("the bank is an observation")
 }
 
-impl Schedule {
-    fn new(node: Node) -> Self {
-        Self { node, first_slot: 0, leaders: Vec::new(), addresses: HashMap::new(), next_refresh_at: Instant::now() }
-    }
-
-    /// Returns the leader's address, if it has one, for each of the slots from `slot` that need a connection.
-    async fn list_addresses(&mut self, slot: Slot) -> Result<Vec<Option<SocketAddr>>, LedgerError> {
-        if slot < self.first_slot || (slot - self.first_slot) as usize + CONNECTED_SLOT_COUNT > self.leaders.len() {
-            self.leaders = self.node.call_method("getSlotLeaders", json!([slot, SCHEDULE_SLOT_COUNT])).await?;
-            self.first_slot = slot;
-        }
-        if Instant::now() >= self.next_refresh_at {
-            let contacts: Vec<ContactJson> = self.node.call_method("getClusterNodes", json!([])).await?;
-            self.addresses =
-                contacts.iter().filter_map(|contact| Some((contact.pubkey.0, contact.tpu_quic?))).collect();
-            self.next_refresh_at = Instant::now() + ADDRESS_REFRESH_INTERVAL;
-        }
-        let leaders = self.leaders.iter().skip((slot - self.first_slot) as usize).take(CONNECTED_SLOT_COUNT);
-        Ok(leaders.map(|leader| self.addresses.get(&leader.0).copied()).collect())
-    }
-}
-
-async fn follow_leaders(mut schedule: Schedule, mut tips: TipReceiver, endpoint: Endpoint, links: Arc<Mutex<Links>>) {
-    let mut is_failing = false;
+/// Keeps the validators' addresses current. On a public cluster the list has megabytes.
+async fn follow_addresses(pool: Arc<NodePool>, links: Arc<Mutex<Links>>) {
     loop {
-        let Ok(tip) = tips.receive_tip().await else {
-            // A node that restarts can come back on other ports.
-            schedule.next_refresh_at = Instant::now();
-            continue;
-        };
-        let addresses = match schedule.list_addresses(tip.processed.solana_slot + 1).await {
-            Ok(addresses) => addresses,
-            Err(error) => {
-                if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!("cannot list the Solana leaders: {error}");
-                }
-                continue;
-            }
-        };
-        is_failing = false;
-        let (mut links, now) = (links.lock(), Instant::now());
-        for &address in addresses.iter().flatten().dedup() {
-            let create_link = || {
-                let connection = Arc::default();
-                let task = tokio::spawn(maintain_connection(endpoint.clone(), address, Arc::clone(&connection)));
-                Link { connection, task, needed_at: now }
-            };
-            links.by_address.entry(address).or_insert_with(create_link).needed_at = now;
+        let read_at = Instant::now();
+        if let Ok(contacts) = pool.call_method::<Vec<ContactJson>>(("getClusterNodes", json!([])), Priority::Bulk).await
+        {
+            let addresses = contacts.iter().filter_map(|contact| Some((contact.pubkey.0, contact.tpu_quic?)));
+            links.lock().addresses = addresses.collect();
         }
-        links.by_address.retain(|_, link| now < link.needed_at + UNUSED_CONNECTION_TIMEOUT);
-        links.targets = addresses.iter().take(TARGET_SLOT_COUNT).flatten().copied().unique().collect();
+        tokio::time::sleep(MIN_ADDRESS_REFRESH_INTERVAL).await;
+        // A validator that restarts can come back on other ports.
+        while read_at.elapsed() < MAX_ADDRESS_REFRESH_INTERVAL && links.lock().is_connected() {
+            tokio::time::sleep(MIN_ADDRESS_REFRESH_INTERVAL).await;
+        }
+    }
+}
+
+/// Keeps the schedule ahead of the current slot, so that a slow or failed call changes no target.
+async fn follow_schedule(pool: Arc<NodePool>, links: Arc<Mutex<Links>>) {
+    loop {
+        let slot = links.lock().current_slot;
+        let call = ("getSlotLeaders", json!([slot, SCHEDULE_SLOT_COUNT]));
+        if slot > 0
+            && links.lock().list_leaders().len() < SCHEDULE_SLOT_COUNT / 2
+            && let Ok(leaders) = pool.call_method::<Vec<Base58<Address>>>(call, Priority::Bulk).await
+        {
+            links.lock().schedule = (slot, leaders.iter().map(|leader| leader.0).collect());
+        }
+        tokio::time::sleep(SCHEDULE_CHECK_INTERVAL).await;
+    }
+}
+
+async fn follow_slots(
+    (pool, tips): (Arc<NodePool>, Arc<TipPoller>),
+    slot_duration: Duration,
+    endpoint: Endpoint,
+    links: Arc<Mutex<Links>>,
+) {
+    loop {
+        let slot = estimate_current_slot(&*tips.wait_for_bank(|_| true).await, &pool, slot_duration);
+        links.lock().advance_to_slot(slot, &endpoint);
+        tokio::time::sleep(slot_duration / 8).await;
     }
 }
 

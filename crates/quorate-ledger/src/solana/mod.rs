@@ -1,82 +1,111 @@
 //! The [`LedgerConnection`] to Solana. `docs/solana.md` gives the rules.
 //!
-//! State comes from confirmed blocks and outcomes from finalized ones, both through the JSON-RPC of one node that the
-//! operator trusts. Transactions go to the leaders over QUIC, and to any further RPC endpoints.
+//! State comes from confirmed blocks and outcomes from finalized ones, both through JSON-RPC. Transactions go to the
+//! leaders over QUIC, and to any further endpoints.
 
+mod block_json;
 mod blocks;
 mod endpoints;
 mod leaders;
+mod market_price;
+mod pool;
 mod quic;
+mod rate_limiter;
 mod rpc;
+mod sender;
 mod state;
+mod tables;
 mod tip;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use parking_lot::Mutex;
 use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
-use quorate_types::{ExecutionError, Slot};
+use quorate_types::{ExecutionError, IntentKey, Slot};
 use reqwest::Url;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
+use tokio::sync::broadcast::{self, error::RecvError};
 
-use self::blocks::{BlockReader, Commitment};
+use self::blocks::{BlockReader, BlockSource};
 use self::endpoints::EndpointSender;
+pub use self::endpoints::EndpointSettings;
 use self::leaders::LeaderSender;
+use self::market_price::follow_market_price;
+use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool};
+use self::rate_limiter::Priority;
 use self::rpc::{Contextual, Node, create_error, describe_url};
+use self::sender::TransactionSender;
 use self::state::StateReader;
-use self::tip::TipReceiver;
+pub use self::tables::{TableCache, TableEntries};
+use self::tip::TipPoller;
 use crate::{
-    Block, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, SendFailure, SendReport, Simulation,
+    Block, FeePayerFilter, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, SendReport, Simulation,
     Submission, Subscription,
 };
 
 /// A bank accepts a blockhash that is at most 150 blocks older than its parent. So the hash of height `h` lands up to and
 /// including the height `h + 151`, which is `lastValidBlockHeight + 1`. Every refusal depends on this value.
 pub const MAX_BLOCKHASH_AGE: Slot = 151;
-/// `getMultipleAccounts` reads 100 accounts from one bank, and one of them holds the blockhashes.
-pub const MAX_WATCHED_ACCOUNT_COUNT: usize = 99;
+/// The nodes count as unreachable after this long without an answer to a poll.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The probes, the balances and the fees take this many requests per second.
+const PERIODIC_REQUESTS_PER_S: f64 = 7.0;
+const CONFIRMED_QUEUE_LENGTH: usize = 64;
 
 pub struct SolanaSettings {
-    /// One node, never a load balancer.
-    pub rpc_url: String,
+    /// The executor's own node, then its fallbacks.
+    pub rpc_urls: Vec<String>,
+    /// For each of `rpc_urls`.
+    pub max_requests_per_s: u32,
+    pub slot_duration: Duration,
     pub genesis_hash: Hash,
     /// No block below this height holds a transaction of the cluster.
     pub first_block_height: Slot,
-    /// At most [`MAX_WATCHED_ACCOUNT_COUNT`].
+    /// At most 99. One call reads them and the blockhashes from one bank.
     pub watched_accounts: Vec<Address>,
-    /// The price of a request that names none, in micro-lamports.
+    /// The lowest price of a request that names none, in micro-lamports.
     pub compute_unit_price: u64,
+    /// The percentile of the recent fees that is the market price. Zero: there is none.
+    pub price_percentile: u8,
+    /// The fees are those of transactions that write these accounts.
+    pub price_accounts: Vec<Address>,
     /// The Ed25519 key that the leaders see. `None`: nothing is sent to them.
     pub tpu_identity_seed: Option<[u8; 32]>,
-    pub send_rpc_urls: Vec<String>,
+    pub send_endpoints: Vec<EndpointSettings>,
 }
 
-struct Link {
-    tips: TipReceiver,
-    status: LinkStatus,
-    /// The processed height in the first successful poll.
-    start_height: Option<Slot>,
+impl SolanaSettings {
+    /// Each block takes two requests. The polls get two thirds of the rate that remains, and the rest is for catching up,
+    /// retries and lookup tables.
+    fn compute_poll_interval(&self) -> Duration {
+        let steady_rate = PERIODIC_REQUESTS_PER_S + 2.0 / self.slot_duration.as_secs_f64();
+        let poll_rate = (f64::from(self.max_requests_per_s) - steady_rate) * 2.0 / 3.0;
+        Duration::from_secs(1).div_f64(poll_rate.clamp(2.0, 100.0))
+    }
 }
 
 pub struct SolanaConnection {
+    /// Polls and sends.
     runtime: Arc<Runtime>,
+    /// Fetches blocks. Decompressing and parsing one takes many milliseconds, which would delay sends.
+    block_runtime: Arc<Runtime>,
     name: String,
     identity: LedgerIdentity,
-    first_block_height: Slot,
-    watched_accounts: Arc<[Address]>,
-    compute_unit_price: u64,
-    node: Node,
-    tips: TipReceiver,
-    link: Mutex<Link>,
-    leaders: Option<LeaderSender>,
-    endpoints: Vec<Arc<EndpointSender>>,
+    settings: SolanaSettings,
+    pool: Arc<NodePool>,
+    tips: Arc<TipPoller>,
+    blocks: Arc<BlockSource>,
+    tables: Arc<TableCache>,
+    market_price: Arc<AtomicU64>,
+    sender: Arc<TransactionSender>,
     lost_count: Arc<AtomicU64>,
 }
 
@@ -88,34 +117,55 @@ struct SimulationJson {
     logs: Option<Vec<String>>,
 }
 
+fn create_runtime(thread_name: &str) -> io::Result<Arc<Runtime>> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_name(thread_name)
+        .enable_all()
+        .build()
+        .map(Arc::new)
+}
+
 impl SolanaConnection {
-    /// Starts the connection's threads; the node need not be running.
-    pub fn connect(settings: &SolanaSettings) -> io::Result<Self> {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("solana").enable_all().build()?;
-        let _context = runtime.enter();
-        let parse_url = |text: &String| Url::parse(text).map_err(io::Error::other);
-        let url = parse_url(&settings.rpc_url)?;
-        let name = format!("the Solana ledger (rpc_url={})", describe_url(&url));
-        let node = Node::new(url, settings.genesis_hash)?;
-        let (tips, lost_count) = (TipReceiver::start(node.clone()), Arc::<AtomicU64>::default());
-        let start_leaders = |seed| LeaderSender::start(node.clone(), tips.clone(), seed, Arc::clone(&lost_count));
-        let create_endpoint = |url| EndpointSender::new(parse_url(url)?, Arc::clone(&lost_count)).map(Arc::new);
-        let identity = LedgerIdentity { genesis_hash: settings.genesis_hash, max_blockhash_age: MAX_BLOCKHASH_AGE };
-        let delay = LedgerDelay { lacks_receipts: true, ..LedgerDelay::default() };
-        let status = LinkStatus { delay, identity: Some(identity), ..LinkStatus::default() };
+    /// Starts the connection's threads; no node need be running.
+    pub fn connect(settings: SolanaSettings) -> io::Result<Self> {
+        let runtime = create_runtime("solana")?;
+        let handle = runtime.handle().clone();
+        let _context = handle.enter();
+        let urls = settings.rpc_urls.iter().map(|text| Url::parse(text).map_err(io::Error::other));
+        let urls = urls.collect::<io::Result<Vec<_>>>()?;
+        let name = format!("the Solana ledger (rpc_url={})", describe_url(&urls[0]));
+        let nodes = urls.into_iter().map(|url| Node::new(url, settings.genesis_hash, settings.max_requests_per_s));
+        let pool = NodePool::start(nodes.collect::<io::Result<_>>()?);
+        let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_interval());
+        let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips));
+
+        let lost_count = Arc::<AtomicU64>::default();
+        let start_leaders =
+            |seed| LeaderSender::start((&pool, &tips), settings.slot_duration, seed, Arc::clone(&lost_count));
+        let leaders = settings.tpu_identity_seed.as_ref().map(start_leaders).transpose()?;
+        let endpoints = settings.send_endpoints.iter().map(|each| EndpointSender::start(each, Arc::clone(&lost_count)));
+        let sender =
+            Arc::new(TransactionSender::new(leaders, endpoints.collect::<io::Result<_>>()?, Arc::clone(&tables)));
+        let blocks = BlockSource {
+            pool: Arc::clone(&pool),
+            tips: Arc::clone(&tips),
+            sender: Arc::clone(&sender),
+            confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
+            fee_payer_filter: OnceLock::new(),
+        };
         Ok(Self {
-            leaders: settings.tpu_identity_seed.as_ref().map(start_leaders).transpose()?,
-            endpoints: settings.send_rpc_urls.iter().map(create_endpoint).collect::<io::Result<_>>()?,
-            link: Mutex::new(Link { tips: tips.clone(), status, start_height: None }),
-            runtime: Arc::new(runtime),
+            runtime,
+            block_runtime: create_runtime("solana-blocks")?,
             name,
-            identity,
-            first_block_height: settings.first_block_height,
-            watched_accounts: settings.watched_accounts.as_slice().into(),
-            compute_unit_price: settings.compute_unit_price,
-            node,
+            identity: LedgerIdentity { genesis_hash: settings.genesis_hash, max_blockhash_age: MAX_BLOCKHASH_AGE },
+            market_price: follow_market_price(Arc::clone(&pool), &settings),
+            settings,
+            pool,
             tips,
+            blocks: Arc::new(blocks),
+            tables,
+            sender,
             lost_count,
         })
     }
@@ -132,13 +182,10 @@ impl SolanaConnection {
         Subscription { identity: self.identity, messages: Box::new(messages) }
     }
 
-    fn follow_blocks(&self, commitment: Commitment, first_height: Slot) -> Subscription<Block> {
-        let mut reader = BlockReader::new(self.node.clone(), self.tips.clone(), commitment, first_height);
+    fn follow_blocks(&self, first_height: Slot) -> Subscription<Block> {
+        let _context = self.block_runtime.enter();
+        let mut reader = BlockReader::start(Arc::clone(&self.blocks), first_height);
         self.create_subscription(move |runtime| runtime.block_on(reader.read_block()))
-    }
-
-    fn read_tip(&self) -> Result<tip::Tip, LedgerError> {
-        self.runtime.block_on(self.tips.clone().wait_for_tip(|_| true))
     }
 }
 
@@ -152,70 +199,90 @@ impl LedgerConnection for SolanaConnection {
     }
 
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport {
-        let (_context, mut report) = (self.runtime.enter(), SendReport::default());
-        let connections = self.leaders.as_ref().map_or_else(Vec::new, LeaderSender::list_connections);
-        for submission in submissions {
-            let to_leaders = self.leaders.iter().flat_map(|leaders| {
-                connections.iter().map(|connection| leaders.send_copy(connection, submission, clock))
-            });
-            let to_endpoints = self.endpoints.iter().map(|endpoint| endpoint.send_copy(submission, clock));
-            match to_leaders.chain(to_endpoints).reduce(Result::or).unwrap_or(Err(SendFailure::NoConnection)) {
-                Ok(()) => report.sent_count += 1,
-                Err(failure) => report.unsent.push((submission.tag, failure)),
-            }
-        }
-        report
+        let _context = self.runtime.enter();
+        self.sender.send_transactions(submissions, clock)
+    }
+
+    fn find_rejection(&self, key: IntentKey) -> Option<String> {
+        self.sender.find_rejection(key)
     }
 
     fn poll_link(&self, _: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError> {
-        let Link { tips, status, start_height } = &mut *self.link.lock();
-        match self.runtime.block_on(tips.receive_tip()) {
-            Ok(tip) => {
-                // A node that replays its ledger after a restart reports a confirmed height far below its processed one.
-                let start_height = *start_height.get_or_insert(tip.processed.height);
-                status.newest_slot =
-                    status.newest_slot.max(Some(tip.confirmed.height).filter(|&height| height >= start_height));
-                status.final_slot = status.final_slot.max(tip.finalized.height);
-                status.round_trip_us = Some(tip.round_trip.as_micros() as u64);
-            }
-            Err(LedgerError::Unavailable(_)) => status.round_trip_us = None,
-            Err(error) => return Err(error),
-        }
-        status.accepts_submissions = self.leaders.as_ref().is_some_and(LeaderSender::is_connected)
-            || self.endpoints.iter().any(|endpoint| endpoint.is_up());
-        status.lost_count = self.lost_count.load(Ordering::Relaxed);
-        Ok(*status)
+        std::thread::sleep(LINK_POLL_INTERVAL);
+        self.pool.check_cluster()?;
+        let (pool, tip) = (self.pool.get_status(), self.tips.get_tip());
+        // A node that replays its ledger after a restart reports a confirmed height far below its processed one.
+        let height = tip.confirmed.map(|bank| bank.position.height);
+        let height = height.filter(|&height| pool.start_height.is_some_and(|start_height| height >= start_height));
+        let reply = self.tips.get_last_poll().reply.filter(|(answered_at, _)| answered_at.elapsed() < MAX_SILENCE);
+        Ok(LinkStatus {
+            delay: LedgerDelay { lacks_receipts: true, ..LedgerDelay::default() },
+            round_trip_us: reply.map(|(_, round_trip)| round_trip.as_micros() as u64),
+            accepts_submissions: self.sender.has_route(),
+            probe_round_trip_us: None,
+            newest_slot: height.map(|height| height + pool.lag_slots),
+            final_slot: tip.finalized.map_or(0, |(position, _)| position.height),
+            lost_count: self.lost_count.load(Ordering::Relaxed),
+            identity: Some(self.identity),
+        })
+    }
+
+    fn find_problem(&self) -> Option<String> {
+        let pool = self.pool.get_status();
+        let frequent_error = pool.last_error.clone().filter(|_| pool.has_frequent_errors());
+        self.tips.get_last_poll().error.or(frequent_error)
     }
 
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
-        let addresses = Arc::clone(&self.watched_accounts);
-        let mut reader = StateReader::new(self.node.clone(), self.tips.clone(), addresses, self.compute_unit_price);
-        Ok(self.create_subscription(move |runtime| runtime.block_on(reader.read_window())))
+        let mut reader = StateReader {
+            tips: Arc::clone(&self.tips),
+            tables: Arc::clone(&self.tables),
+            table_updates: self.tables.watch_updates(),
+            watched_addresses: self.settings.watched_accounts.as_slice().into(),
+            compute_unit_price: self.settings.compute_unit_price,
+            window: None,
+        };
+        Ok(self.create_subscription(move |runtime| Ok(runtime.block_on(reader.read_window()))))
+    }
+
+    fn set_fee_payer_filter(&self, filter: FeePayerFilter) {
+        self.blocks.fee_payer_filter.get_or_init(|| filter);
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        let (final_height, first_height) = (self.read_tip()?.finalized.height, self.first_block_height);
+        let first_height = self.settings.first_block_height;
         // Only a block scanner without a position may skip blocks, so a later change of the setting hides no landing.
         if from_slot > 1 || first_height <= 1 {
-            return Ok(self.follow_blocks(Commitment::Finalized, from_slot));
+            return Ok(self.follow_blocks(from_slot.max(1)));
         }
+        let final_height = self.runtime.block_on(self.tips.wait_for_finalized(|_| true)).0.height;
         if final_height + 1 < first_height {
             let message = format!("ledger.first_block_height is {first_height}, above the final height {final_height}");
             return Err(create_error(message));
         }
-        let Subscription { identity, messages } = self.follow_blocks(Commitment::Finalized, first_height);
+        let Subscription { identity, messages } = self.follow_blocks(first_height);
         let skipped = Block { slot: first_height - 1, transactions: Vec::new() };
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
     }
 
-    fn subscribe_confirmed_blocks(&self) -> Result<Option<Subscription<Block>>, LedgerError> {
-        Ok(Some(self.follow_blocks(Commitment::Confirmed, self.read_tip()?.finalized.height + 1)))
+    fn subscribe_confirmed_blocks(&self) -> Option<Subscription<Block>> {
+        let mut receiver = self.blocks.confirmed_blocks.subscribe();
+        let convert_error = |error: RecvError| create_error(error.to_string());
+        Some(self.create_subscription(move |_| receiver.blocking_recv().map_err(convert_error)))
+    }
+
+    fn get_market_price(&self) -> u64 {
+        self.market_price.load(Ordering::Relaxed)
+    }
+
+    fn get_table_cache(&self) -> Option<&Arc<TableCache>> {
+        Some(&self.tables)
     }
 
     fn read_balances(&self, addresses: &[Address]) -> Result<Option<Vec<u64>>, LedgerError> {
         let mut balances = Vec::new();
-        for chunk in addresses.chunks(MAX_WATCHED_ACCOUNT_COUNT) {
-            let accounts = self.runtime.block_on(self.node.read_accounts(chunk))?.value;
+        for chunk in addresses.chunks(MAX_ACCOUNTS_PER_CALL) {
+            let accounts = self.runtime.block_on(self.pool.read_accounts(chunk, "confirmed", Priority::Live))?.value;
             balances.extend(accounts.iter().map(|account| account.lamports));
         }
         Ok(Some(balances))
@@ -224,9 +291,9 @@ impl LedgerConnection for SolanaConnection {
     fn simulate_transaction(&self, unsigned_bytes: &[u8]) -> Result<Option<Simulation>, LedgerError> {
         // A simulation rejects a blockhash in the last six blocks of its life, which a leader accepts.
         let options = json!({"encoding": "base64", "commitment": "confirmed", "replaceRecentBlockhash": true});
-        let call =
-            self.node.call_method("simulateTransaction", json!([BASE64_STANDARD.encode(unsigned_bytes), options]));
-        let Contextual::<SimulationJson> { context, value } = self.runtime.block_on(call)?;
+        let call = ("simulateTransaction", json!([BASE64_STANDARD.encode(unsigned_bytes), options]));
+        let Contextual::<SimulationJson> { context, value } =
+            self.runtime.block_on(self.pool.call_optional_method(call))?;
         Ok(Some(Simulation {
             error: (!value.err.is_null()).then(|| ExecutionError::from_json(&value.err)),
             compute_units: value.units_consumed.unwrap_or(0),

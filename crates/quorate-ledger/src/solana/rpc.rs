@@ -1,29 +1,28 @@
-//! JSON-RPC to the executor's own node. Every request also asks for the genesis hash, so that no reply of another
-//! cluster is ever used, whatever became of the connection in between.
+//! JSON-RPC to one node.
 
 use std::io;
 use std::str::FromStr;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use quorate_transaction::{Account, Address, Hash};
 use quorate_types::Slot;
-use reqwest::Url;
+use reqwest::{StatusCode, Url};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::rate_limiter::{Priority, RateLimiter, compute_backoff};
 use crate::LedgerError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const BLOCK_PURGED_CODE: i64 = -32001;
-const HISTORY_DISABLED_CODE: i64 = -32011;
-/// The node has announced the block, but has not finished storing it.
-const BLOCK_PENDING_CODES: [i64; 2] = [-32004, -32014];
+const BULK_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_MESSAGE_LENGTH: usize = 300;
 
 /// A value in base58.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,10 +34,42 @@ impl<'de, T: FromStr<Err: std::fmt::Display>> Deserialize<'de> for Base58<T> {
     }
 }
 
-#[derive(Debug, Deserialize)]
-struct RpcError {
-    code: i64,
-    message: String,
+#[derive(Clone, Debug, Deserialize, thiserror::Error)]
+#[error("code {code}: {message}")]
+pub(super) struct RpcError {
+    pub code: i64,
+    pub message: String,
+    #[serde(default)]
+    pub data: Value,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum CallError {
+    #[error(transparent)]
+    Rpc(RpcError),
+    #[error("no reply within {0:?}")]
+    Timeout(Duration),
+    #[error("HTTP 429 Too Many Requests")]
+    Throttled,
+    #[error("its genesis hash is {actual}, but ledger.genesis_hash is {expected}")]
+    OtherCluster { actual: Hash, expected: Hash },
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl CallError {
+    pub fn get_code(&self) -> Option<i64> {
+        if let Self::Rpc(error) = self { Some(error.code) } else { None }
+    }
+}
+
+/// Keeps only the innermost cause, which names no URL.
+impl From<reqwest::Error> for CallError {
+    fn from(error: reqwest::Error) -> Self {
+        let error = error.without_url();
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        Self::Failed(causes.last().expect("the chain starts with the error").to_string())
+    }
 }
 
 /// The reply to one call.
@@ -47,24 +78,15 @@ pub(super) struct Reply {
     id: usize,
     result: Option<Box<RawValue>>,
     error: Option<RpcError>,
-    #[serde(skip)]
-    method: &'static str,
 }
 
 impl Reply {
-    pub fn parse_result<T: DeserializeOwned>(&self) -> Result<T, LedgerError> {
-        let method = self.method;
-        if let Some(RpcError { code, message }) = &self.error {
-            let message = format!("{method} failed with code {code}: {message}");
-            let is_permanent = [BLOCK_PURGED_CODE, HISTORY_DISABLED_CODE].contains(code);
-            return Err(if is_permanent { LedgerError::Unusable(message) } else { create_error(message) });
+    pub fn parse_result<'a, T: Deserialize<'a>>(&'a self) -> Result<T, CallError> {
+        if let Some(error) = &self.error {
+            return Err(CallError::Rpc(error.clone()));
         }
         serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))
-            .map_err(|error| create_error(format!("invalid result of {method}: {error}")))
-    }
-
-    pub fn is_block_pending(&self) -> bool {
-        self.error.as_ref().is_some_and(|error| BLOCK_PENDING_CODES.contains(&error.code))
+            .map_err(|error| CallError::Failed(format!("invalid result: {error}")))
     }
 }
 
@@ -80,12 +102,45 @@ pub(super) struct Context {
     pub slot: Slot,
 }
 
-#[derive(Deserialize)]
-struct AccountJson {
-    lamports: u64,
-    owner: Base58<Address>,
-    /// The text and its encoding.
-    data: (String, String),
+/// An account that does not exist has zero lamports.
+pub(super) struct AccountJson(pub Account);
+
+impl<'de> Deserialize<'de> for AccountJson {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Fields {
+            lamports: u64,
+            owner: Base58<Address>,
+            /// The text and its encoding.
+            data: (String, String),
+        }
+        let Some(Fields { lamports, owner, data }) = Option::deserialize(deserializer)? else {
+            return Ok(Self(Account::default()));
+        };
+        let data = BASE64_STANDARD.decode(data.0).map_err(D::Error::custom)?;
+        Ok(Self(Account { lamports, owner: owner.0, data: data.into() }))
+    }
+}
+
+/// A method and its parameters.
+pub(super) type Call = (&'static str, Value);
+
+/// Returns the call that reads at most 100 accounts from one bank, whose slot is at least `min_slot`.
+pub(super) fn create_accounts_call(addresses: &[Address], commitment: &str, min_slot: Slot) -> Call {
+    let texts: Vec<_> = addresses.iter().map(Address::to_string).collect();
+    (
+        "getMultipleAccounts",
+        json!([texts, {"commitment": commitment, "encoding": "base64", "minContextSlot": min_slot}]),
+    )
+}
+
+/// Parses the reply to [`create_accounts_call`].
+pub(super) fn parse_accounts(reply: &Reply, expected_count: usize) -> Result<Contextual<Vec<Account>>, CallError> {
+    let Contextual::<Vec<AccountJson>> { context, value } = reply.parse_result()?;
+    if value.len() != expected_count {
+        return Err(CallError::Failed(format!("expected {expected_count} accounts, got {}", value.len())));
+    }
+    Ok(Contextual { context, value: value.into_iter().map(|account| account.0).collect() })
 }
 
 pub(super) fn create_error(message: impl Into<String>) -> LedgerError {
@@ -97,81 +152,95 @@ pub(super) fn describe_url(url: &Url) -> String {
     url.origin().ascii_serialization()
 }
 
-pub(super) fn create_http_client() -> io::Result<reqwest::Client> {
-    let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-    builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build().map_err(io::Error::other)
+/// Returns the start of a server's `message`, without what it may have quoted of `url` or `secrets`.
+pub(super) fn redact_message(message: &str, url: &Url, secrets: &[String]) -> String {
+    /// A shorter part of a URL is no key, and may be an ordinary word.
+    const MIN_KEY_LENGTH: usize = 6;
+    let url_parts = [url.path(), url.query().unwrap_or_default(), url.password().unwrap_or_default()];
+    let words = url_parts.into_iter().chain(secrets.iter().map(String::as_str));
+    let keys = words.flat_map(|text| text.split(['/', '&', '=', ' '])).filter(|word| word.len() >= MIN_KEY_LENGTH);
+    let message = keys.fold(message.to_owned(), |message, key| message.replace(key, "[redacted]"));
+    message.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_LENGTH).collect()
 }
 
-/// Returns the innermost cause of `error`, which names no URL.
-pub(super) fn convert_http_error(error: reqwest::Error) -> LedgerError {
-    let error = error.without_url();
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    create_error(causes.last().expect("the chain starts with the error").to_string())
+pub(super) fn create_http_client() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_TIMEOUT)
 }
 
-#[derive(Clone)]
+/// How the caller knows that a reply is of its own cluster. A connection pool reconnects without notice, so a check of
+/// the connection would not do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ClusterCheck {
+    /// The batch also asks for the genesis hash.
+    Genesis,
+    /// The caller links the result to a blockhash that it knows.
+    Blockhash,
+}
+
 pub(super) struct Node {
     client: reqwest::Client,
     url: Url,
     genesis_hash: Hash,
+    limiter: RateLimiter,
+    /// The number of consecutive responses with the status 429.
+    throttled_count: AtomicU32,
 }
 
 impl Node {
-    pub fn new(url: Url, genesis_hash: Hash) -> io::Result<Self> {
-        Ok(Self { client: create_http_client()?, url, genesis_hash })
+    /// Each call of a batch counts toward `max_requests_per_s`, as it does at a provider.
+    pub fn new(url: Url, genesis_hash: Hash, max_requests_per_s: u32) -> io::Result<Self> {
+        let client = create_http_client().build().map_err(io::Error::other)?;
+        Ok(Self {
+            client,
+            url,
+            genesis_hash,
+            limiter: RateLimiter::new(max_requests_per_s),
+            throttled_count: AtomicU32::new(0),
+        })
     }
 
-    /// Sends `calls`, each a method and its parameters, as one batch, and returns their replies in order.
-    pub async fn call_batch<const N: usize>(
+    pub fn get_url(&self) -> &Url {
+        &self.url
+    }
+
+    /// Sends `calls` as one batch. Returns their replies in order, and the round trip.
+    pub async fn send_batch<const N: usize>(
         &self,
-        calls: [(&'static str, Value); N],
-    ) -> Result<[Reply; N], LedgerError> {
-        let calls: Vec<_> = calls.into_iter().chain([("getGenesisHash", json!([]))]).collect();
-        let requests = calls.iter().enumerate().map(
+        calls: &[Call; N],
+        priority: Priority,
+        check: ClusterCheck,
+    ) -> Result<([Reply; N], Duration), CallError> {
+        let genesis_call = (check == ClusterCheck::Genesis).then(|| ("getGenesisHash", json!([])));
+        let requests = calls.iter().chain(&genesis_call).enumerate().map(
             |(id, (method, parameters))| json!({"jsonrpc": "2.0", "id": id, "method": method, "params": parameters}),
         );
-        let request = self.client.post(self.url.clone()).json(&requests.collect::<Value>());
-        let response =
-            request.send().await.and_then(reqwest::Response::error_for_status).map_err(convert_http_error)?;
-        let mut replies: Vec<Reply> = response.json().await.map_err(convert_http_error)?;
+        let requests: Vec<_> = requests.collect();
+        self.limiter.acquire(requests.len() as u32, priority).await;
+        let sent_at = std::time::Instant::now();
+        let timeout = if priority == Priority::Live { LIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let response = tokio::time::timeout(timeout, self.post_request(&requests)).await;
+        let mut replies: Vec<Reply> = response.map_err(|_| CallError::Timeout(timeout))??;
         replies.sort_by_key(|reply| reply.id);
-        if !replies.iter().map(|reply| reply.id).eq(0..=N) {
-            return Err(create_error(format!("expected {} replies to a batch, got {}", N + 1, replies.len())));
+        if !replies.iter().map(|reply| reply.id).eq(0..requests.len()) {
+            let message = format!("expected {} replies to a batch, got {}", requests.len(), replies.len());
+            return Err(CallError::Failed(message));
         }
-        replies.iter_mut().zip(calls).for_each(|(reply, (method, _))| reply.method = method);
-        let Base58::<Hash>(actual) = replies.pop().expect("the last reply is the genesis hash").parse_result()?;
-        if actual != self.genesis_hash {
-            let expected = self.genesis_hash;
-            let message = format!("its genesis hash is {actual}, but ledger.genesis_hash is {expected}");
-            return Err(LedgerError::Unusable(message));
+        if let Some(reply) = replies.drain(N..).next() {
+            let (Base58(actual), expected) = (reply.parse_result()?, self.genesis_hash);
+            if actual != expected {
+                return Err(CallError::OtherCluster { actual, expected });
+            }
         }
-        Ok(replies.try_into().ok().expect("N replies remain"))
+        Ok((replies.try_into().ok().expect("N replies remain"), sent_at.elapsed()))
     }
 
-    pub async fn call_method<T: DeserializeOwned>(
-        &self,
-        method: &'static str,
-        parameters: Value,
-    ) -> Result<T, LedgerError> {
-        let [reply] = self.call_batch([(method, parameters)]).await?;
-        reply.parse_result()
-    }
-
-    /// Reads at most 100 accounts from the newest confirmed bank. An account that does not exist has zero lamports.
-    pub async fn read_accounts(&self, addresses: &[Address]) -> Result<Contextual<Vec<Account>>, LedgerError> {
-        let texts: Vec<_> = addresses.iter().map(Address::to_string).collect();
-        let parameters = json!([texts, {"commitment": "confirmed", "encoding": "base64"}]);
-        let Contextual::<Vec<Option<AccountJson>>> { context, value } =
-            self.call_method("getMultipleAccounts", parameters).await?;
-        if value.len() != addresses.len() {
-            return Err(create_error(format!("expected {} accounts, got {}", addresses.len(), value.len())));
+    async fn post_request<T: DeserializeOwned>(&self, body: &[Value]) -> Result<T, CallError> {
+        let response = self.client.post(self.url.clone()).json(body).send().await?;
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            self.limiter.pause(compute_backoff(self.throttled_count.fetch_add(1, Ordering::Relaxed)));
+            return Err(CallError::Throttled);
         }
-        let convert_account = |AccountJson { lamports, owner, data }| {
-            let data =
-                BASE64_STANDARD.decode(data.0).map_err(|error| create_error(format!("invalid data: {error}")))?;
-            Ok(Account { lamports, owner: owner.0, data: data.into() })
-        };
-        let accounts = value.into_iter().map(|account| account.map_or(Ok(Account::default()), convert_account));
-        Ok(Contextual { context, value: accounts.collect::<Result<_, LedgerError>>()? })
+        self.throttled_count.store(0, Ordering::Relaxed);
+        Ok(response.error_for_status()?.json().await?)
     }
 }

@@ -1,21 +1,37 @@
-//! Polls the node for its newest blocks. Everything else in the connection waits for this poll instead of its own.
+//! Polls for the newest confirmed and finalized blocks. Everything else in the connection waits for these polls.
+//!
+//! One call reads the watched accounts and the recent blockhashes from one bank. The index of the last known blockhash
+//! among those gives the bank's height, and shows that it continues the same chain.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use quorate_transaction::{Account, Address, Hash, MAX_PIN_AGE_SLOTS};
 use quorate_types::Slot;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::watch;
 
-use super::rpc::{Node, create_error};
+use super::MAX_BLOCKHASH_AGE;
+use super::pool::{NodePool, ROUND_COUNT};
+use super::rate_limiter::{Priority, compute_backoff};
+use super::rpc::{
+    Base58, CallError, ClusterCheck, Contextual, Reply, create_accounts_call, create_error, parse_accounts,
+};
 use crate::LedgerError;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The node counts as unreachable if a poll takes longer.
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Entry `i` of this account is the blockhash of the bank's height minus `i`.
+const RECENT_BLOCKHASHES_SYSVAR: Address = Address::from_str_const("SysvarRecentB1ockHashes11111111111111111111");
+const RECENT_BLOCKHASH_COUNT: usize = 150;
+/// The sysvar is a count (8 bytes), then per entry a blockhash and a fee (8).
+const SYSVAR_HEADER_BYTES: usize = 8;
+const SYSVAR_ENTRY_BYTES: usize = 40;
+const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + MAX_PIN_AGE_SLOTS) as usize;
+const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// The Solana slot and the height of one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub(super) struct Position {
     #[serde(rename = "absoluteSlot")]
     pub solana_slot: Slot,
@@ -23,86 +39,170 @@ pub(super) struct Position {
     pub height: Slot,
 }
 
-#[derive(Clone, Copy, Debug)]
+/// The state after one block.
+pub(super) struct Bank {
+    pub position: Position,
+    /// Oldest first. The last is the block's own.
+    pub blockhashes: Vec<Hash>,
+    /// In the order of the watched addresses.
+    pub accounts: Vec<Account>,
+    pub received_at: Instant,
+}
+
+impl Bank {
+    pub fn find_blockhash(&self, height: Slot) -> Option<Hash> {
+        self.blockhashes.iter().nth_back(self.position.height.checked_sub(height)? as usize).copied()
+    }
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Tip {
-    pub processed: Position,
-    pub confirmed: Position,
-    pub finalized: Position,
-    pub round_trip: Duration,
+    pub confirmed: Option<Arc<Bank>>,
+    pub finalized: Option<(Position, Hash)>,
 }
 
-#[derive(Clone, Debug)]
-pub(super) enum Poll {
-    NotStarted,
-    Available(Tip),
-    Unavailable(String),
-    Unusable(String),
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct BlockhashJson {
+    blockhash: Base58<Hash>,
+    last_valid_block_height: Slot,
 }
 
-#[derive(Clone)]
-pub(super) struct TipReceiver(watch::Receiver<Poll>);
+pub(super) struct TipPoller {
+    pool: Arc<NodePool>,
+    tip: watch::Sender<Tip>,
+    last_poll: Mutex<LastPoll>,
+}
 
-impl TipReceiver {
+#[derive(Clone, Default)]
+pub(super) struct LastPoll {
+    /// When a node last answered, and the round trip.
+    pub reply: Option<(Instant, Duration)>,
+    pub error: Option<String>,
+}
+
+impl TipPoller {
     /// Starts polling on the current runtime.
-    pub fn start(node: Node) -> Self {
-        let (sender, receiver) = watch::channel(Poll::NotStarted);
-        tokio::spawn(async move {
-            // A cold start relies on the first height, so that must come from a node that has caught up. Later lag only
-            // delays this executor.
-            let mut needs_health = true;
-            loop {
-                let result = tokio::time::timeout(POLL_TIMEOUT, read_tip(&node, needs_health)).await;
-                needs_health &= !matches!(result, Ok(Ok(_)));
-                sender.send_replace(match result {
-                    Ok(Ok(tip)) => Poll::Available(tip),
-                    Ok(Err(LedgerError::Unusable(cause))) => Poll::Unusable(cause),
-                    Ok(Err(error)) => Poll::Unavailable(error.to_string()),
-                    Err(_) => Poll::Unavailable(format!("no reply within {POLL_TIMEOUT:?}")),
-                });
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        });
-        Self(receiver)
+    pub fn start(pool: Arc<NodePool>, watched_addresses: &[Address], poll_interval: Duration) -> Arc<Self> {
+        let poller = Arc::new(Self { pool, tip: watch::Sender::default(), last_poll: Mutex::default() });
+        let addresses = [watched_addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat();
+        tokio::spawn(Arc::clone(&poller).poll_confirmed(addresses, poll_interval));
+        tokio::spawn(Arc::clone(&poller).poll_finalized());
+        poller
     }
 
-    /// Returns the result of the newest poll that this receiver has not seen.
-    pub async fn receive_tip(&mut self) -> Result<Tip, LedgerError> {
+    pub fn get_tip(&self) -> Tip {
+        self.tip.borrow().clone()
+    }
+
+    pub fn get_last_poll(&self) -> LastPoll {
+        self.last_poll.lock().clone()
+    }
+
+    /// Waits until `select_value` returns a value.
+    pub async fn wait_for_tip<T>(&self, select_value: impl Fn(&Tip) -> Option<T>) -> T {
+        let mut receiver = self.tip.subscribe();
+        let tip = receiver.wait_for(|tip| select_value(tip).is_some()).await.expect("this poller holds the sender");
+        select_value(&tip).expect("the tip has a value")
+    }
+
+    pub async fn wait_for_bank(&self, is_match: impl Fn(Position) -> bool) -> Arc<Bank> {
+        self.wait_for_tip(|tip| tip.confirmed.clone().filter(|bank| is_match(bank.position))).await
+    }
+
+    pub async fn wait_for_finalized(&self, is_match: impl Fn(Position) -> bool) -> (Position, Hash) {
+        self.wait_for_tip(|tip| tip.finalized.filter(|&(position, _)| is_match(position))).await
+    }
+
+    async fn poll_confirmed(self: Arc<Self>, addresses: Vec<Address>, poll_interval: Duration) {
+        let mut known = None;
         loop {
-            self.0.changed().await.map_err(|_| create_error("the connection is closed"))?;
-            return match &*self.0.borrow_and_update() {
-                Poll::NotStarted => continue,
-                Poll::Available(tip) => Ok(*tip),
-                Poll::Unavailable(cause) => Err(create_error(cause)),
-                Poll::Unusable(cause) => Err(LedgerError::Unusable(cause.clone())),
-            };
+            let mut next_poll_at = tokio::time::Instant::now() + poll_interval;
+            let result = self.poll_bank(&addresses, &mut known).await;
+            if result.is_err() {
+                next_poll_at = tokio::time::Instant::now() + compute_backoff(ROUND_COUNT - 1);
+            }
+            self.last_poll.lock().error = result.err().map(|error| error.to_string());
+            tokio::time::sleep_until(next_poll_at).await;
         }
     }
 
-    /// Returns the first tip that satisfies `is_match`, or the first failure of a poll.
-    pub async fn wait_for_tip(&mut self, is_match: impl Fn(&Tip) -> bool) -> Result<Tip, LedgerError> {
-        self.0.mark_changed();
-        loop {
-            let tip = self.receive_tip().await?;
-            if is_match(&tip) {
-                return Ok(tip);
+    /// Publishes the newest confirmed bank if it is later than `known`, which is `None` until a chain is known.
+    async fn poll_bank(&self, addresses: &[Address], known: &mut Option<Arc<Bank>>) -> Result<(), LedgerError> {
+        let previous = match known {
+            Some(bank) => Arc::clone(bank),
+            None => {
+                let (position, blockhash) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
+                let received_at = Instant::now();
+                Arc::new(Bank { position, blockhashes: vec![blockhash], accounts: Vec::new(), received_at })
             }
+        };
+        // A node answers with a short error until it has a later bank, so a node that trails changes nothing.
+        let min_slot = previous.position.solana_slot + u64::from(known.is_some());
+        let parse_replies = |[reply]: [Reply; 1], round_trip| match parse_accounts(&reply, addresses.len()) {
+            Err(error) if error.get_code() == Some(MIN_CONTEXT_SLOT_CODE) => Ok((None, round_trip)),
+            result => Ok((Some(result?), round_trip)),
+        };
+        let call = create_accounts_call(addresses, "confirmed", min_slot);
+        let (accounts, round_trip) =
+            self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
+        if let Some(accounts) = accounts.filter(|accounts| accounts.context.slot >= min_slot) {
+            *known = derive_bank(&previous, accounts)?.map(Arc::new);
+            self.tip.send_modify(|tip| tip.confirmed = known.clone().or(tip.confirmed.take()));
         }
+        self.last_poll.lock().reply = Some((Instant::now(), round_trip));
+        Ok(())
+    }
+
+    /// Reads the finalized block once after each confirmed one.
+    async fn poll_finalized(self: Arc<Self>) {
+        /// A chain that has stopped can still finalize its last blocks.
+        const MAX_INTERVAL: Duration = Duration::from_secs(1);
+        let mut position = self.wait_for_bank(|_| true).await.position;
+        loop {
+            if let Ok(block) = self.read_latest_block("finalized", ClusterCheck::Blockhash).await {
+                self.tip.send_modify(|tip| tip.finalized = Some(block));
+            }
+            let next_bank = tokio::time::timeout(MAX_INTERVAL, self.wait_for_bank(|next| next != position)).await;
+            position = next_bank.map_or(position, |bank| bank.position);
+        }
+    }
+
+    async fn read_latest_block(&self, commitment: &str, check: ClusterCheck) -> Result<(Position, Hash), LedgerError> {
+        let parse_replies = |[reply]: [Reply; 1], _| {
+            let Contextual::<BlockhashJson> { context, value } = reply.parse_result()?;
+            let height = (value.last_valid_block_height + 1).checked_sub(MAX_BLOCKHASH_AGE);
+            let height = height.ok_or_else(|| CallError::Failed("lastValidBlockHeight is below 150".into()))?;
+            Ok((Position { solana_slot: context.slot, height }, value.blockhash.0))
+        };
+        let call = ("getLatestBlockhash", json!([{"commitment": commitment}]));
+        self.pool.call_batch([call], (Priority::Live, check), parse_replies).await
     }
 }
 
-async fn read_tip(node: &Node, needs_health: bool) -> Result<Tip, LedgerError> {
-    let create_call = |commitment: &str| ("getEpochInfo", json!([{"commitment": commitment}]));
-    let calls =
-        [("getHealth", json!([])), create_call("processed"), create_call("confirmed"), create_call("finalized")];
-    let sent_at = Instant::now();
-    let [health, processed, confirmed, finalized] = node.call_batch(calls).await?;
-    if needs_health {
-        health.parse_result::<String>()?;
+/// Returns the bank of `accounts`, whose last is the sysvar, or `None` if `previous` is not among its recent ancestors.
+fn derive_bank(previous: &Bank, accounts: Contextual<Vec<Account>>) -> Result<Option<Bank>, LedgerError> {
+    let Contextual { context, value: mut accounts } = accounts;
+    let recent = parse_blockhashes(&accounts.pop().expect("the sysvar is the last address").data)?;
+    let Some(new_count) = recent.iter().rev().position(|hash| Some(hash) == previous.blockhashes.last()) else {
+        return Ok(None);
+    };
+    let older_count = previous.blockhashes.len().saturating_sub(recent.len() - new_count);
+    let mut blockhashes = [&previous.blockhashes[..older_count], &recent].concat();
+    blockhashes.drain(..blockhashes.len().saturating_sub(RETAINED_BLOCKHASH_COUNT));
+    let position = Position { solana_slot: context.slot, height: previous.position.height + new_count as Slot };
+    Ok(Some(Bank { position, blockhashes, accounts, received_at: Instant::now() }))
+}
+
+/// Returns the sysvar's blockhashes, oldest first.
+fn parse_blockhashes(data: &[u8]) -> Result<Vec<Hash>, LedgerError> {
+    let (header, entries) = data.split_first_chunk::<SYSVAR_HEADER_BYTES>().unwrap_or((&[0; 8], &[]));
+    let entries = entries.as_chunks::<SYSVAR_ENTRY_BYTES>().0.iter().take(Slot::from_le_bytes(*header) as usize);
+    if entries.len() < RECENT_BLOCKHASH_COUNT {
+        let count = entries.len();
+        return Err(create_error(format!(
+            "the chain has {count} recent blockhashes; expected {RECENT_BLOCKHASH_COUNT}"
+        )));
     }
-    Ok(Tip {
-        processed: processed.parse_result()?,
-        confirmed: confirmed.parse_result()?,
-        finalized: finalized.parse_result()?,
-        round_trip: sent_at.elapsed(),
-    })
+    Ok(entries.rev().map(|entry| Hash::new_from_array(*entry.first_chunk().expect("an entry has a hash"))).collect())
 }

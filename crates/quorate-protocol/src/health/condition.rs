@@ -51,7 +51,8 @@ define_conditions! {
     Divergent, NoVote, "divergent", "It built other bytes than its peers in the last 15 s.";
     BuildsDiffer, None, "builds_differ", "Its bytes differ from a peer's, and no quorum shows which are right.";
     NotLanding, None, "not_landing", "The last transactions that it sent expired without landing.";
-    BlocksBehind, None, "blocks_behind", "Final blocks are over 150 slots behind, so answers stay pending.";
+    BlocksBehind, None, "blocks_behind", "The scanned blocks are over 25 behind the final one, or 150 behind the newest, so answers are late.";
+    LedgerErrors, None, "ledger_errors", "A subscription to the ledger is down, or more than 2% of the requests to it fail.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";
     Alarm, None, "alarm", "A fee payer's transaction landed that no quorum produced.";
 }

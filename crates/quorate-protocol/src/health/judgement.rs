@@ -8,6 +8,9 @@ use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 /// not affect [`Judgement::is_ready`].
 const IGNORED_FOR_READINESS: [Condition; 3] = [Condition::Stopped, Condition::Divergent, Condition::NotLanding];
 
+const LEDGER_FAILURES: [Condition; 4] =
+    [Condition::LedgerUnreachable, Condition::SubmissionsLost, Condition::StaleFeed, Condition::LedgerStalled];
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MemberHealth {
     pub report: HealthReport,
@@ -40,6 +43,11 @@ impl Judgement {
             (true, Some(_)) => "degraded",
             (true, None) => "serving",
         }
+    }
+
+    /// Returns whether no new intent would land, and the ledger is among the causes.
+    pub fn is_ledger_unavailable(&self) -> bool {
+        !self.is_ready && self.iter_problems().any(|(condition, _)| LEDGER_FAILURES.contains(&condition))
     }
 
     /// Returns each condition that is present, with the executors that have it.

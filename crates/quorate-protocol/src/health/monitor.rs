@@ -11,6 +11,8 @@ pub const MAX_FEED_LAG_SLOTS: Slot = MAX_PIN_AGE_SLOTS - 1;
 const MAX_SILENT_SLOT_COUNT: u64 = 16;
 /// Solana's finality trails its newest block by 32 to 41 slots.
 const MAX_BLOCK_LAG_SLOTS: Slot = 150;
+/// A reader that keeps up has at most a few seconds of final blocks in flight.
+const MAX_FINAL_LAG_SLOTS: Slot = 25;
 /// The default window. A vote with this much excess delay is of no use.
 const MAX_EXCESS_DELAY_US: u64 = 300_000;
 /// A sender allows for one and a half times the excess delay of its ledger link, and an intent needs time to be certified.
@@ -49,6 +51,7 @@ pub struct HealthInput {
     pub is_ready: bool,
     pub is_stopped: bool,
     pub has_alarm: bool,
+    pub has_ledger_errors: bool,
     pub is_fee_payer_unfunded: bool,
     pub is_fee_payer_pending: bool,
     /// The path for submissions works, as far as the ledger connection can tell without a transaction.
@@ -59,6 +62,7 @@ pub struct HealthInput {
     pub ledger_slot: Slot,
     /// The newest slot on the state feed.
     pub feed_slot: Slot,
+    pub final_slot: Slot,
     /// The newest final block that has been scanned.
     pub followed_slot: Slot,
     pub backlog_us: u64,
@@ -131,8 +135,10 @@ impl HealthMonitor {
         conditions.insert_if(input.backlog_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
         let is_not_landing = self.check_landings(now_us, conditions, &previous.counts);
         conditions.insert_if(is_not_landing, Condition::NotLanding);
-        let is_behind = input.is_ready && input.ledger_slot > input.followed_slot + MAX_BLOCK_LAG_SLOTS;
-        conditions.insert_if(is_behind, Condition::BlocksBehind);
+        let is_behind = input.ledger_slot > input.followed_slot + MAX_BLOCK_LAG_SLOTS
+            || input.final_slot > input.followed_slot + MAX_FINAL_LAG_SLOTS;
+        conditions.insert_if(input.is_ready && is_behind, Condition::BlocksBehind);
+        conditions.insert_if(input.has_ledger_errors, Condition::LedgerErrors);
         conditions.insert_if(input.has_alarm, Condition::Alarm);
 
         let get_mismatch_count = |counts: &IntentCounts, index: ExecutorIndex| {

@@ -109,6 +109,11 @@ pub fn decode_input(input: StrategyInput<'_>) -> Option<Plan> {
     input.reader.0.is_empty().then(|| Plan { instructions, lookup_tables: input.lookup_tables.to_vec() })
 }
 
+/// Returns the lookup tables, and the distinct keys of the instructions.
+pub fn split_addresses(input: StrategyInput<'_>) -> Option<(&[Address], &[Address])> {
+    InputReader::new(input).map(|input| (input.lookup_tables, input.keys))
+}
+
 /// Returns the accounts that must sign, in the order of their use.
 pub fn iter_signers(input: StrategyInput<'_>) -> impl Iterator<Item = &Address> {
     InputReader::new(input).into_iter().flat_map(|input| {

@@ -85,6 +85,10 @@ fn list_caps(token_name: Option<&str>, limits: &Limits) -> Vec<Cap> {
 }
 
 impl Policy {
+    pub fn get_max_fee_lamports(&self) -> u64 {
+        self.limits.max_fee_lamports
+    }
+
     pub fn check_authority(&self, address: &Address) -> Result<(), ValidationError> {
         if self.limits.allowed_authorities.as_ref().is_some_and(|allowed| !allowed.contains(address)) {
             let message = format!("the action needs a signature of {address}, which is not in allowed_authorities");

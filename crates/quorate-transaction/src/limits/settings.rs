@@ -22,7 +22,7 @@ pub struct DataPrefix(pub Vec<u8>);
 /// The named instructions of each program.
 pub type InstructionPrefixes = BTreeMap<Address, Vec<DataPrefix>>;
 
-/// They decide whether an executor signs, and never change the bytes.
+/// They decide whether an executor signs, and change the bytes only where `max_fee_lamports` bounds a market price.
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -14,6 +14,7 @@ use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
 use crate::build_failure::BuildFailure;
 use crate::builtin::instructions;
+use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
 use crate::strategy::call_strategy;
 use crate::{
@@ -37,6 +38,7 @@ pub struct MessageBuilder {
 struct ResolvedBody<'a> {
     strategy: &'a dyn Strategy,
     options: TransactionOptions,
+    market_price: u64,
     fee_payer: Address,
     /// The limit to write if the executor adds the compute budget.
     compute_unit_limit: u32,
@@ -156,11 +158,16 @@ impl MessageBuilder {
         let plan = plan?.map_err(explain_refusal)?;
         let (compiler, budget) = self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
         let spending = self.check_limits(&resolved, &plan.instructions, &budget, compiler.count_signers())?;
-        let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
-        let tables: Result<SmallVec<[_; 2]>, _> = tables.collect();
-        check_inputs()?;
-        let tables = tables.map_err(explain_refusal)?;
-        let compiled = compiler.compile(blockhash, request.key, &tables)?;
+        let compiled = if body.pins.table_lengths.is_empty() {
+            let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
+            let tables: Result<SmallVec<[_; 2]>, _> = tables.collect();
+            check_inputs()?;
+            compiler.compile(blockhash, request.key, &tables.map_err(explain_refusal)?)?
+        } else {
+            let tables = find_pinned_tables(state, &plan.lookup_tables, body.pins.table_lengths)?;
+            let tables: SmallVec<[_; 4]> = tables.iter().map(PinnedTable::to_lookup_table).collect();
+            compiler.compile(blockhash, request.key, &tables)?
+        };
 
         let inputs = pinned.get_input_hashes();
         let field_hashes = [
@@ -206,6 +213,7 @@ impl MessageBuilder {
         Ok(ResolvedBody {
             strategy,
             options: body.options,
+            market_price: body.pins.market_price,
             fee_payer: named_fee_payer.unwrap_or_else(|| self.signers.get_default_fee_payer(pinned_slot)),
             compute_unit_limit: cover_frame_cost(compute_unit_limit),
             policy: self.policies.get_policy(token),
@@ -242,7 +250,12 @@ impl MessageBuilder {
             }
         } else {
             budget.compute_unit_limit = resolved.compute_unit_limit;
-            budget.compute_unit_price = options.compute_unit_price.unwrap_or_else(read_fee_estimate);
+            budget.compute_unit_price = match (options.compute_unit_price, resolved.market_price) {
+                (Some(price), _) => price,
+                (None, 0) => read_fee_estimate(),
+                (None, market_price) => market_price
+                    .min(budget.compute_max_price(compiler.count_signers(), resolved.policy.get_max_fee_lamports())),
+            };
             compiler.add_compute_budget(budget)?;
         }
         Ok((compiler, budget))

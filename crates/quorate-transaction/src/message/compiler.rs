@@ -129,8 +129,7 @@ impl<'a> MessageCompiler<'a> {
         let entries: Vec<_> =
             keys.filter(|(index, _)| self.static_mask >> index & 1 == 0).map(|(_, key)| **key).collect();
         // A table costs 34 bytes and an entry saves 31, so the smallest message loads either all keys or none.
-        let compile_with =
-            |entries| compile(&[LookupTable { address: Address::default(), entries, last_extended_slot: 0 }]);
+        let compile_with = |entries| compile(&[LookupTable { entries, ..LookupTable::default() }]);
         compile_with(&[]).or_else(|_| compile_with(&entries))
     }
 

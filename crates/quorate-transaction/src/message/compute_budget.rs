@@ -108,6 +108,13 @@ impl ComputeBudget {
         Ok(Self { compute_unit_limit, compute_unit_price, precompile_signature_count })
     }
 
+    /// Returns the highest price at which the fee is at most `max_fee_lamports`, or zero if there is none.
+    pub(super) fn compute_max_price(&self, signer_count: usize, max_fee_lamports: u64) -> u64 {
+        let base_fee_lamports = Self { compute_unit_price: 0, ..*self }.compute_fee_lamports(signer_count);
+        let max_micro_lamports = u128::from(max_fee_lamports.saturating_sub(base_fee_lamports)) * 1_000_000;
+        u64::try_from(max_micro_lamports / u128::from(self.compute_unit_limit.max(1))).unwrap_or(u64::MAX)
+    }
+
     pub fn compute_fee_lamports(&self, signer_count: usize) -> u64 {
         let signature_count = signer_count as u64 + self.precompile_signature_count;
         compute_fee_lamports(signature_count, self.compute_unit_limit, self.compute_unit_price)

@@ -1,22 +1,35 @@
 //! The account layout of Solana's address lookup tables.
 
+use std::fmt::Debug;
+use std::sync::Arc;
+
 use quorate_types::Slot;
 use solana_address::Address;
 
 use super::Account;
 use crate::programs::LOOKUP_TABLE_PROGRAM;
+use crate::wire::Reader;
 
 const HEADER_BYTES: usize = 56;
 const MAX_ADDRESS_COUNT: usize = 256;
 /// The header starts with the type (`u32`, 1 for a table) and the deactivation slot (`u64::MAX` while active).
 const ACTIVE_TABLE_PREFIX: [u8; 12] = [1, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LookupTable<'a> {
+/// The lookup tables that this executor has read from finalized blocks. A table only grows, so its address and a length
+/// identify the same entries on every executor.
+pub trait TableSource: Debug + Send + Sync {
+    /// Returns at least `min_length` entries of the table. If it knows fewer, it starts to read the table.
+    fn find_entries(&self, address: &Address, min_length: usize) -> Option<Arc<[Address]>>;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LookupTable<'a> {
     pub address: Address,
     /// At most 256 entries.
     pub entries: &'a [Address],
     pub last_extended_slot: Slot,
+    /// The number of entries before `last_extended_slot`.
+    pub previous_length: usize,
 }
 
 /// Returns the data of an active table without an authority.
@@ -29,11 +42,12 @@ pub fn encode_lookup_table(entries: &[Address]) -> Vec<u8> {
 
 /// Returns `None` unless `account` is an active table. Entries appended in the pinned slot count, because the
 /// transaction lands in a later slot.
-pub(crate) fn parse_lookup_table(address: Address, account: &Account) -> Option<LookupTable<'_>> {
+pub fn parse_lookup_table(address: Address, account: &Account) -> Option<LookupTable<'_>> {
     let entries: &[Address] = bytemuck::try_cast_slice(account.data.get(HEADER_BYTES..)?).ok()?;
     let is_valid = account.owner == LOOKUP_TABLE_PROGRAM
         && account.data.starts_with(&ACTIVE_TABLE_PREFIX)
         && entries.len() <= MAX_ADDRESS_COUNT;
-    let last_extended_slot = Slot::from_le_bytes(*account.data[ACTIVE_TABLE_PREFIX.len()..].first_chunk()?);
-    is_valid.then_some(LookupTable { address, entries, last_extended_slot })
+    let mut header = Reader(&account.data[ACTIVE_TABLE_PREFIX.len()..]);
+    let (last_extended_slot, previous_length) = (header.read_u64()?, entries.len().min(header.read_u8()?.into()));
+    is_valid.then_some(LookupTable { address, entries, last_extended_slot, previous_length })
 }

@@ -8,7 +8,7 @@ use solana_address::Address;
 use solana_hash::Hash;
 
 use super::account_map::{AccountEntry, AccountMap};
-use super::{Account, SlotUpdate, Snapshot};
+use super::{Account, SlotUpdate, Snapshot, TableSource};
 
 /// The number of blockhashes that a state retains, its own included.
 pub const BLOCKHASH_HISTORY_SLOTS: usize = 1024;
@@ -31,6 +31,7 @@ pub struct WatchedState {
     pub addresses: Arc<[Address]>,
     /// `None` if the executor missed the block, and so knows only its blockhashes.
     pub solana_slot: Option<Slot>,
+    pub tables: Arc<dyn TableSource>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,7 +58,7 @@ impl SlotState {
         Self { watched: Some(watched), ..Self::from_snapshot(snapshot) }
     }
 
-    pub(crate) fn get_watched_state(&self) -> Option<&WatchedState> {
+    pub fn get_watched_state(&self) -> Option<&WatchedState> {
         self.watched.as_ref()
     }
 

@@ -1,5 +1,7 @@
 //! A small ledger state with round numbers, and generators for property tests.
 
+use std::sync::Arc;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
@@ -11,8 +13,8 @@ use quorate_transaction::programs::{
 };
 use quorate_transaction::{
     Account, AccountMeta, Action, Address, ErrorClass, FeePayer, Hash, Instruction, Limits, RefusalReason,
-    SignerSecret, SigningKey, SlotWindow, Snapshot, StrategyRegistry, TargetWeight, TransactionBuilder,
-    TransactionOptions, encode_body, encode_lookup_table, parse_transaction,
+    SignerSecret, SigningKey, SlotState, SlotWindow, Snapshot, StrategyRegistry, TableSource, TargetWeight,
+    TransactionBuilder, TransactionOptions, WatchedState, encode_body, encode_lookup_table, parse_transaction,
 };
 use quorate_types::{BuildError, BuiltTransaction, IntentKey, Request, RequestFlags, Slot, TokenId};
 
@@ -96,6 +98,23 @@ pub fn create_snapshot(overrides: &[(Address, Account)]) -> Snapshot {
 
 pub fn create_window(overrides: &[(Address, Account)]) -> SlotWindow {
     SlotWindow::from_snapshot(&create_snapshot(overrides))
+}
+
+/// Every table has the same entries.
+#[derive(Debug)]
+struct FixedTables(Arc<[Address]>);
+
+impl TableSource for FixedTables {
+    fn find_entries(&self, _: &Address, min_length: usize) -> Option<Arc<[Address]>> {
+        (self.0.len() >= min_length).then(|| Arc::clone(&self.0))
+    }
+}
+
+/// Returns `snapshot` as an executor on Solana holds it, which has read `table_entries` for every table.
+pub fn create_watched_window(snapshot: &Snapshot, solana_slot: Option<Slot>, table_entries: &[Address]) -> SlotWindow {
+    let addresses = snapshot.accounts.iter().map(|account| account.0).collect();
+    let watched = WatchedState { addresses, solana_slot, tables: Arc::new(FixedTables(table_entries.into())) };
+    SlotWindow::from_state(SlotState::from_watched_snapshot(snapshot, watched), None)
 }
 
 pub fn get_fee_payers() -> Vec<FeePayer> {

@@ -7,6 +7,7 @@ mod determinism;
 mod fee_payer;
 mod fixture;
 mod golden_vectors;
+mod ingress_pins;
 mod layout;
 mod limits;
 mod liquidation;

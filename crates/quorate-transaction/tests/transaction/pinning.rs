@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use quorate_transaction::builtin::OraclePrice;
 use quorate_transaction::{
     Account, Address, Hash, Limits, RefusalReason, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
-    StrategyRegistry, TransactionBuilder, WatchedState, parse_transaction,
+    StrategyRegistry, TransactionBuilder, parse_transaction,
 };
 use quorate_types::{BuildError, IntentKey, Request, Slot};
 
@@ -153,11 +153,9 @@ proptest! {
 fn executor_that_missed_a_block_abstains_only_from_builds_that_read_its_accounts() {
     let (builder, table) = (create_builder(Limits::default()), Address::new_from_array([77; 32]));
     let snapshot = create_snapshot(&[(table, create_table_account(&[Address::new_from_array([78; 32])]))]);
-    let addresses: std::sync::Arc<[Address]> = snapshot.accounts.iter().map(|account| account.0).collect();
     let build_at = |action, solana_slot| {
-        let state =
-            SlotState::from_watched_snapshot(&snapshot, WatchedState { addresses: addresses.clone(), solana_slot });
-        builder.build(&create_request(&action, &Default::default()), &SlotWindow::from_state(state, None))
+        builder
+            .build(&create_request(&action, &Default::default()), &create_watched_window(&snapshot, solana_slot, &[]))
     };
     let create_action = |tables: &[Address]| create_transfers(get_fee_payer_address(0), tables);
     assert_eq!(build_at(create_action(&[]), None).unwrap(), build_at(create_action(&[]), Some(64)).unwrap());

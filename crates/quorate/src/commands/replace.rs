@@ -22,11 +22,14 @@ pub struct Arguments {
     /// A DNS name that bots use instead of the address.
     #[arg(long)]
     api_host: Option<String>,
+    /// The new machine's Solana node. Required if no other executor uses the old machine's.
+    #[arg(long, value_name = "URL")]
+    solana_rpc_url: Option<String>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { cluster, executor, address, listen_address, api_host } = arguments;
-    let machine = Machine { listen_address, api_host, ..Machine::from_address(address) };
+    let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url } = arguments;
+    let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address) };
     cluster.open_directory()?.replace_machine(&executor, &machine)?;
     println!("{executor} has new keys and the address {address}.");
     println!("1. Stop the old machine's executor for good.");

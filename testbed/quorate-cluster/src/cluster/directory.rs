@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorate_config::{
-    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, TokenGrant, Topology,
+    ClientConfig, ClusterLayout, ClusterPlan, ExecutorConfig, LedgerConfig, Scope, SolanaConfig, TokenGrant, Topology,
     initialize_cluster, write_toml,
 };
-use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
 
 use super::ClusterOptions;
 use crate::network::NetworkLayout;
@@ -109,9 +108,9 @@ impl ClusterDirectory {
         plan.settings = options.settings.clone();
         plan.limits = quorate_simulated_ledger::market::get_testbed_limits();
         if let Some(validator) = &options.validator {
-            let ledger = validator.update_config(None, network.ledger_rpc_address);
+            let ledger = validator.update_config(None, network.ledger_rpc_address, &options.settings);
             plan.executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
-            plan.limits.allowed_programs.extend([TOKEN_PROGRAM, TOKEN_2022_PROGRAM, ASSOCIATED_TOKEN_PROGRAM]);
+            plan.limits.allowed_programs = SolanaConfig::list_default_programs();
         }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
         plan.tokens.push(TokenGrant { name: TOKEN_NAME.into(), scopes: Scope::ALL.into(), max_requests_per_s });
@@ -135,7 +134,7 @@ impl ClusterDirectory {
         let ledger = match (&existing.ledger, &options.validator) {
             (LedgerConfig::Simulated(_), None) => plan.ledger.clone(),
             (LedgerConfig::Solana(solana), Some(validator)) => {
-                validator.update_config(Some(solana.clone()), network.ledger_rpc_address)
+                validator.update_config(Some(solana), network.node_addresses[index], &existing.settings)
             }
             (LedgerConfig::Simulated(_), Some(_)) => {
                 bail!("data_dir={} uses the simulated ledger", self.get_root().display())

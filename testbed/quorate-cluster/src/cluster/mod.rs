@@ -20,7 +20,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crate::emulator::{Lateness, TrafficClass};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use quorate_config::{ClientConfig, ExecutorConfig, Topology};
 use quorate_protocol::{ExecutorIndex, ExecutorSet};
@@ -37,6 +37,7 @@ pub use validator::ValidatorOptions;
 use crate::active_fault::{FaultId, resolve_names};
 use crate::fault::Fault;
 use crate::network::{NetworkCounters, NetworkLayout};
+use crate::node_proxy::{NodeFault, NodeProxies};
 use crate::timeline::TimelineEvent;
 
 const REAPING_INTERVAL: Duration = Duration::from_millis(25);
@@ -49,6 +50,8 @@ pub struct LocalCluster {
     supervisor: Arc<Mutex<Supervisor>>,
     directory: ClusterDirectory,
     configs: Vec<ExecutorConfig>,
+    /// Present with a validator.
+    node_proxies: Option<NodeProxies>,
     snapshot_lock: Mutex<()>,
     _directory_lock: File,
 }
@@ -63,10 +66,19 @@ impl LocalCluster {
         ignore_missing(fs::remove_file(directory.get_description_path()))?;
         let mut network = NetworkLayout::allocate(&options.topology, directory.get_root(), options.seed)?;
         network.plan.dropped_submissions_path.clone_from(&options.dropped_submissions_path);
+        let start_proxies = |_| NodeProxies::start(network.ledger_rpc_address, options.topology.get_executor_count());
+        let node_proxies = options.validator.as_ref().map(start_proxies).transpose()?;
+        network.node_addresses = node_proxies.iter().flat_map(NodeProxies::list_addresses).collect();
         let configs = directory.provision_cluster(&options, &network)?;
         let supervisor = Arc::new(Mutex::new(Supervisor::new(options, directory.clone(), network, &configs)?));
-        let cluster =
-            Self { supervisor, directory, configs, snapshot_lock: Mutex::new(()), _directory_lock: directory_lock };
+        let cluster = Self {
+            supervisor,
+            directory,
+            configs,
+            node_proxies,
+            snapshot_lock: Mutex::new(()),
+            _directory_lock: directory_lock,
+        };
         cluster.lock_supervisor().start_processes()?;
         let supervisor = Arc::downgrade(&cluster.supervisor);
         std::thread::Builder::new().name("reaper".into()).spawn(move || run_reaper(&supervisor))?;
@@ -111,6 +123,12 @@ impl LocalCluster {
         self.lock_supervisor().apply_fault(fault)
     }
 
+    /// Makes the Solana nodes of `targets` misbehave until [`Self::heal`].
+    pub fn apply_node_fault(&self, fault: &NodeFault, targets: &[String]) -> Result<()> {
+        let proxies = self.node_proxies.as_ref().context("the faults of a node need --ledger solana")?;
+        proxies.apply_fault(fault, self.resolve_targets(targets)?.context("fault is missing the key `targets`")?)
+    }
+
     /// Restarts the executors that the fault took down, without waiting until they are ready. It does nothing if the
     /// fault is no longer active.
     pub fn undo_fault(&self, id: FaultId) -> Result<()> {
@@ -120,7 +138,11 @@ impl LocalCluster {
     /// Undoes the faults of `targets` and restarts those that are down, whatever the reason. Without targets, it undoes
     /// every fault and restarts the ledger too. It does not wait until they are ready.
     pub fn heal(&self, targets: &[String]) -> Result<()> {
-        self.lock_supervisor().heal_executors(self.resolve_targets(targets)?)
+        let targets = self.resolve_targets(targets)?;
+        if let Some(proxies) = &self.node_proxies {
+            proxies.clear_faults(targets.unwrap_or(self.get_topology().get_all_executors()));
+        }
+        self.lock_supervisor().heal_executors(targets)
     }
 
     /// Sets the program with which `targets`, or all executors, start from now on.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use quorate_config::{LedgerConfig, PublicKey, SolanaConfig};
+use quorate_config::{LedgerConfig, PublicKey, Settings, SolanaConfig};
 
 use super::http::call_method;
 use super::readiness::POLLING_INTERVAL;
@@ -28,13 +28,24 @@ pub struct ValidatorOptions {
 
 impl ValidatorOptions {
     /// Returns `existing`, or else a new table, for the validator at `rpc_address`.
-    pub(super) fn update_config(&self, existing: Option<SolanaConfig>, rpc_address: SocketAddr) -> LedgerConfig {
-        let mut config = existing.unwrap_or_else(|| SolanaConfig::new(String::new(), UNKNOWN_GENESIS_HASH, 0));
+    pub(super) fn update_config(
+        &self,
+        existing: Option<&SolanaConfig>,
+        rpc_address: SocketAddr,
+        settings: &Settings,
+    ) -> LedgerConfig {
+        let mut config = existing.cloned().unwrap_or_else(|| {
+            let mut config = SolanaConfig::new(String::new(), UNKNOWN_GENESIS_HASH, 0);
+            // Shorter slots than the default's need more requests in proportion.
+            let speedup = SolanaConfig::create_default_settings().slot_ms.div_ceil(settings.slot_ms);
+            config.max_requests_per_s *= speedup as u32;
+            config
+        });
         config.rpc_url = format!("http://{rpc_address}");
         if !self.watched_accounts.is_empty() {
             config.watched_accounts.clone_from(&self.watched_accounts);
         }
-        LedgerConfig::Solana(config)
+        config.into()
     }
 }
 

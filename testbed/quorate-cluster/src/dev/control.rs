@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use quorate_shim::ignore_missing;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, FaultKind, LocalCluster};
+use crate::{Fault, FaultKind, LocalCluster, NodeFault};
 
 const MAX_REQUEST_BYTES: u64 = 64 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,6 +28,10 @@ const SNAPSHOT_AGE: Duration = Duration::from_secs(1);
 pub enum ControlRequest {
     /// A rollback restores the copy of an earlier `TakeSnapshot` with the same `snapshot_at_s`, or else takes one.
     ApplyFault(Fault),
+    ApplyNodeFault {
+        fault: NodeFault,
+        targets: Vec<String>,
+    },
     TakeSnapshot(Fault),
     Heal {
         targets: Vec<String>,
@@ -105,6 +109,10 @@ fn serve_request(stream: &UnixStream, cluster: &LocalCluster) -> Result<()> {
             }
             cluster.apply_fault(&fault)?;
             tracing::info!(%fault, "applied a fault");
+        }
+        ControlRequest::ApplyNodeFault { fault, targets } => {
+            cluster.apply_node_fault(&fault, &targets)?;
+            tracing::info!(?fault, ?targets, "applied a fault");
         }
         ControlRequest::TakeSnapshot(fault) => cluster.take_snapshot(&fault)?,
         ControlRequest::Heal { targets, executor_program } => {

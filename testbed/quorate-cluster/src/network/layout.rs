@@ -20,6 +20,8 @@ pub struct NetworkLayout {
     /// Where the ledger itself listens.
     pub ledger: LedgerAddresses,
     pub ledger_rpc_address: SocketAddr,
+    /// By executor index: where it reaches a Solana validator. Empty on the simulated ledger.
+    pub node_addresses: Vec<SocketAddr>,
     /// By region index and executor index: where that region's clients reach that executor.
     pub client_addresses: Vec<Vec<SocketAddr>>,
     topology: Topology,
@@ -51,6 +53,7 @@ impl NetworkLayout {
             executors: listen_addresses.iter().map(create_executor).collect(),
             ledger,
             ledger_rpc_address,
+            node_addresses: Vec::new(),
             client_addresses: vec![Vec::new(); topology.get_region_count()],
             topology: topology.clone(),
             ports,

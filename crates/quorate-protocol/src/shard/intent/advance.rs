@@ -62,7 +62,10 @@ impl<W> Intent<W> {
             return Some(self.advance_unknown(context));
         }
         let is_retained = voting.take_steps(context, has_clients);
-        self.querying_peers = ExecutorSet::EMPTY;
+        // Without receipts nobody announces a landing, and the node of a peer with a client may fail to show it.
+        if !context.shared.ledger_link.delay.lacks_receipts {
+            self.querying_peers = ExecutorSet::EMPTY;
+        }
         if !self.record_querying_peers.is_empty() {
             voting.send_state(context, std::mem::take(&mut self.record_querying_peers));
         }

@@ -34,13 +34,13 @@ pub struct Arguments {
     /// One more argument for the ledger or the validator, such as --ledger-argument=--alpenglow. Repeatable.
     #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
     ledger_argument: Vec<String>,
-    /// On Solana: an account that strategies may read, or a lookup table. Repeatable.
+    /// On Solana: an account that strategies may read. Repeatable.
     #[arg(long, value_name = "ADDRESS", requires = "validator_binary")]
     watch_account: Vec<PublicKey>,
-    /// For a new cluster: the number of slots after its pin at which a transaction expires [default: 8; 16 on Solana]
+    /// For a new cluster: the number of slots after its pin at which a transaction expires [default: 8; 32 on Solana]
     #[arg(long)]
     lifetime_slots: Option<u64>,
-    /// For a new cluster: the length of a slot [default: 400]
+    /// For a new cluster: the length of a slot [default: 400; 200 on Solana]
     #[arg(long)]
     slot_ms: Option<u64>,
     /// For a new cluster: the seed of the market [default: 1]

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::builder::PossibleValuesParser;
 use quorate_cluster::dev::{ControlRequest, send_request};
-use quorate_cluster::{Fault, FaultKind};
+use quorate_cluster::{Fault, FaultKind, NodeFault};
 use serde_json::{Map, Value};
 
 const SNAPSHOT: &str = "snapshot";
@@ -19,18 +20,18 @@ pub struct Arguments {
     #[serde(skip)]
     data_dir: PathBuf,
     /// The fault. `snapshot` is none: it takes the copy that a later rollback restores.
-    #[arg(value_parser = PossibleValuesParser::new(FaultKind::NAMES.into_iter().chain([SNAPSHOT])))]
+    #[arg(value_parser = PossibleValuesParser::new(FaultKind::NAMES.into_iter().chain(NodeFault::NAMES).chain([SNAPSHOT])))]
     kind: String,
     /// Executor names. A region name stands for all of its executors.
     #[arg(value_name = "TARGET")]
     targets: Vec<String>,
-    /// For feed_lag, delay, slow_disk and ledger_delay.
+    /// For feed_lag, delay, slow_disk, ledger_delay, node_delay and node_trail.
     #[arg(long)]
     delay_ms: Option<f64>,
     /// For delay: the most that is added at random to each packet.
     #[arg(long)]
     jitter_ms: Option<f64>,
-    /// For packet_loss.
+    /// For packet_loss and node_errors.
     #[arg(long)]
     loss_percent: Option<f64>,
     /// For bandwidth.
@@ -52,6 +53,15 @@ pub struct Arguments {
     /// For ledger_loss.
     #[arg(long)]
     receipt_loss_percent: Option<f64>,
+    /// For node_delay and node_errors: only the requests with a call of this JSON-RPC method.
+    #[arg(long)]
+    method: Option<String>,
+    /// For node_throttle.
+    #[arg(long)]
+    requests_per_s: Option<f64>,
+    /// For node_pad.
+    #[arg(long)]
+    megabytes: Option<f64>,
     /// For snapshot and rollback: labels the copy. A rollback without a copy takes one, and strikes 1 s later
     /// [default: 0]
     #[arg(long)]
@@ -66,6 +76,14 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let mut keys: Map<String, Value> = serde_json::from_value(serde_json::to_value(&arguments)?)?;
     keys.retain(|_, value| !value.is_null());
+    if NodeFault::NAMES.contains(&arguments.kind.as_str()) {
+        keys.remove("targets");
+        let fault = serde_json::from_value(keys.into()).with_context(|| format!("invalid fault {}", arguments.kind))?;
+        let summary = format!("Applied {} {}. `quorate heal` undoes it.", arguments.kind, arguments.targets.join(" "));
+        send_request(&arguments.data_dir, &ControlRequest::ApplyNodeFault { fault, targets: arguments.targets })?;
+        println!("{summary}");
+        return Ok(ExitCode::SUCCESS);
+    }
     let fault = Fault::try_from(keys)?;
     let summary = match is_snapshot {
         true => format!("Copied the data directory of {}.", fault.targets.join(", ")),

@@ -1,0 +1,53 @@
+//! The ingress's part in a request on Solana: it pins the market price and the lookup tables before the core sees it.
+
+use std::sync::Arc;
+
+use quorate_gateway::{Rejection, Reply, Waiter};
+use quorate_ledger::TableEntries;
+use quorate_protocol::Request;
+use quorate_transaction::{list_lookup_tables, pin_body};
+
+use crate::driver::{ProcessDriver, ProcessNode};
+
+/// The arguments of one call of [`ProcessNode::submit`].
+type Call = (Request, Waiter, u64);
+
+/// Returns the call that `create_call` makes of the pinned `request`. If its tables must be read first, it returns
+/// `None`, and later submits or rejects the call.
+pub fn pin_request(
+    node: &Arc<ProcessNode>,
+    (request, waiter): (Request, Waiter),
+    create_call: impl FnOnce(Request, Waiter) -> Call + Send + 'static,
+) -> Option<Call> {
+    let (driver, addresses) = (node.get_driver(), list_lookup_tables(&request.body));
+    let Some(cache) = driver.ledger.get_connection().get_table_cache().filter(|_| !addresses.is_empty()) else {
+        return Some(create_call(apply_pins(driver, &request, &Vec::new()), waiter));
+    };
+    // A table may have grown since it was read.
+    let pinned = cache.find_tables(addresses).map(|tables| apply_pins(driver, &request, &tables));
+    if let Some(pinned) = pinned.filter(|pinned| !is_too_large(driver, pinned)) {
+        return Some(create_call(pinned, waiter));
+    }
+    let is_sufficient = {
+        let (node, request) = (Arc::clone(node), request.clone());
+        move |tables: &TableEntries| !is_too_large(node.get_driver(), &apply_pins(node.get_driver(), &request, tables))
+    };
+    let node = Arc::clone(node);
+    cache.load_tables(addresses.to_vec(), is_sufficient, move |tables| match tables {
+        Some(tables) => {
+            node.submit([create_call(apply_pins(node.get_driver(), &request, &tables), waiter)].into_iter())
+        }
+        None => waiter.send_reply(Reply::Rejected(Rejection::TableUnavailable)),
+    });
+    None
+}
+
+/// A body that has no room for the pins stays as it is. No transaction of that size exists, so the build refuses it.
+fn apply_pins(driver: &ProcessDriver, request: &Request, tables: &TableEntries) -> Request {
+    let body = pin_body(&request.body, driver.ledger.get_connection().get_market_price(), tables);
+    Request { body: body.unwrap_or_else(|_| request.body.clone()), ..*request }
+}
+
+fn is_too_large(driver: &ProcessDriver, request: &Request) -> bool {
+    driver.ledger.feed.load().as_ref().is_some_and(|feed| driver.builder.load().is_too_large(request, &feed.window))
+}

@@ -1,0 +1,244 @@
+//! The executor's own node and its fallbacks: which one gets a call, and what happens after a failure.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use quorate_transaction::{Account, Address};
+use quorate_types::Slot;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+use super::rate_limiter::{Priority, compute_backoff};
+use super::rpc::{
+    Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, describe_url,
+    parse_accounts, redact_message,
+};
+use super::tip::Position;
+use crate::LedgerError;
+
+pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that hangs, throttles, trails or gives invalid data is the last choice for this long.
+const DEMOTION_DURATION: Duration = Duration::from_secs(10);
+/// Two absent leaders in a row put the newest shred this many slots after the newest block.
+const MAX_LAG_SLOTS: Slot = 8;
+/// A call fails for good after it has failed on every node this many times.
+pub(super) const ROUND_COUNT: u32 = 6;
+/// The failure ratio is an exponential average over about this many requests...
+const AVERAGED_REQUEST_COUNT: f64 = 100.0;
+/// ...which is a problem from the first value on, and is capped at the second so that it ends soon after an outage.
+const FAILURE_RATIO_RANGE: (f64, f64) = (0.02, 0.1);
+
+/// What a node says of itself.
+#[derive(Clone, Copy)]
+struct Probe {
+    processed: Position,
+    is_healthy: bool,
+    /// The node receives shreds also while its replay trails.
+    shred_slot: Slot,
+    /// How far the node knows itself to be behind the cluster.
+    lag_slots: Slot,
+}
+
+#[derive(Clone, Default)]
+struct NodeStatus {
+    probe: Option<Probe>,
+    /// The smaller lag of the last two probes.
+    lag_slots: Slot,
+    demoted_until: Option<Instant>,
+    /// Why the node belongs to another cluster.
+    mismatch: Option<String>,
+}
+
+/// What the probes and calls have shown of all nodes together.
+#[derive(Clone, Default)]
+pub(super) struct PoolStatus {
+    /// The processed height in the first probe of a node that had caught up. A cold start relies on it.
+    pub start_height: Option<Slot>,
+    /// The newest processed slot, and when it was read.
+    pub processed_slot: Option<(Slot, Instant)>,
+    /// How far the best node trails the cluster, or zero if that is within the usual variation.
+    pub lag_slots: Slot,
+    pub last_error: Option<String>,
+    failure_ratio: f64,
+    nodes: Vec<NodeStatus>,
+}
+
+impl PoolStatus {
+    pub fn has_frequent_errors(&self) -> bool {
+        self.failure_ratio > FAILURE_RATIO_RANGE.0
+    }
+}
+
+pub(super) struct NodePool {
+    nodes: Vec<Node>,
+    status: Mutex<PoolStatus>,
+}
+
+impl NodePool {
+    /// Starts probing on the current runtime. Earlier `nodes` are preferred.
+    pub fn start(nodes: Vec<Node>) -> Arc<Self> {
+        let status = PoolStatus { nodes: vec![NodeStatus::default(); nodes.len()], ..PoolStatus::default() };
+        let pool = Arc::new(Self { nodes, status: Mutex::new(status) });
+        tokio::spawn(Arc::clone(&pool).probe_continuously());
+        pool
+    }
+
+    pub fn get_status(&self) -> PoolStatus {
+        self.status.lock().clone()
+    }
+
+    /// Fails if every node belongs to another cluster.
+    pub fn check_cluster(&self) -> Result<(), LedgerError> {
+        let mismatches: Option<Vec<_>> = self.status.lock().nodes.iter().map(|node| node.mismatch.clone()).collect();
+        mismatches.map_or(Ok(()), |mut causes| Err(LedgerError::Unusable(causes.swap_remove(0))))
+    }
+
+    /// Returns the indexes of the nodes, the best first.
+    pub fn list_nodes(&self) -> Vec<usize> {
+        let (status, now) = (self.status.lock(), Instant::now());
+        let indexes = status.nodes.iter().positions(|node| node.mismatch.is_none());
+        indexes.sorted_by_key(|&index| status.nodes[index].demoted_until.filter(|&until| until > now)).collect()
+    }
+
+    pub fn is_demoted(&self, index: usize) -> bool {
+        self.status.lock().nodes[index].demoted_until.is_some_and(|until| until > Instant::now())
+    }
+
+    pub fn demote_node(&self, index: usize) {
+        self.status.lock().nodes[index].demoted_until = Some(Instant::now() + DEMOTION_DURATION);
+    }
+
+    /// Sends `calls` to the node `index` once. An error of `parse_replies`, which also gets the round trip, counts as a
+    /// failure of the node.
+    pub async fn call_node<const N: usize, T>(
+        &self,
+        index: usize,
+        calls: &[Call; N],
+        (priority, check): (Priority, ClusterCheck),
+        parse_replies: impl FnOnce([Reply; N], Duration) -> Result<T, CallError>,
+    ) -> Result<T, LedgerError> {
+        let node = &self.nodes[index];
+        let replies = node.send_batch(calls, priority, check).await;
+        let result = replies.and_then(|(replies, round_trip)| parse_replies(replies, round_trip));
+        if matches!(result, Err(CallError::Timeout(_) | CallError::Throttled)) {
+            self.demote_node(index);
+        }
+        let mut status = self.status.lock();
+        let had_frequent_errors = status.has_frequent_errors();
+        let change = (f64::from(result.is_err()) - status.failure_ratio) / AVERAGED_REQUEST_COUNT;
+        status.failure_ratio = (status.failure_ratio + change).min(FAILURE_RATIO_RANGE.1);
+        result.map_err(|error| {
+            let cause = redact_message(&error.to_string(), node.get_url(), &[]);
+            let message = format!("{} failed on {}: {cause}", calls[0].0, describe_url(node.get_url()));
+            if matches!(error, CallError::OtherCluster { .. }) {
+                status.nodes[index].mismatch = Some(cause);
+            }
+            if status.has_frequent_errors() && !had_frequent_errors {
+                tracing::warn!("requests to the Solana nodes are failing; {message}");
+            }
+            status.last_error = Some(message.clone());
+            create_error(message)
+        })
+    }
+
+    /// Sends `calls` to one node after another until `parse_replies` succeeds, with a backoff between the rounds.
+    pub async fn call_batch<const N: usize, T>(
+        &self,
+        calls: [Call; N],
+        options: (Priority, ClusterCheck),
+        parse_replies: impl Fn([Reply; N], Duration) -> Result<T, CallError>,
+    ) -> Result<T, LedgerError> {
+        let mut last_error = create_error("no node is usable");
+        for round in 0..ROUND_COUNT {
+            self.check_cluster()?;
+            for index in self.list_nodes() {
+                match self.call_node(index, &calls, options, &parse_replies).await {
+                    Ok(result) => return Ok(result),
+                    Err(error) => last_error = error,
+                }
+            }
+            tokio::time::sleep(compute_backoff(round)).await;
+        }
+        Err(last_error)
+    }
+
+    pub async fn call_method<T: DeserializeOwned>(&self, call: Call, priority: Priority) -> Result<T, LedgerError> {
+        self.call_batch([call], (priority, ClusterCheck::Genesis), |[reply], _| reply.parse_result()).await
+    }
+
+    /// Like [`Self::call_method`], but an error in the reply is the caller's, as for a bot's invalid transaction.
+    pub async fn call_optional_method<T: DeserializeOwned>(&self, call: Call) -> Result<T, LedgerError> {
+        let options = (Priority::Bulk, ClusterCheck::Genesis);
+        let reply = self.call_batch([call], options, |[reply], _| Ok(reply)).await?;
+        reply.parse_result().map_err(|error| create_error(error.to_string()))
+    }
+
+    /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one bank.
+    pub async fn read_accounts(
+        &self,
+        addresses: &[Address],
+        commitment: &str,
+        priority: Priority,
+    ) -> Result<Contextual<Vec<Account>>, LedgerError> {
+        let calls = [create_accounts_call(addresses, commitment, 0)];
+        self.call_batch(calls, (priority, ClusterCheck::Genesis), |[reply], _| parse_accounts(&reply, addresses.len()))
+            .await
+    }
+
+    async fn probe_continuously(self: Arc<Self>) {
+        let mut interval = tokio::time::interval(PROBE_INTERVAL);
+        interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            let probed_at = Instant::now();
+            let probes = join_all((0..self.nodes.len()).map(|index| self.probe_node(index))).await;
+            self.record_probes(&probes, probed_at);
+        }
+    }
+
+    async fn probe_node(&self, index: usize) -> Option<Probe> {
+        let calls = [
+            ("getEpochInfo", json!([{"commitment": "processed"}])),
+            ("getHealth", json!([])),
+            ("getMaxShredInsertSlot", json!([])),
+        ];
+        let parse_replies = |[epoch, health, shred_slot]: [Reply; 3], _| {
+            let health = health.parse_result::<String>();
+            let lag_slots = match &health {
+                Err(CallError::Rpc(error)) => error.data["numSlotsBehind"].as_u64().unwrap_or(0),
+                _ => 0,
+            };
+            // Not every provider offers the method.
+            let shred_slot = shred_slot.parse_result().unwrap_or(0);
+            Ok(Probe { processed: epoch.parse_result()?, is_healthy: health.is_ok(), shred_slot, lag_slots })
+        };
+        self.call_node(index, &calls, (Priority::Live, ClusterCheck::Genesis), parse_replies).await.ok()
+    }
+
+    fn record_probes(&self, probes: &[Option<Probe>], probed_at: Instant) {
+        let Some(newest_slot) = probes.iter().flatten().map(|probe| probe.processed.solana_slot).max() else { return };
+        let status = &mut *self.status.lock();
+        for (node, probe) in status.nodes.iter_mut().zip(probes) {
+            let Some(mut probe) = *probe else { continue };
+            // A leader can send a shred of a distant slot, which then stays the maximum.
+            if node.probe.is_some_and(|previous| probe.shred_slot > previous.shred_slot) {
+                probe.lag_slots = probe.lag_slots.max(probe.shred_slot.saturating_sub(probe.processed.solana_slot));
+            }
+            node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
+            node.mismatch = None;
+            if probe.processed.solana_slot + MAX_LAG_SLOTS < newest_slot {
+                node.demoted_until = Some(probed_at + DEMOTION_DURATION);
+            }
+        }
+        let probed_nodes = status.nodes.iter().zip(probes).filter(|(_, probe)| probe.is_some());
+        let lag_slots = probed_nodes.map(|(node, _)| node.lag_slots).min();
+        status.lag_slots = lag_slots.filter(|&lag_slots| lag_slots > MAX_LAG_SLOTS).unwrap_or(0);
+        status.processed_slot = Some((newest_slot, probed_at));
+        let healthy_probes = probes.iter().flatten().filter(|probe| probe.is_healthy);
+        status.start_height = status.start_height.or(healthy_probes.map(|probe| probe.processed.height).max());
+    }
+}

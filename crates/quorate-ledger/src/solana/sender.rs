@@ -1,0 +1,172 @@
+//! Decides where each copy of a transaction goes.
+//!
+//! The caller offers the same bytes again and again, until their deadline or the emergency stop. Each offer goes only to
+//! the targets that lack a recent copy, and none goes out once a confirmed block has the transaction. No timer here sends
+//! anything.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quinn::Connection;
+use quorate_transaction::{Address, ParsedTransaction, RecentMap, TableSource, parse_transaction};
+use quorate_types::{IntentKey, Signature};
+
+use super::endpoints::{EndpointSender, SendError};
+use super::leaders::LeaderSender;
+use super::rate_limiter::Priority;
+use super::tables::TableCache;
+use crate::{Block, SendFailure, SendReport, Submission};
+
+/// A leader discards equal packets for this long.
+const LEADER_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// An endpoint forwards a copy once, to the leaders of that moment.
+const ENDPOINT_REPEAT_INTERVAL: Duration = Duration::from_millis(800);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Target {
+    /// The id of a connection.
+    Leader(usize),
+    /// An index.
+    Endpoint(usize),
+}
+
+/// What has become of one transaction.
+struct Delivery {
+    signature: Signature,
+    is_confirmed: bool,
+    /// The targets that have a copy, and until when that is recent.
+    copies: Vec<(Target, Instant)>,
+    rejection: Option<String>,
+}
+
+type SharedDelivery = Arc<Mutex<Delivery>>;
+
+pub(super) struct TransactionSender {
+    leaders: Option<LeaderSender>,
+    endpoints: Vec<Arc<EndpointSender>>,
+    tables: Arc<TableCache>,
+    deliveries: Mutex<RecentMap<SharedDelivery>>,
+}
+
+impl TransactionSender {
+    pub fn new(leaders: Option<LeaderSender>, endpoints: Vec<Arc<EndpointSender>>, tables: Arc<TableCache>) -> Self {
+        Self { leaders, endpoints, tables, deliveries: Mutex::default() }
+    }
+
+    pub fn has_route(&self) -> bool {
+        self.leaders.as_ref().is_some_and(LeaderSender::is_connected) || self.endpoints.iter().any(|each| each.is_up())
+    }
+
+    /// Returns the last rejection of the intent's transaction by an endpoint.
+    pub fn find_rejection(&self, key: IntentKey) -> Option<String> {
+        self.find_delivery(key)?.lock().rejection.clone()
+    }
+
+    pub fn record_confirmed_block(&self, block: &Block) {
+        for entry in &block.transactions {
+            if let Some(delivery) = entry.intent_key.and_then(|key| self.find_delivery(key)) {
+                let mut delivery = delivery.lock();
+                delivery.is_confirmed |= delivery.signature == entry.signature;
+            }
+        }
+    }
+
+    fn find_delivery(&self, key: IntentKey) -> Option<SharedDelivery> {
+        self.deliveries.lock().get(key).cloned()
+    }
+
+    /// A submission counts as sent if any target has a recent copy. It must run inside the runtime's context.
+    pub fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport {
+        let mut report = SendReport::default();
+        let connections = self.leaders.as_ref().map_or_else(Vec::new, LeaderSender::list_connections);
+        for submission in submissions {
+            match self.send_copies(submission, &connections, clock) {
+                Ok(()) => report.sent_count += 1,
+                Err(failure) => report.unsent.push((submission.tag, failure)),
+            }
+        }
+        report
+    }
+
+    fn send_copies(
+        &self,
+        submission: &Submission<'_>,
+        connections: &[Connection],
+        clock: &dyn Fn() -> u64,
+    ) -> Result<(), SendFailure> {
+        let transaction = parse_transaction(submission.bytes).map_err(|_| SendFailure::TransportError)?;
+        let (signature, known) = (transaction.signature, self.find_delivery(submission.tag));
+        let shared = known.filter(|delivery| delivery.lock().signature == signature).unwrap_or_else(|| {
+            let delivery = Delivery { signature, is_confirmed: false, copies: Vec::new(), rejection: None };
+            let shared = Arc::new(Mutex::new(delivery));
+            self.deliveries.lock().insert(submission.tag, Arc::clone(&shared));
+            shared
+        });
+        let (mut delivery, now) = (shared.lock(), Instant::now());
+        if delivery.is_confirmed {
+            return Ok(());
+        }
+        let tipped_endpoints = self.list_tipped_endpoints(&transaction).ok_or(SendFailure::NoConnection)?;
+        let is_tipped = !tipped_endpoints.is_empty();
+        // First copies precede repeats inside an endpoint's rate limit.
+        let priority = if delivery.copies.is_empty() { Priority::Live } else { Priority::Bulk };
+        let mut result = Err(SendFailure::NoConnection);
+        let mut offer_copy = |target, interval, send_copy: &dyn Fn() -> Result<(), SendFailure>| {
+            let has_copy = delivery.copies.iter().any(|&(holder, until)| holder == target && now < until);
+            let copy_result = if has_copy { Ok(()) } else { send_copy() };
+            if !has_copy && copy_result.is_ok() {
+                delivery.copies.retain(|&(holder, _)| holder != target);
+                delivery.copies.push((target, now + interval));
+            }
+            result = result.or(copy_result);
+        };
+        // A leader would also include a transaction that fails, which a sending service does not.
+        if let Some(leaders) = self.leaders.as_ref().filter(|_| !is_tipped) {
+            for connection in connections {
+                let send_copy = || leaders.send_copy(connection, submission, clock);
+                offer_copy(Target::Leader(connection.stable_id()), LEADER_REPEAT_INTERVAL, &send_copy);
+            }
+        }
+        for (index, endpoint) in self.endpoints.iter().enumerate() {
+            if tipped_endpoints.contains(&index) || (!is_tipped && endpoint.get_tip_accounts().is_empty()) {
+                let send_copy = || {
+                    let shared = Arc::clone(&shared);
+                    endpoint.send_copy(submission, priority, clock, move |error| record_error(&shared, index, error))
+                };
+                offer_copy(Target::Endpoint(index), ENDPOINT_REPEAT_INTERVAL, &send_copy);
+            }
+        }
+        result
+    }
+
+    /// Returns the indexes of the endpoints with a tip account that `transaction` names, or `None` until its lookup
+    /// tables have been read.
+    fn list_tipped_endpoints(&self, transaction: &ParsedTransaction<'_>) -> Option<Vec<usize>> {
+        if self.endpoints.iter().all(|endpoint| endpoint.get_tip_accounts().is_empty()) {
+            return Some(Vec::new());
+        }
+        let mut addresses: Vec<Address> = transaction.account_keys.to_vec();
+        for lookup in transaction.iter_lookups() {
+            for &index in lookup.writable_indexes {
+                let index = usize::from(index);
+                addresses.push(self.tables.find_entries(&lookup.table_address, index + 1)?[index]);
+            }
+        }
+        let is_tipped =
+            |&index: &usize| self.endpoints[index].get_tip_accounts().iter().any(|tip| addresses.contains(tip));
+        Some((0..self.endpoints.len()).filter(is_tipped).collect())
+    }
+}
+
+/// After a failure of the endpoint itself, the next offer goes there again.
+fn record_error(delivery: &SharedDelivery, endpoint_index: usize, error: SendError) {
+    let mut delivery = delivery.lock();
+    match error {
+        SendError::Rejected(message) => delivery.rejection = Some(message),
+        SendError::Unavailable(message) => {
+            delivery.copies.retain(|&(holder, _)| holder != Target::Endpoint(endpoint_index));
+            delivery.rejection.get_or_insert(message);
+        }
+    }
+}

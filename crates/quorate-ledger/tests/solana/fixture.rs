@@ -1,0 +1,218 @@
+//! A scripted node, and a connection to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Json, Router};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use parking_lot::Mutex;
+use quorate_ledger::{LedgerConnection, LedgerError, LinkStatus, SolanaConnection, SolanaSettings};
+use quorate_transaction::{Account, Address, Hash, encode_intent_address};
+use quorate_types::{IntentKey, Slot};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+pub const WATCHED: Address = Address::new_from_array([9; 32]);
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Every third slot is skipped.
+pub fn convert_to_slot(height: Slot) -> Slot {
+    1000 + height * 3 / 2
+}
+
+pub fn wait_until(mut is_reached: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_reached() {
+        assert!(Instant::now() < deadline, "the condition was not reached within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Returns a block's entry for a successful transaction.
+pub fn create_entry(fee_payer: Address, key: IntentKey, signature: [u8; 64]) -> Value {
+    let keys = [fee_payer, encode_intent_address(key)];
+    let keys = keys.map(|address| json!({"pubkey": address.to_string(), "source": "transaction"}));
+    let transaction = json!({"signatures": [bs58::encode(signature).into_string()], "accountKeys": keys});
+    json!({"transaction": transaction, "meta": {"err": null, "fee": 5000}})
+}
+
+#[derive(Default)]
+pub struct Chain {
+    pub genesis_hash: Hash,
+    pub confirmed_height: Slot,
+    pub finalized_height: Slot,
+    /// The node calls these blocks skipped, as after a restart from a snapshot.
+    pub missing_heights: Vec<Slot>,
+    /// Changes every blockhash.
+    pub fork: u8,
+    pub transactions: BTreeMap<Slot, Vec<Value>>,
+    pub accounts: BTreeMap<String, Account>,
+    pub fees: Vec<u64>,
+    /// What `getHealth` reports.
+    pub lag_slots: Slot,
+    /// Every request with this period fails.
+    pub failure_period: Option<usize>,
+    request_count: usize,
+    /// Each call that was answered.
+    pub calls: Vec<Value>,
+}
+
+impl Chain {
+    pub fn get_hash(&self, height: Slot) -> Hash {
+        let mut bytes = [self.fork; 32];
+        bytes[..8].copy_from_slice(&height.to_le_bytes());
+        Hash::new_from_array(bytes)
+    }
+
+    /// Returns the slot of each call for a block's transactions.
+    pub fn list_fetched_slots(&self) -> Vec<Slot> {
+        let calls = self.calls.iter().filter(|call| call["params"][1]["transactionDetails"] == "accounts");
+        calls.map(|call| call["params"][0].as_u64().unwrap()).collect()
+    }
+
+    fn describe_account(&self, address: &str, height: Slot) -> Value {
+        let account = if address.starts_with("Sysvar") {
+            let entries = (0..150).flat_map(|age| [self.get_hash(height - age).as_ref(), &[0; 8]].concat());
+            Account::from_data(WATCHED, 150_u64.to_le_bytes().into_iter().chain(entries).collect())
+        } else {
+            self.accounts.get(address).cloned().unwrap_or(Account { lamports: height, ..Account::default() })
+        };
+        let data = [BASE64_STANDARD.encode(account.data), "base64".into()];
+        json!({"lamports": account.lamports, "owner": account.owner.to_string(), "data": data})
+    }
+
+    fn answer_call(&self, method: &str, parameters: &Value) -> Result<Value, Value> {
+        let options = parameters.as_array().unwrap().last().unwrap_or_default();
+        let tip = if options["commitment"] == "finalized" { self.finalized_height } else { self.confirmed_height };
+        let add_context = |value: Value| json!({"context": {"slot": convert_to_slot(tip)}, "value": value});
+        if options["minContextSlot"].as_u64() > Some(convert_to_slot(tip)) {
+            return Err(json!({"code": -32016, "message": "Minimum context slot has not been reached"}));
+        }
+        Ok(match method {
+            "getGenesisHash" => self.genesis_hash.to_string().into(),
+            "getHealth" if self.lag_slots > 0 => {
+                return Err(json!({"code": -32005, "message": "behind", "data": {"numSlotsBehind": self.lag_slots}}));
+            }
+            "getHealth" => "ok".into(),
+            "getMaxShredInsertSlot" => 0.into(),
+            "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": tip}),
+            "getLatestBlockhash" => {
+                add_context(json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": tip + 150}))
+            }
+            "getRecentPrioritizationFees" => self.fees.iter().map(|fee| json!({"prioritizationFee": fee})).collect(),
+            "getMultipleAccounts" => {
+                let addresses = parameters[0].as_array().unwrap().iter();
+                add_context(addresses.map(|address| self.describe_account(address.as_str().unwrap(), tip)).collect())
+            }
+            "getBlock" => {
+                let height = (1..=tip).find(|&height| parameters[0] == convert_to_slot(height));
+                let height = height.filter(|height| !self.missing_heights.contains(height));
+                let height = height.ok_or(json!({"code": -32007, "message": "skipped or missing"}))?;
+                json!({
+                    "blockHeight": height,
+                    "parentSlot": convert_to_slot(height - 1),
+                    "blockhash": self.get_hash(height).to_string(),
+                    "previousBlockhash": self.get_hash(height - 1).to_string(),
+                    "transactions": self.transactions.get(&height).cloned().unwrap_or_default(),
+                })
+            }
+            _ => panic!("unexpected method={method}"),
+        })
+    }
+}
+
+type SharedChain = Arc<Mutex<Chain>>;
+
+async fn answer_batch(
+    State(chain): State<SharedChain>,
+    Json(calls): Json<Vec<Value>>,
+) -> Result<Json<Value>, StatusCode> {
+    let mut chain = chain.lock();
+    chain.request_count += 1;
+    if chain.failure_period.is_some_and(|period| chain.request_count.is_multiple_of(period)) {
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
+    }
+    let answer_call = |call: &Value| match chain.answer_call(call["method"].as_str().unwrap(), &call["params"]) {
+        Ok(result) => json!({"id": call["id"], "result": result}),
+        Err(error) => json!({"id": call["id"], "error": error}),
+    };
+    let replies = calls.iter().rev().map(answer_call).collect();
+    chain.calls.extend(calls);
+    Ok(Json(replies))
+}
+
+pub fn create_runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+/// Returns the server's URL, which holds a secret.
+pub fn start_server(runtime: &Runtime, router: Router) -> String {
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}/?api-key=secret", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+pub struct Fixture {
+    pub connection: SolanaConnection,
+    pub chain: SharedChain,
+    /// Only [`Fixture::start_with_fallback`] uses it.
+    pub fallback_chain: SharedChain,
+    _runtime: Runtime,
+}
+
+impl Fixture {
+    pub fn start() -> Self {
+        Self::start_with(|_| {})
+    }
+
+    pub fn start_with_fallback() -> Self {
+        Self::start_nodes(2, |_| {})
+    }
+
+    pub fn start_with(edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {
+        Self::start_nodes(1, edit_settings)
+    }
+
+    fn start_nodes(node_count: usize, edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {
+        let create_chain =
+            |()| Arc::new(Mutex::new(Chain { confirmed_height: 332, finalized_height: 300, ..Chain::default() }));
+        let (chains, runtime) = ([(); 2].map(create_chain), create_runtime());
+        let start_node = |chain: &SharedChain| {
+            start_server(&runtime, Router::new().fallback(answer_batch).with_state(Arc::clone(chain)))
+        };
+        let mut settings = SolanaSettings {
+            rpc_urls: chains[..node_count].iter().map(start_node).collect(),
+            max_requests_per_s: 5_000,
+            slot_duration: Duration::from_millis(200),
+            genesis_hash: Hash::default(),
+            first_block_height: 0,
+            watched_accounts: vec![WATCHED],
+            compute_unit_price: 7,
+            price_percentile: 75,
+            price_accounts: Vec::new(),
+            tpu_identity_seed: None,
+            send_endpoints: Vec::new(),
+        };
+        edit_settings(&mut settings);
+        let [chain, fallback_chain] = chains;
+        Self { connection: SolanaConnection::connect(settings).unwrap(), chain, fallback_chain, _runtime: runtime }
+    }
+
+    /// Returns the heights of the first `count` messages from `from_slot`, and the error that ends them early.
+    pub fn read_heights(&self, from_slot: Slot, count: usize) -> (Vec<Slot>, Option<LedgerError>) {
+        let mut heights = Vec::new();
+        let result = self.connection.subscribe_blocks(from_slot).and_then(|blocks| {
+            blocks.messages.take(count).try_for_each(|block| block.map(|block| heights.push(block.slot)))
+        });
+        (heights, result.err())
+    }
+
+    pub fn poll_link(&self) -> Result<LinkStatus, LedgerError> {
+        self.connection.poll_link(&mut |_| unreachable!("Solana has no receipts"))
+    }
+}

@@ -1,0 +1,6 @@
+//! `SolanaConnection` against scripted nodes and endpoints: what a test validator does not do on request.
+
+mod fixture;
+mod inputs;
+mod reading;
+mod sending;

@@ -1,0 +1,152 @@
+//! Which endpoint gets which copy.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use quorate_ledger::{EndpointSettings, LedgerConnection, SendFailure, Submission};
+use quorate_transaction::Address;
+use quorate_types::IntentKey;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::fixture::*;
+use crate::inputs::{TABLE, store_table};
+
+const KEY: IntentKey = IntentKey([5; 16]);
+const TIP_ACCOUNT: Address = Address::new_from_array([6; 32]);
+const DEADLINE_US: u64 = 60_000_000;
+
+#[derive(Default)]
+struct EndpointState {
+    /// The next copies get these, and later ones a success.
+    responses: VecDeque<(StatusCode, Value)>,
+    /// The headers of each copy.
+    copies: Vec<HeaderMap>,
+}
+
+type SharedState = Arc<Mutex<EndpointState>>;
+
+async fn answer_call(
+    State(state): State<SharedState>,
+    headers: HeaderMap,
+    Json(call): Json<Value>,
+) -> (StatusCode, Json<Value>) {
+    let (mut state, mut response) = (state.lock(), None);
+    if call["method"] == "sendTransaction" {
+        state.copies.push(headers);
+        response = state.responses.pop_front();
+    }
+    let (status, body) = response.unwrap_or((StatusCode::OK, json!({"result": ""})));
+    (status, Json(body))
+}
+
+fn start_endpoint(runtime: &Runtime) -> (EndpointSettings, SharedState) {
+    let state = SharedState::default();
+    let url = start_server(runtime, Router::new().fallback(answer_call).with_state(Arc::clone(&state)));
+    (EndpointSettings { url, ..EndpointSettings::default() }, state)
+}
+
+/// Returns a version 0 transaction without instructions, which names `recipient` and loads `table_indexes`.
+fn create_transaction(signature_byte: u8, recipient: Address, table_indexes: &[u8]) -> Vec<u8> {
+    let lookups = match table_indexes.len() as u8 {
+        0 => vec![0],
+        count => [&[1], TABLE.as_ref(), &[count], table_indexes, &[0]].concat(),
+    };
+    let (header, blockhash) = ([0x80, 1, 0, 0, 2], [0; 32]);
+    [&[1], &[signature_byte; 64][..], &header, WATCHED.as_ref(), recipient.as_ref(), &blockhash, &[0], &lookups]
+        .concat()
+}
+
+/// Returns why no target has a copy.
+fn offer_copy(fixture: &Fixture, tag: IntentKey, bytes: &[u8], now_us: u64) -> Option<SendFailure> {
+    let report =
+        fixture.connection.send_transactions(&[Submission { tag, bytes, deadline_us: DEADLINE_US }], &|| now_us);
+    report.unsent.first().map(|(_, failure)| *failure)
+}
+
+#[test]
+fn copy_is_repeated_after_a_failure_and_never_after_the_deadline() {
+    let runtime = create_runtime();
+    let (settings, endpoint) = start_endpoint(&runtime);
+    endpoint.lock().responses =
+        [StatusCode::TOO_MANY_REQUESTS, StatusCode::BAD_GATEWAY].map(|status| (status, json!({}))).into();
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
+    let bytes = create_transaction(1, TABLE, &[]);
+    assert_eq!(offer_copy(&fixture, KEY, &bytes, DEADLINE_US + 1), Some(SendFailure::DeadlinePassed));
+    wait_until(|| offer_copy(&fixture, KEY, &bytes, 0).is_none() && endpoint.lock().copies.len() >= 4);
+    assert!(fixture.connection.find_rejection(KEY).unwrap().contains("HTTP 429"));
+}
+
+#[test]
+fn confirmed_block_ends_the_copies_only_with_the_same_signature() {
+    let runtime = create_runtime();
+    let (settings, _endpoint) = start_endpoint(&runtime);
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
+    let bytes = create_transaction(1, TABLE, &[]);
+    for (height, signature_byte) in [(100, 2), (101, 1)] {
+        assert_eq!(offer_copy(&fixture, KEY, &bytes, 0), None);
+        let entry = create_entry(WATCHED, KEY, [signature_byte; 64]);
+        fixture.chain.lock().transactions = [(height, vec![entry])].into();
+        fixture.read_heights(height, 1);
+        // Only a copy that is due can fail on its deadline.
+        let is_due = || offer_copy(&fixture, KEY, &bytes, DEADLINE_US + 1).is_some();
+        if signature_byte == 1 {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            assert!(!is_due());
+        } else {
+            wait_until(is_due);
+        }
+    }
+}
+
+#[test]
+fn rejection_is_kept_without_secrets_and_leaves_the_endpoint_up() {
+    let runtime = create_runtime();
+    let (mut settings, endpoint) = start_endpoint(&runtime);
+    settings.headers = BTreeMap::from([("x-api-key".into(), "header-key".into())]);
+    let rejection = json!({"error": {"code": -32602, "message": "no tip for header-key at /?api-key=secret"}});
+    endpoint.lock().responses = vec![(StatusCode::INTERNAL_SERVER_ERROR, rejection); 100].into();
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
+    let bytes = create_transaction(1, TABLE, &[]);
+    // Five copies span more than the outage after which an endpoint is down.
+    wait_until(|| offer_copy(&fixture, KEY, &bytes, 0).is_none() && endpoint.lock().copies.len() >= 5);
+    assert!(fixture.poll_link().unwrap().accepts_submissions);
+    assert_eq!(endpoint.lock().copies[0]["x-api-key"], "header-key");
+    let message = fixture.connection.find_rejection(KEY).unwrap();
+    assert!(
+        message.contains("HTTP 500: no tip") && !message.contains("header-key") && !message.contains("secret"),
+        "{message}"
+    );
+}
+
+#[test]
+fn tipped_transaction_goes_only_to_its_service_also_through_a_table() {
+    let runtime = create_runtime();
+    let ((plain_settings, plain), (settings, service)) = (start_endpoint(&runtime), start_endpoint(&runtime));
+    let service_settings = EndpointSettings { tip_accounts: vec![TIP_ACCOUNT], ..settings };
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![plain_settings, service_settings]);
+    store_table(&fixture, &[Address::default(), TIP_ACCOUNT], 0, 100);
+    let cases: [(_, &[u8], _); 3] = [(TIP_ACCOUNT, &[], [0, 1]), (TABLE, &[1], [0, 2]), (TABLE, &[0], [1, 2])];
+    for (index, (recipient, table_indexes, expected_counts)) in (0..).zip(cases) {
+        let bytes = create_transaction(index, recipient, table_indexes);
+        wait_until(|| offer_copy(&fixture, IntentKey([index; 16]), &bytes, 0).is_none());
+        wait_until(|| [&plain, &service].map(|endpoint| endpoint.lock().copies.len()) == expected_counts);
+    }
+}
+
+#[test]
+fn copies_stay_inside_the_rate_limit_of_an_endpoint() {
+    let runtime = create_runtime();
+    let settings = EndpointSettings { max_requests_per_s: Some(4), ..start_endpoint(&runtime).0 };
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
+    let offer_new_copy =
+        |index| offer_copy(&fixture, IntentKey([index; 16]), &create_transaction(index, TABLE, &[]), 0);
+    let started_at = std::time::Instant::now();
+    let sent_count = (0..100).filter(|&index| offer_new_copy(index).is_none()).count();
+    assert!(sent_count as f64 <= 2.0 + 4.0 * started_at.elapsed().as_secs_f64(), "sent_count={sent_count}");
+    wait_until(|| offer_new_copy(100).is_none());
+}

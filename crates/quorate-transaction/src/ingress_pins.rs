@@ -1,0 +1,72 @@
+//! Pins the inputs that no block fixes: the market price, and the lookup tables of a bot's own instructions.
+//!
+//! The ingress writes them into the request body. It pins no entry of a table, only a length, and each executor reads
+//! the entries from its own node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_types::BuildError;
+use solana_address::Address;
+
+use crate::body::{BodyView, IngressPins};
+use crate::builtin::instructions;
+use crate::programs::COMPUTE_BUDGET_PROGRAM;
+use crate::{LookupTable, SlotState, ValidationError};
+
+/// Returns the lookup tables and the keys of a bot's own instructions. Other strategies name theirs only in a build.
+fn split_addresses<'a>(body: &BodyView<'a>) -> (&'a [Address], &'a [Address]) {
+    let input = (body.strategy_name == instructions::NAME).then_some(body.input);
+    input.and_then(instructions::split_addresses).unwrap_or_default()
+}
+
+/// Returns the tables whose entries [`pin_body`] needs.
+pub fn list_lookup_tables(body: &[u8]) -> &[Address] {
+    BodyView::parse(body).map_or(&[], |body| split_addresses(&body).0)
+}
+
+/// Returns `body` with its pins. `tables` has the finalized entries of each of [`list_lookup_tables`].
+///
+/// A pin that cannot affect the bytes is left out, so that two ingresses usually make the same request.
+pub fn pin_body(body: &[u8], market_price: u64, tables: &[Arc<[Address]>]) -> Result<Bytes, ValidationError> {
+    let body = BodyView::parse(body)?;
+    let (_, keys) = split_addresses(&body);
+    let compute_used_length = |entries: &Arc<[Address]>| {
+        let indexes = keys.iter().filter_map(|key| entries.iter().position(|entry| entry == key));
+        (indexes.max().map_or(0, |index| index + 1) as u16).to_le_bytes()
+    };
+    let table_lengths: Vec<_> = tables.iter().map(compute_used_length).collect();
+    let has_own_price = body.options.compute_unit_price.is_some() || keys.contains(&COMPUTE_BUDGET_PROGRAM);
+    let pins =
+        IngressPins { market_price: if has_own_price { 0 } else { market_price }, table_lengths: &table_lengths };
+    BodyView { pins, ..body }.encode()
+}
+
+pub(crate) struct PinnedTable {
+    address: Address,
+    /// At least `length` of them.
+    entries: Arc<[Address]>,
+    length: usize,
+}
+
+impl PinnedTable {
+    pub fn to_lookup_table(&self) -> LookupTable<'_> {
+        LookupTable { address: self.address, entries: &self.entries[..self.length], ..LookupTable::default() }
+    }
+}
+
+/// Returns the tables at `addresses` that have a pinned entry. An executor that lacks one abstains until it has read it.
+pub(crate) fn find_pinned_tables(
+    state: &SlotState,
+    addresses: &[Address],
+    lengths: &[[u8; 2]],
+) -> Result<Vec<PinnedTable>, BuildError> {
+    let source = &state.get_watched_state().ok_or(BuildError::SlotUnavailable)?.tables;
+    let lengths = lengths.iter().map(|bytes| usize::from(u16::from_le_bytes(*bytes)));
+    let find_table = |(address, length): (&Address, usize)| {
+        Some(PinnedTable { address: *address, entries: source.find_entries(address, length)?, length })
+    };
+    // Asking for every table before the first failure lets the source read the missing ones together.
+    let tables: Vec<_> = addresses.iter().zip(lengths).filter(|(_, length)| *length > 0).map(find_table).collect();
+    tables.into_iter().collect::<Option<_>>().ok_or(BuildError::SlotUnavailable)
+}
