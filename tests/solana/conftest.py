@@ -1,14 +1,16 @@
-"""Starts `quorate dev --ledger solana` once for each consensus mode."""
+"""Starts `quorate dev --ledger solana` for each consensus mode.
+
+Alpenglow with 200 ms slots is the main configuration. A test with the mark `tower` also runs under Tower.
+"""
 
 import os
-import shutil
-import subprocess
 from collections.abc import Iterator
 
 import pytest
-from solana_helpers import SOL, Cluster, check_network_isolation, wait_until
+from solana_helpers import SOL, Cluster, run_dev_cluster
 from solders.keypair import Keypair
 from solders.pubkey import Pubkey
+from swap_load import Market
 
 TOPOLOGY = """
 name = "small"
@@ -16,6 +18,10 @@ local_rtt_ms = 0.5
 regions = { east = { executor_count = 3, ledger_rtt_ms = 2 }, west = { executor_count = 2, ledger_rtt_ms = 2 } }
 link = [{ regions = ["east", "west"], rtt_ms = 10 }]
 """
+CONSENSUS_ARGUMENTS = {
+    "alpenglow": ["--ledger-argument=--alpenglow", "--lifetime-slots=16"],
+    "tower": ["--slot-ms=100", "--lifetime-slots=24"],
+}
 
 
 @pytest.fixture(scope="session")
@@ -23,32 +29,32 @@ def watched_account() -> Pubkey:
     return Keypair.from_seed(bytes([7]) * 32).pubkey()
 
 
-@pytest.fixture(scope="session", params=["tower", "alpenglow"])
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "tower: also runs under Tower")
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items[:] = [item for item in items if "[tower" not in item.name or item.get_closest_marker("tower")]
+
+
+@pytest.fixture(scope="session", params=list(CONSENSUS_ARGUMENTS))
 def cluster(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, watched_account: Pubkey
 ) -> Iterator[Cluster]:
-    check_network_isolation()
     directory = tmp_path_factory.mktemp(request.param)
     (directory / "small.toml").write_text(TOPOLOGY)
-    data_dir = directory / "cluster"
-    command = [os.environ["QUORATE_BINARY"], "dev", f"--data-dir={data_dir}", f"--topology={directory}/small.toml"]
-    command += ["--ledger=solana", f"--validator-binary={os.environ['SOLANA_TEST_VALIDATOR']}"]
-    command += ["--slot-ms=100", "--lifetime-slots=24", f"--watch-account={watched_account}"]
-    command += ["--ledger-argument=--alpenglow"] * (request.param == "alpenglow")
-    with subprocess.Popen(command) as process:
-        try:
-            wait_until("the cluster serves", lambda: process.poll() is not None or (data_dir / "cluster.json").exists())
-            assert process.poll() is None, "quorate dev has exited"
-            yield Cluster(data_dir)
-        finally:
-            process.terminate()
-    shutil.rmtree(data_dir / "ledger")
+    arguments = [f"--topology={directory}/small.toml", f"--watch-account={watched_account}"]
+    arguments += CONSENSUS_ARGUMENTS[request.param]
+    with run_dev_cluster(directory, os.environ["SOLANA_TEST_VALIDATOR"], *arguments) as cluster:
+        yield cluster
 
 
 @pytest.fixture(scope="session")
 def funder(cluster: Cluster) -> Keypair:
     """A key with 100 SOL that quorate does not hold."""
-    keypair = Keypair()
-    cluster.node.call_method("requestAirdrop", str(keypair.pubkey()), 100 * SOL)
-    wait_until("the airdrop lands", lambda: cluster.node.get_balance(keypair.pubkey()))
-    return keypair
+    return cluster.node.create_funded_keypair(100 * SOL)
+
+
+@pytest.fixture(scope="session")
+def market(cluster: Cluster, funder: Keypair) -> Market:
+    return Market(cluster, funder)

@@ -86,7 +86,7 @@ def run_load(cluster: Cluster, nodes: list[Node], validators: subprocess.Popen[s
         time.sleep(duration_s)
 
     first_slot, processed_slots = nodes[0].call_method("getSlot", {"commitment": "processed"}), set[int]()
-    with TransferLoad(cluster, rate_per_s=20) as load:
+    with TransferLoad(cluster, rate_per_s=20, window_ms=2000) as load:
         threading.Thread(target=record_processed_slots, args=(nodes, processed_slots, load.is_stopped)).start()
         # An isolated validator builds blocks on an old parent, and its executor sees an old chain.
         for index in [1, 2, 3, 4] * 2:

@@ -1,16 +1,19 @@
 """A Solana node and a quorate cluster, as their clients see them."""
 
 import base64
+import contextlib
 import hashlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 import time
+import tomllib
 import urllib.error
 import urllib.request
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -121,12 +124,18 @@ class Node:
         options = {"encoding": "base64", "skipPreflight": True, "maxRetries": 0}
         return str(self.call_method("sendTransaction", text, options))
 
+    def create_funded_keypair(self, lamports: int) -> Keypair:
+        keypair = Keypair()
+        self.call_method("requestAirdrop", str(keypair.pubkey()), lamports)
+        wait_until("the airdrop lands", lambda: self.get_balance(keypair.pubkey()))
+        return keypair
+
     def run_transaction(self, instructions: Sequence[Instruction], signers: Sequence[Keypair]) -> None:
         """Lands a transaction without quorate. The first signer pays."""
         blockhash = Hash.from_string(self.call_method("getLatestBlockhash", CONFIRMED)["value"]["blockhash"])
         transaction = Transaction.new_signed_with_payer(instructions, signers[0].pubkey(), signers, blockhash)
         text = base64.b64encode(bytes(transaction)).decode()
-        landed = wait_until("the transaction lands", lambda: self.get_transaction(self.send_bytes(text)), 0.2)
+        landed = wait_until("the transaction lands", lambda: self.get_transaction(self.send_bytes(text)), 0.1)
         assert landed["meta"]["err"] is None, landed["meta"]
 
 
@@ -145,12 +154,29 @@ class Cluster:
     def load_description(self) -> Any:
         return json.loads((self.data_dir / "cluster.json").read_text())
 
-    def run_command(self, command: str, *arguments: str) -> None:
+    def run_command(self, command: str, *arguments: str) -> str:
         binary = os.environ["QUORATE_BINARY"]
-        subprocess.run([binary, command, "--data-dir", self.data_dir, *arguments], check=True, capture_output=True)
+        result = subprocess.run(
+            [binary, command, "--data-dir", self.data_dir, *arguments], capture_output=True, text=True
+        )
+        assert result.returncode == 0, f"command={command}, stdout={result.stdout}, stderr={result.stderr}"
+        return result.stdout
 
     def call_api(self, index: int, path: str, body: object = None) -> tuple[int, Any]:
         return send_request(self.executors[index]["http_url"] + path, body, self.token)
+
+    def get_status(self, index: int) -> Any:
+        return self.call_api(index, "/v1/status")[1]
+
+    def list_names(self) -> list[str]:
+        return [executor["name"] for executor in self.executors]
+
+    def get_node_url(self, index: int) -> str:
+        """Returns the URL of the executor's own node, which under `quorate dev` is a proxy."""
+        return str(tomllib.loads(Path(self.executors[index]["config"]).read_text())["ledger"]["rpc_url"])
+
+    def wait_until_healthy(self) -> None:
+        wait_until("no executor has a problem", lambda: self.get_status(0).get("verdict") == "serving", 0.2)
 
     def wait_until_ready(self) -> None:
         indexes = range(len(self.executors))
@@ -162,6 +188,15 @@ class Cluster:
             path.write_text(edit_config(path.read_text()))
         self.run_command("heal")
         self.wait_until_ready()
+
+    @contextlib.contextmanager
+    def override_config(self, edit_config: Callable[[str], str]) -> Iterator[None]:
+        originals = [Path(executor["config"]).read_text() for executor in self.executors]
+        self.restart_executors(edit_config)
+        try:
+            yield
+        finally:
+            self.restart_executors(lambda _: originals.pop(0))
 
     def read_outcome(self, index: int, intent_id: str) -> Json:
         def poll_outcome() -> Json | None:
@@ -180,3 +215,19 @@ class Cluster:
             if answer.get("reason") not in TRANSIENT_REASONS:
                 return dict(answer)
         raise AssertionError(f"every attempt was refused: answer={answer}")
+
+
+@contextlib.contextmanager
+def run_dev_cluster(directory: Path, validator_binary: str, *arguments: str) -> Iterator[Cluster]:
+    """Runs `quorate dev --ledger solana` with `arguments`, in `directory / "cluster"`."""
+    check_network_isolation()
+    data_dir = directory / "cluster"
+    command = [os.environ["QUORATE_BINARY"], "dev", f"--data-dir={data_dir}", "--ledger=solana"]
+    with subprocess.Popen([*command, f"--validator-binary={validator_binary}", *arguments]) as process:
+        try:
+            wait_until("the cluster serves", lambda: process.poll() is not None or (data_dir / "cluster.json").exists())
+            assert process.poll() is None, "quorate dev has exited"
+            yield Cluster(data_dir)
+        finally:
+            process.terminate()
+    shutil.rmtree(data_dir / "ledger")

@@ -9,6 +9,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
+import pytest
 import quorate
 from solana_helpers import (
     SOL,
@@ -21,9 +22,6 @@ from solana_helpers import (
     create_address,
     wait_until,
 )
-from solders.address_lookup_table_account import ID as LOOKUP_TABLE_PROGRAM
-from solders.address_lookup_table_account import derive_lookup_table_address
-from solders.instruction import AccountMeta, Instruction
 from solders.keypair import Keypair
 from solders.pubkey import Pubkey
 from solders.system_program import ID as SYSTEM_PROGRAM
@@ -55,6 +53,7 @@ def check_landing(cluster: Cluster, answer: Json) -> Json:
     return dict(transaction)
 
 
+@pytest.mark.tower
 def test_transfer_lands_once_and_a_repeated_request_gets_its_answer(cluster: Cluster) -> None:
     recipient = create_address()
     action = build_action([build_transfer(cluster.fee_payer, recipient, SOL)])
@@ -83,6 +82,7 @@ def test_token_transfer_moves_tokens(cluster: Cluster, funder: Keypair) -> None:
     assert [get_token_balance(cluster.node, account) for account in (source, destination)] == [750, 250]
 
 
+@pytest.mark.tower
 def test_strategy_reads_a_watched_account_at_the_pinned_block(cluster: Cluster, watched_account: Pubkey) -> None:
     def top_up(account: Pubkey, lamports: int) -> Json:
         parameters = base64.b64encode(struct.pack("<Q", lamports)).decode()
@@ -98,37 +98,7 @@ def test_strategy_reads_a_watched_account_at_the_pinned_block(cluster: Cluster, 
     assert top_up(create_address(), SOL)["reason"] == "account_not_watched"
 
 
-def test_version_0_transaction_lands_once_its_lookup_table_is_rooted(cluster: Cluster, funder: Keypair) -> None:
-    node, recipients = cluster.node, [create_address() for _ in range(41)]
-    recent_slot = node.call_method("getSlot")
-    table, bump = derive_lookup_table_address(funder.pubkey(), recent_slot)
-    accounts = [AccountMeta(table, False, True), *[AccountMeta(funder.pubkey(), True, True)] * 2]
-    accounts.append(AccountMeta(SYSTEM_PROGRAM, False, False))
-
-    def extend_table(addresses: list[Pubkey]) -> None:
-        data = struct.pack("<IQ", 2, len(addresses)) + b"".join(map(bytes, addresses))
-        node.run_transaction([Instruction(LOOKUP_TABLE_PROGRAM, data, accounts)], [funder])
-
-    create_table = Instruction(LOOKUP_TABLE_PROGRAM, struct.pack("<IQB", 0, recent_slot, bump), accounts)
-    node.run_transaction([create_table], [funder])
-    extend_table(recipients[:20])
-    extend_table(recipients[20:40])
-    # Without the table, these 40 transfers exceed the size of a transaction.
-    transfers = [build_transfer(cluster.fee_payer, recipient, SOL) for recipient in recipients[:40]]
-    action = build_action(transfers, lookup_tables=[str(table)])
-    assert cluster.submit_intent(action)["reason"] == "account_not_watched"
-
-    cluster.restart_executors(lambda text: text.replace("watched_accounts = [", f'watched_accounts = ["{table}", '))
-    extend_table(recipients[40:])
-    extended_height = node.get_height()
-    wait_until("pins follow", lambda: cluster.call_api(0, "/v1/status")[1]["pin_slot"] >= extended_height)
-    assert cluster.submit_intent(action)["reason"] == "invalid_account"
-    wait_until("the table is rooted", lambda: node.get_height() >= extended_height + 68)
-    transaction = check_landing(cluster, cluster.submit_intent(action))
-    assert transaction["version"] == 0 and len(transaction["meta"]["loadedAddresses"]["writable"]) == 40
-    assert [node.get_balance(recipient) for recipient in recipients[:40]] == [SOL] * 40
-
-
+@pytest.mark.tower
 def test_signature_and_confirmed_result_come_before_the_final_answer(cluster: Cluster) -> None:
     # A transfer below the rent minimum fails, so the confirmed result has an error to show.
     action = build_action([build_transfer(cluster.fee_payer, create_address(), 1)])
@@ -182,6 +152,7 @@ def test_transfer_of_the_manual_lands(cluster: Cluster) -> None:
     assert landing["err"] is None and landing["signature"] in output
 
 
+@pytest.mark.tower
 def test_sdk_reports_the_provisional_result_before_its_answer(cluster: Cluster) -> None:
     async def submit_transfer() -> tuple[list[quorate.Provisional], quorate.FinalAnswer]:
         action = quorate.Instructions([build_transfer(cluster.fee_payer, create_address(), SOL)])

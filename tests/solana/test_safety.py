@@ -35,7 +35,8 @@ def held_transactions(cluster: Cluster) -> Iterator[dict[Pubkey, str]]:
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
-            text, options = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["params"]
+            call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            text, options = call["params"] if call["method"] == "sendTransaction" else ("", {})
             if options == {"encoding": "base64", "skipPreflight": True, "maxRetries": 0}:
                 held[Transaction.from_bytes(base64.b64decode(text)).message.account_keys[-1]] = text
             self.send_response(200)
@@ -52,12 +53,12 @@ def held_transactions(cluster: Cluster) -> Iterator[dict[Pubkey, str]]:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         direct = "send_to_leaders = true\nsend_rpc_urls = []"
         indirect = f'send_to_leaders = false\nsend_rpc_urls = ["http://127.0.0.1:{server.server_port}"]'
-        cluster.restart_executors(lambda text: text.replace(direct, indirect))
-        yield held
-        cluster.restart_executors(lambda text: text.replace(indirect, direct))
+        with cluster.override_config(lambda text: text.replace(direct, indirect)):
+            yield held
         server.shutdown()
 
 
+@pytest.mark.tower
 def test_bytes_land_in_their_expiry_block_and_in_no_later_one(
     cluster: Cluster, held_transactions: dict[Pubkey, str]
 ) -> None:
@@ -78,11 +79,14 @@ def test_bytes_land_in_their_expiry_block_and_in_no_later_one(
         wait_until("the block is due", lambda height=height: node.get_height("processed") >= height, 0.002)
         node.send_bytes(held_transactions[address])
         time.sleep(0.01)
-    outcomes = check_outcomes(cluster, {intent_id: [] for intent_id in intent_ids}, recipient, SOL)
+    outcomes = check_outcomes(
+        cluster, {intent_id: [] for intent_id in intent_ids}, lambda: node.get_balance(recipient) / SOL
+    )
     assert max(outcome["slot"] for outcome in outcomes if outcome["status"] == "submitted") == expiry_slot
     assert {outcome.get("reason") for outcome in outcomes[-16:]} == {"ledger_timeout"}
 
 
+@pytest.mark.tower
 def test_executors_and_the_node_are_killed_under_load(cluster: Cluster) -> None:
     names = [executor["name"] for executor in cluster.executors]
 

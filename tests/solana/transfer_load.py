@@ -5,16 +5,19 @@ import threading
 import time
 import uuid
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
-from solders.pubkey import Pubkey
 
 LAMPORTS = SOL // 1000
 
 
-def check_outcomes(cluster: Cluster, answers: dict[str, list[Json]], recipient: Pubkey, lamports: int) -> list[Json]:
-    """Compares the final `answers` of each id with every executor's record and with the chain. Returns the outcomes."""
+def check_outcomes(
+    cluster: Cluster, answers: dict[str, list[Json]], count_transfers: Callable[[], float]
+) -> list[Json]:
+    """Compares the final `answers` of each id with every executor's record and with the chain. Returns the outcomes.
+    `count_transfers` derives the number of successful intents from the recipient's balance."""
 
     def summarize_answer(answer: Json) -> tuple[object, ...]:
         return answer["status"], answer.get("signature"), answer.get("slot"), answer.get("has_failed")
@@ -36,14 +39,15 @@ def check_outcomes(cluster: Cluster, answers: dict[str, list[Json]], recipient: 
         expected = [(outcome["signature"], outcome["solana_slot"])] if outcome["status"] == "submitted" else []
         assert landings == expected, f"intent_id={intent_id}, outcome={outcome}"
     success_count = sum(outcome["status"] == "submitted" and not outcome["has_failed"] for outcome in outcomes)
-    assert cluster.node.get_balance(recipient) == success_count * lamports
+    assert count_transfers() == success_count
     return outcomes
 
 
 class TransferLoad:
     """Fires each id at two executors, and once more 100 ms later at a third, where it can get another pin."""
 
-    def __init__(self, cluster: Cluster, rate_per_s: float) -> None:
+    def __init__(self, cluster: Cluster, rate_per_s: float, window_ms: int = 1000) -> None:
+        self.window_ms = window_ms
         self.cluster, self.rate_per_s, self.recipient = cluster, rate_per_s, create_address()
         self.answers: dict[str, list[Json]] = {}
         self.is_stopped = threading.Event()
@@ -71,7 +75,7 @@ class TransferLoad:
             for index in itertools.count():
                 if self.is_stopped.wait(1 / self.rate_per_s):
                     return
-                request = {"intent_id": uuid.uuid4().hex, "window_ms": 1000, "action": action}
+                request = {"intent_id": uuid.uuid4().hex, "window_ms": self.window_ms, "action": action}
                 self.answers[request["intent_id"]] = []
                 for offset, delay_s, wait_ms in [(0, 0, 30_000), (1, 0, 0), (3, 0.1, 0)]:
                     pool.submit(send_copy, index + offset, request, delay_s, wait_ms)
@@ -82,7 +86,9 @@ class TransferLoad:
 
     def check_answers(self) -> Counter[str]:
         """Returns the number of ids with each status or refusal reason."""
-        outcomes = check_outcomes(self.cluster, self.answers, self.recipient, LAMPORTS)
+        outcomes = check_outcomes(
+            self.cluster, self.answers, lambda: self.cluster.node.get_balance(self.recipient) / LAMPORTS
+        )
         statuses = [self.cluster.call_api(index, "/v1/status")[1] for index in range(len(self.cluster.executors))]
         assert not any(status["alarm_count"] for status in statuses), statuses
         return Counter(outcome.get("reason", outcome["status"]) for outcome in outcomes)

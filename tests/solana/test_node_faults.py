@@ -1,0 +1,48 @@
+"""Short runs of the conditions of `run_conditions.py`, and what an executor says while it cannot land an intent."""
+
+import uuid
+
+import pytest
+from run_conditions import run_condition
+from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
+from swap_load import Market
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected_problem"),
+    [
+        ("mainnet", "ledger_errors"),
+        ("hang", "ledger_unreachable"),
+        ("trail", "stale_feed"),
+        ("omit", None),
+        ("gap", "ledger_errors"),
+    ],
+)
+def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expected_problem: str | None) -> None:
+    result = run_condition(market, condition, duration_s=4, rate_per_s=5)
+    assert set(result.outcomes) == {"submitted"}, result
+    assert expected_problem in [None, *result.usage.problems], result
+
+
+@pytest.mark.parametrize(
+    ("fault", "problem"),
+    [(["node_errors", "--loss-percent=100"], "ledger_unreachable"), (["node_trail", "--delay-ms=60000"], "stale_feed")],
+)
+def test_id_stays_unused_while_every_node_fails(cluster: Cluster, fault: list[str], problem: str) -> None:
+    def has_problem_everywhere() -> bool:
+        problems = {each["code"]: each["executors"] for each in cluster.get_status(0)["problems"]}
+        return len(problems.get(problem, [])) == len(cluster.executors)
+
+    action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL)])
+    request: Json = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
+    cluster.run_command("fault", fault[0], *cluster.list_names(), fault[1])
+    try:
+        wait_until(f"every executor reports {problem}", has_problem_everywhere)
+        assert cluster.get_status(0)["verdict"] == "not_serving"
+        status, answer = cluster.call_api(0, "/v1/intents", request)
+        assert (status, answer["error"]["code"]) == (503, "ledger_unavailable")
+    finally:
+        cluster.run_command("heal")
+    cluster.wait_until_healthy()
+    assert cluster.read_outcome(1, request["intent_id"])["status"] == "unknown"
+    assert cluster.submit_intent(action)["status"] == "submitted"

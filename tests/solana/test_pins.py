@@ -1,0 +1,90 @@
+"""What the ingress pins: lookup tables that no configuration names, and the market price."""
+
+import base64
+import struct
+import uuid
+
+import pytest
+from solana_helpers import (
+    SOL,
+    TRANSIENT_REASONS,
+    Cluster,
+    Json,
+    build_action,
+    build_transfer,
+    create_address,
+    wait_until,
+)
+from solders.compute_budget import ID as COMPUTE_BUDGET_PROGRAM
+from solders.compute_budget import set_compute_unit_price
+from solders.keypair import Keypair
+from solders.transaction import Transaction
+from swap_load import DESTINATION_COUNT, Market, create_table
+
+
+def submit_until_taken(cluster: Cluster, action: Json) -> Json:
+    """Repeats one id for as long as its table is not final, and takes a new one after a transient refusal."""
+    request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
+
+    def poll_answer() -> Json | None:
+        status, answer = cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
+        if answer.get("reason") in TRANSIENT_REASONS:
+            request["intent_id"] = uuid.uuid4().hex
+            return None
+        assert status in (200, 503), answer
+        return dict(answer) if status == 200 else None
+
+    return wait_until("the intent has an answer", poll_answer)
+
+
+@pytest.mark.tower
+def test_new_table_is_usable_once_it_is_final_and_while_it_grows(cluster: Cluster, market: Market) -> None:
+    table, first_count = market.create_table(), market.count_swaps()
+    answers = [submit_until_taken(cluster, market.build_swap(table))]
+    market.extend_table(table, [create_address()])
+    answers.append(cluster.submit_intent(market.build_swap(table)))
+    for answer in answers:
+        transaction = cluster.node.get_transaction(answer["signature"])
+        assert transaction["version"] == 0
+        assert sorted(transaction["meta"]["loadedAddresses"]["writable"]) == sorted(map(str, market.destinations))
+    assert market.count_swaps() == first_count + 2
+
+
+def test_id_stays_unused_until_a_cached_table_has_the_entries(cluster: Cluster, market: Market) -> None:
+    table = create_table(cluster.node, market.funder, market.destinations[:1])
+    request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": market.build_swap(table)}
+    status, answer = cluster.call_api(0, "/v1/intents", request)
+    assert (status, answer["error"]["code"]) == (503, "lookup_table_unavailable")
+    assert cluster.read_outcome(1, str(request["intent_id"]))["status"] == "unknown"
+
+    market.extend_table(table, market.destinations[1:])
+    answer = submit_until_taken(cluster, market.build_swap(table))
+    loaded_addresses = cluster.node.get_transaction(answer["signature"])["meta"]["loadedAddresses"]
+    assert len(loaded_addresses["writable"]) == DESTINATION_COUNT
+
+
+def test_request_without_a_price_pays_the_market_up_to_the_fee_limit(cluster: Cluster, funder: Keypair) -> None:
+    node, price = cluster.node, 1_500_000
+
+    def read_price(answer: Json) -> int:
+        options = {"encoding": "base64", "commitment": "confirmed"}
+        text, _ = node.call_method("getTransaction", answer["signature"], options)["transaction"]
+        message = Transaction.from_bytes(base64.b64decode(text)).message
+        assert message.account_keys[message.instructions[1].program_id_index] == COMPUTE_BUDGET_PROGRAM
+        return int(struct.unpack("<BQ", message.instructions[1].data)[1])
+
+    def submit_transfer(**fields: object) -> Json:
+        return cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]), **fields)
+
+    def pay_and_find_priced_answer() -> Json | None:
+        for _ in range(2):
+            payment = build_transfer(funder.pubkey(), create_address(), SOL // 1000)
+            node.run_transaction([set_compute_unit_price(price), payment], [funder])
+        answer = submit_transfer()
+        return answer if read_price(answer) else None
+
+    with cluster.override_config(lambda text: text.replace("price_percentile = 75", "price_percentile = 100")):
+        answer = wait_until("the executors see the price", pay_and_find_priced_answer)
+        assert price <= read_price(answer) <= price * 1.25
+        assert submit_transfer(compute_unit_limit=1_000_000)["fee_lamports"] == 1_000_000
+        assert read_price(submit_transfer(compute_unit_price=3)) == 3
