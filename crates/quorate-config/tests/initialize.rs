@@ -247,7 +247,7 @@ fn invalid_solana_table_is_named() {
         ("first_block_height = 500", "first_block_height = 500\nprice_percentile = 101", "price_percentile = 101"),
         ("first_block_height = 500", "first_block_height = 500\nmax_requests_per_s = 5", "max_requests_per_s = 5"),
         ("first_block_height = 500", "first_block_height = 500\nfallback_rpc_urls = [\"x\"]", "fallback_rpc_urls"),
-        ("http://127", "ws://127", "the scheme of ledger.rpc_url = \"ws\""),
+        ("http://127", "ws://127", "ledger.rpc_url = <URL>: expected an http or https URL"),
     ];
     let directory = tempfile::tempdir().unwrap();
     for (original, replacement, expected) in cases {
