@@ -65,7 +65,7 @@ tests:
   - name: an alarm outlasts a restart, and ends after it is cleared
     interval: 5s
     input_series:
-      - { series: 'quorate_alarms_total{job="quorate",instance="a"}', values: 0x5 1x5 stale _x10 1x10 0x40 }
+      - { series: 'quorate_alarms{job="quorate",instance="a"}', values: 0x5 1x5 stale _x10 1x10 0x40 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m30s

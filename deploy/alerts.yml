@@ -5,7 +5,7 @@ groups:
     rules:
       - alert: QuorateUnexplainedTransaction
         # The executor stores the count. The range covers the time for which a restarting one cannot be scraped.
-        expr: max_over_time(quorate_alarms_total[2m]) > 0
+        expr: max_over_time(quorate_alarms[2m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} saw a fee payer's transaction that no quorum produced."

@@ -695,6 +695,9 @@ components:
         submitted_count: { type: integer, minimum: 0 }
         failed_count: { type: integer, minimum: 0 }
         retained_since_ms: { type: [integer, "null"], minimum: 0 }
+        error_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+        last_mismatch_field: { type: [string, "null"] }
+        last_mismatch_time_ms: { type: [integer, "null"], minimum: 0 }
         token_names: { type: array, items: { type: string } }
         refusal_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         vote_count: { type: integer, minimum: 0 }
@@ -771,6 +774,7 @@ components:
         submitted_count: { type: integer, minimum: 0 }
         refusal_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         failed_count: { type: integer, minimum: 0 }
+        error_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         answer_counts:
           description: The count of each bucket of ExecutorStatus.answer_latency.
           type: array
@@ -807,6 +811,7 @@ components:
         last_mismatch_field: { type: [string, "null"] }
         handshake_error: { type: [string, "null"] }
         configuration_hash: { type: [string, "null"] }
+        last_mismatch_time_ms: { type: [integer, "null"], minimum: 0 }
         compared_outcome_count: { type: integer, minimum: 0 }
     LatencyBucket:
       type: object

@@ -99,7 +99,11 @@ def test_page_shows_nothing_without_a_valid_token(page: Page, cluster: Cluster) 
     expect(page.get_by_role("status")).to_have_text("Serving")
     assert cluster.description["api_token"] not in page.content()
     assert page.evaluate("localStorage.length + sessionStorage.length + document.cookie.length") == 0
+    expect(page).to_have_title("Serving · us-east-1 · quorate")
+    expect(page.locator("#scope")).to_have_text("A new intent that is sent to us-east-1 would land.")
+    expect(page.locator("#rejections")).to_contain_text("unauthenticated")
     page.get_by_role("button", name="Sign out").click()
+    expect(page).to_have_title("quorate")
     expect(page.locator("#dashboard")).to_be_hidden()
 
 
@@ -162,6 +166,32 @@ def test_look_up_shows_its_progress_and_follows_the_intent(page: Page, cluster: 
     expect(explanation).to_contain_text(submit_example(cluster, "fired-later")["signature"])
 
 
+def test_look_up_continues_after_an_error(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    page.route("**/v1/explanations/*", lambda route: route.abort(), times=1)
+    explanation = look_up_intent(page, "after-an-error")
+    expect(explanation.locator(".error")).to_be_visible()
+    expect(explanation).to_contain_text(submit_example(cluster, "after-an-error")["signature"])
+
+
+def test_catch_up_after_a_pause_is_no_peak_of_the_rate(page: Page) -> None:
+    totals = [(0, 0), (1, 100), (11, 100), (12, 1200), (13, 1300), (14, 1400), (15, 1500)]
+    counts = {"failed_count": 0, "refusal_counts": {}, "answer_counts": []}
+    samples = [{"time_ms": time_s * 1000, "submitted_count": count, **counts} for time_s, count in totals]
+    script = "async samples => (await import('/assets/samples.js')).measureIntervals(samples, [])"
+    assert [interval["submittedPerS"] for interval in page.evaluate(script, samples)] == [100] * 3
+
+
+def test_divergent_executor_shows_its_own_differing_field(page: Page, cluster: Cluster) -> None:
+    sign_in(page, cluster.description["api_token"])
+    run_quorate(cluster, "fault", "corrupt_input", "us-east-1")
+    own_row = page.locator("#divergence tr", has_text="us-east-1")
+    repeat_until(lambda intent_id: submit_example(cluster, intent_id), own_row.is_visible)
+    expect(own_row).to_contain_text("price")
+    run_quorate(cluster, "heal")
+    expect(page.get_by_role("status")).to_have_text("Serving")
+
+
 def test_paused_executor_is_shown_with_its_age_and_keeps_its_charts(page: Page, cluster: Cluster) -> None:
     sign_in(page, cluster.description["api_token"])
     expect(page.get_by_role("status")).to_contain_text("Serving")
@@ -205,7 +235,7 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     run_quorate(cluster, "fault", "corrupt_input", "us-east-2")
     divergent_row = page.locator("#divergence tr", has_text="us-east-2")
     repeat_until(lambda intent_id: submit_example(cluster, intent_id), divergent_row.is_visible)
-    expect(divergent_row).to_contain_text("price")
+    expect(divergent_row).to_contain_text(re.compile(r"price.* s ago"))
     expect(page.get_by_label("Problems")).to_contain_text("divergent on us-east-2")
     run_quorate(cluster, "heal")
 
@@ -218,6 +248,8 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     run_quorate(cluster, "fault", "kill", "ap-northeast-1")
     expect(page.locator("#regions tr", has_text="ap-northeast-1")).to_contain_text("unreachable")
     expect(verdict).to_have_text("Serving, degraded")
+    page.set_viewport_size({"width": 320, "height": 640})
+    assert page.locator("header").evaluate("header => header.offsetHeight") < 80
 
     run_quorate(cluster, "fault", "kill", "us-east-1")
     expect(verdict).to_have_text("No answer")

@@ -51,7 +51,12 @@ impl ClusterLayout {
     }
 
     pub(crate) fn check_unused(&self) -> Result<(), ConfigError> {
-        [EXECUTORS, DATA, CLIENTS, AUTHORITY].map(|name| self.root.join(name)).iter().try_for_each(|path| {
+        // An empty data directory may be the mount point of its own disk.
+        let list_entries = |path: PathBuf| path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let data_paths = list_entries(self.root.join(DATA)).flat_map(list_entries);
+        let data_paths = data_paths.filter(|path| !path.ends_with("lost+found"));
+        let paths = [EXECUTORS, CLIENTS, AUTHORITY].map(|name| self.root.join(name));
+        paths.into_iter().chain(data_paths).try_for_each(|path| {
             let requirement = format_args!("{} exists, and init never overwrites a cluster", path.display());
             check_value(!path.exists(), "output directory", &self.root, requirement)
         })

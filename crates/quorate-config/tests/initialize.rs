@@ -255,3 +255,14 @@ fn invalid_solana_table_is_named() {
         assert_error(plan.and_then(|plan| initialize_cluster(&plan, directory.path())), expected);
     }
 }
+
+#[test]
+fn data_directory_may_exist_only_while_it_is_empty() {
+    let (directory, plan) = (tempfile::tempdir().unwrap(), ClusterPlan::parse(CLUSTER_FILE).unwrap());
+    let data_directory = directory.path().join("data/us-east-1");
+    std::fs::create_dir_all(data_directory.join("lost+found")).unwrap();
+    std::fs::write(data_directory.join("identity"), "").unwrap();
+    assert_error(initialize_cluster(&plan, directory.path()), "identity exists");
+    std::fs::remove_file(data_directory.join("identity")).unwrap();
+    initialize_cluster(&plan, directory.path()).unwrap();
+}

@@ -31,6 +31,7 @@ impl StatusSources<'_> {
         let (driver, cluster, view) = (self.node.get_driver(), self.node.get_cluster(), self.node.get_view());
         let counters = driver.sum_counters();
         let log_backlog_us = driver.disk.log.get_backlog_age().as_micros() as u64;
+        let own_mismatch = counters.last_mismatches[cluster.get_own_index()];
         ExecutorStatus {
             state: self.judgement.conditions[cluster.get_own_index()].to_state().to_owned(),
             verdict: self.judgement.to_verdict().to_owned(),
@@ -57,6 +58,8 @@ impl StatusSources<'_> {
             ledger_send_count: counters.send_count,
             log_sync_count: driver.disk.sync_count.load(Ordering::Relaxed),
             outvoted_count: counters.outvoted_count,
+            last_mismatch_field: own_mismatch.map(|(_, field)| field.to_owned()),
+            last_mismatch_time_ms: own_mismatch.map(|(time_us, _)| time_us / 1000),
             alarm_count: driver.alarms.get_count(),
             last_alarm: driver.alarms.describe_last_alarm(),
             log_backlog_ms: to_ms(log_backlog_us as i64),
@@ -143,6 +146,7 @@ impl StatusSources<'_> {
             compared_outcome_count: status.compared_outcome_count,
             mismatch_count: counters.mismatch_counts[peer],
             last_mismatch_field: counters.last_mismatches[peer].map(|(_, field)| field.to_owned()),
+            last_mismatch_time_ms: counters.last_mismatches[peer].map(|(time_us, _)| time_us / 1000),
             handshake_error: self.links.get_link(peer).get_statistics(get_monotonic_us()).rejection,
         }
     }

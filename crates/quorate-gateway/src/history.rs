@@ -20,6 +20,7 @@ pub(crate) struct Sample {
     submitted_count: u64,
     failed_count: u64,
     refusal_counts: BTreeMap<String, u64>,
+    error_counts: BTreeMap<String, u64>,
     /// The count of each bucket of `answer_latency`.
     answer_counts: Vec<u64>,
 }
@@ -49,6 +50,7 @@ pub(crate) async fn record_history(service: Arc<Service>) {
             submitted_count: status.submitted_count,
             failed_count: status.failed_count,
             refusal_counts: status.refusal_counts,
+            error_counts: status.error_counts,
             answer_counts: status.answer_latency.iter().map(|bucket| bucket.count).collect(),
         });
     }

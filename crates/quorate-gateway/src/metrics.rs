@@ -51,7 +51,7 @@ impl Metrics {
         }
         let latency_options = HistogramOpts::new(
             "quorate_answer_latency_seconds",
-            "From the trigger to the final answer, for requests that arrived here inside their window.",
+            "From the trigger to the answer or, on Solana, the provisional signature, for requests that arrived inside their window.",
         );
         let latency_bounds = LATENCY_BOUNDS_MS.map(|bound_ms| f64::from(bound_ms) / 1e3).to_vec();
         let refused_connections = IntCounter::new(
@@ -76,13 +76,25 @@ impl Metrics {
 
     pub fn record_answer(&self, status: &IntentStatus, latency_ms: Option<u64>) {
         self.answer_counts[status.to_index()].inc();
-        if let Some(latency_ms) = latency_ms.filter(|_| status.is_final()) {
-            self.answer_latency.observe(latency_ms as f64 / 1e3);
-        }
+        latency_ms.filter(|_| status.is_final()).inspect(|&latency_ms| self.record_latency(latency_ms));
+    }
+
+    pub fn record_latency(&self, latency_ms: u64) {
+        self.answer_latency.observe(latency_ms as f64 / 1e3);
     }
 
     pub fn record_error(&self, error: &ApiError) {
         self.error_counts.with_label_values(&[&error.code]).inc();
+    }
+
+    /// Omits the codes that have not occurred.
+    pub fn list_error_counts(&self) -> BTreeMap<String, u64> {
+        let families = self.error_counts.collect();
+        let counts = families
+            .iter()
+            .flat_map(|family| family.get_metric())
+            .map(|metric| (metric.get_label()[0].value().to_owned(), metric.get_counter().get_value() as u64));
+        counts.filter(|&(_, count)| count > 0).collect()
     }
 
     pub fn list_latency_buckets(&self) -> Vec<LatencyBucket> {
@@ -182,7 +194,7 @@ fn add_health_metrics(scrape: &Scrape, status: &ExecutorStatus) {
     scrape.add_series("quorate_problem_executors", "Executors that have the problem.", ["problem"], problems);
     scrape.add_value("quorate_serving", "1 while a new intent would land.", f64::from(status.verdict != "not_serving"));
     scrape.add_value("quorate_quorum_margin", "How many more executors may fail.", f64::from(status.quorum_margin));
-    scrape.add_value("quorate_alarms_total", "Fee payers' transactions that no quorum produced, until cleared.", status.alarm_count as f64);
+    scrape.add_value("quorate_alarms", "Fee payers' transactions that no quorum produced, until cleared.", status.alarm_count as f64);
     let has_reload_error = status.configuration.as_ref().is_some_and(|configuration| configuration.reload_error.is_some());
     scrape.add_value("quorate_reload_failed", "1 while the configuration file is not in force.", f64::from(has_reload_error));
 }

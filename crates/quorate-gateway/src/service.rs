@@ -139,6 +139,7 @@ impl Service {
             has_quorum,
             quorum_size: self.settings.get_quorum_size(),
             pin_slot,
+            error_counts: self.metrics.list_error_counts(),
             token_names: names.list_token_names(),
             answer_latency: self.metrics.list_latency_buckets(),
             time_ms: self.engine.get_time_ms(),

@@ -9,6 +9,7 @@ interface PeerStatus {
   round_trip_ms?: number | null;
   mismatch_count: number;
   last_mismatch_field?: string | null;
+  last_mismatch_time_ms?: number | null;
   handshake_error?: string | null;
   configuration_hash?: string | null;
 }
@@ -33,8 +34,11 @@ interface ExecutorStatus {
   submitted_count: number;
   failed_count: number;
   refusal_counts: Record<string, number>;
+  error_counts: Record<string, number>;
   ledger_send_count: number;
   outvoted_count: number;
+  last_mismatch_field?: string | null;
+  last_mismatch_time_ms?: number | null;
   alarm_count: number;
   peers: PeerStatus[];
   answer_latency: LatencyBucket[];
@@ -63,6 +67,7 @@ interface HistorySample {
   submitted_count: number;
   failed_count: number;
   refusal_counts: Record<string, number>;
+  error_counts: Record<string, number>;
   answer_counts: number[];
 }
 

@@ -218,9 +218,17 @@ async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart
     for executor in 0..EXECUTOR_COUNT {
         let status = cluster.get(executor, "/v1/status").await.1;
         assert!(status["last_alarm"].as_str().unwrap().contains(&signature), "{status}");
-        assert!(cluster.get_text(executor, "/metrics").await.1.contains("\nquorate_alarms_total 1\n"));
+        assert!(cluster.get_text(executor, "/metrics").await.1.contains("\nquorate_alarms 1\n"));
     }
     assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
     restart_executors().await;
     assert_eq!(list_executors(&cluster.run_json_command(&["status"]).1, "alarm"), [""; 0]);
+}
+
+#[tokio::test]
+async fn latency_is_measured_although_finality_outlasts_the_call() {
+    let cluster = TestCluster::start_with(|options| options.ledger_arguments.push("--finality-slots=32".into())).await;
+    let (status, answer) = cluster.post_intent(0, &create_intent("a", 1), 3_000).await;
+    assert!(status == 202 && answer["provisional"].is_object(), "{answer}");
+    assert!(cluster.get_text(0, "/metrics").await.1.contains("\nquorate_answer_latency_seconds_count 1\n"));
 }

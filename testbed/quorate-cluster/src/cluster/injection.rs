@@ -25,7 +25,10 @@ impl Supervisor {
         let id = FaultId(self.applied_fault_count);
         let active = ActiveFault::resolve(&self.options.topology, fault, id)?;
         let executors = active.executors;
-        ensure!(self.options.load_shim || !fault.kind.needs_shim(), "fault {fault} needs load_shim=true");
+        ensure!(
+            !fault.kind.needs_shim() || executors.iter().all(|index| self.executors[index].shim.is_some()),
+            "fault {fault} needs load_shim=true, and a data directory on the filesystem of the cluster's directory"
+        );
         if let FaultKind::Rollback { snapshot_at_s } = fault.kind {
             let has_snapshots = executors.iter().all(|index| self.get_snapshot_path(index, snapshot_at_s).exists());
             ensure!(has_snapshots, "fault {fault} has no snapshot to restore");
@@ -56,7 +59,11 @@ impl Supervisor {
         match kind {
             FaultKind::PowerLoss => executor.shim.as_ref().map_or(Ok(()), |shim| shim.drop_unsynced_changes())?,
             FaultKind::Wipe | FaultKind::Rollback { .. } => {
-                ignore_missing(fs::remove_dir_all(data_dir))?;
+                match ignore_missing(fs::remove_dir_all(data_dir)) {
+                    // A mount point is emptied, and stays.
+                    Err(error) if error.kind() == std::io::ErrorKind::ResourceBusy => {}
+                    result => _ = result?,
+                }
                 match kind {
                     FaultKind::Rollback { snapshot_at_s } => self.restore_snapshot(index, *snapshot_at_s)?,
                     _ => fs::create_dir_all(data_dir)?,

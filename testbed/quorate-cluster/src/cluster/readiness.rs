@@ -29,14 +29,22 @@ impl LocalCluster {
 
     /// Waits until [`Self::is_ready`]. An error quotes the log of a process that exited or is not ready at `timeout`.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
+        self.wait_until_ready_or(timeout, || false).map(drop)
+    }
+
+    /// As [`Self::wait_until_ready`], but returns false as soon as `is_cancelled` holds.
+    pub fn wait_until_ready_or(&self, timeout: Duration, is_cancelled: impl Fn() -> bool) -> Result<bool> {
         let deadline = Instant::now() + timeout;
         while let Some(index) = self.find_unready_executor()? {
+            if is_cancelled() {
+                return Ok(false);
+            }
             if Instant::now() >= deadline {
                 let problem = format!("is not ready after timeout={timeout:?}");
                 return Err(self.lock_supervisor().executors[index].process.create_error(&problem));
             }
             std::thread::sleep(POLLING_INTERVAL);
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::BufReader;
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -75,8 +76,11 @@ impl Supervisor {
         let executor_program = resolve_program(options.executor_program.as_ref().unwrap_or(&program))?;
         let create_process = |name: &str| ManagedProcess::new(name, directory.get_log_path(name));
         let create_executor = |config: &ExecutorConfig| -> Result<Executor> {
-            let shim =
-                options.load_shim.then(|| Shim::create(&config.data_dir, &directory.get_shim_directory(&config.name)));
+            // The shim's journals hold hard links to the executor's files.
+            let get_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+            let is_mount = get_device(&config.data_dir).is_some_and(|id| Some(id) != get_device(directory.get_root()));
+            let create_shim = || Shim::create(&config.data_dir, &directory.get_shim_directory(&config.name));
+            let shim = (options.load_shim && !is_mount).then(create_shim);
             Ok(Executor {
                 process: create_process(&config.name),
                 config: config.clone(),

@@ -5,7 +5,7 @@ mod control;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 pub use control::{ControlRequest, send_request};
@@ -31,15 +31,8 @@ pub fn run_cluster(options: ClusterOptions, on_ready: impl FnOnce(&ClusterDescri
     }
     let directory = options.directory.clone();
     let cluster = Arc::new(LocalCluster::start(options)?);
-    let deadline = Instant::now() + READY_TIMEOUT;
-    while !cluster.is_ready()? {
-        if is_signalled.load(Ordering::Relaxed) {
-            return cluster.shutdown();
-        }
-        if Instant::now() >= deadline {
-            cluster.wait_until_ready(Duration::ZERO)?;
-        }
-        std::thread::sleep(POLLING_INTERVAL);
+    if !cluster.wait_until_ready_or(READY_TIMEOUT, || is_signalled.load(Ordering::Relaxed))? {
+        return cluster.shutdown();
     }
     let server = control::ControlServer::bind(&directory)?;
     cluster.publish_description()?;

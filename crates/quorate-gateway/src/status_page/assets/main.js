@@ -23,7 +23,9 @@ const LOOK_UP_INTERVAL_MS = 1000;
  */
 let currentSession;
 
-class AuthorizationError extends Error {}
+/** Repeating the request gives the same error. */
+class PermanentError extends Error {}
+class AuthorizationError extends PermanentError {}
 
 /**
  * @param {Session} session
@@ -35,7 +37,8 @@ async function fetchJson({ token }, path) {
   const body = await response.json();
   if (response.ok) return body;
   const message = `${body.error.code}: ${body.error.message}`;
-  throw [401, 403].includes(response.status) ? new AuthorizationError(message) : new Error(message);
+  if ([401, 403].includes(response.status)) throw new AuthorizationError(message);
+  throw response.status === 400 ? new PermanentError(message) : new Error(message);
 }
 
 /** @param {unknown} error */
@@ -53,7 +56,9 @@ function showView(isSignedIn) {
 function endSession(errorText) {
   currentSession = undefined;
   showView(false);
-  for (const id of ["identity", "verdict", "explanation"]) renderChildren(id);
+  document.title = "quorate";
+  delete getElement("identity").dataset.name;
+  for (const id of ["identity", "verdict", "scope", "explanation"]) renderChildren(id);
   renderChildren("error", errorText);
 }
 
@@ -94,7 +99,7 @@ async function pollStatus(session) {
  */
 async function fetchExplanation(session, intentId) {
   if (intentId === "." || intentId === "..") {
-    throw new Error(`A browser removes the path segment "${intentId}" from a URL. Use quorate explain for this id.`);
+    throw new PermanentError(`A browser removes the path segment "${intentId}" from a URL. Use quorate explain for this id.`);
   }
   return fetchJson(session, `v1/explanations/${encodeURIComponent(intentId)}`);
 }
@@ -111,10 +116,12 @@ async function lookUpIntent(session, intentId, lookUpNumber) {
   try {
     const explanation = await fetchExplanation(session, intentId);
     if (isCurrent()) renderChildren("explanation", ...createExplanationNodes(explanation));
-    if (!explanation.outcome) setTimeout(lookUpIntent, LOOK_UP_INTERVAL_MS, session, intentId, lookUpNumber);
+    if (explanation.outcome) return;
   } catch (error) {
     if (isCurrent()) renderChildren("explanation", createElement("p", "error", describeError(error)));
+    if (error instanceof PermanentError) return;
   }
+  setTimeout(lookUpIntent, LOOK_UP_INTERVAL_MS, session, intentId, lookUpNumber);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {

@@ -23,6 +23,7 @@ const VERDICTS = {
 export function renderVerdict(text, className) {
   renderChildren("verdict", text);
   getElement("verdict").className = className;
+  document.title = [text, getElement("identity").dataset.name, "quorate"].filter(Boolean).join(" · ");
 }
 
 /**
@@ -32,6 +33,16 @@ export function renderVerdict(text, className) {
 function describeVerdict({ verdict, problems }) {
   const [text, className] = VERDICTS[verdict];
   return problems.some(({ code }) => code === "alarm") ? [`${text}, with an alarm`, "error"] : [text, className];
+}
+
+/**
+ * The verdict is about the cluster as this executor reaches it, so another executor may still serve.
+ * @param {ExecutorStatus} status
+ * @param {boolean} isStale
+ */
+function describeProspect({ verdict }, isStale) {
+  if (isStale) return "may get no answer; check another executor";
+  return verdict === "not_serving" ? "would not land; another executor may still serve" : "would land";
 }
 
 /** @param {ExecutorStatus} status */
@@ -120,31 +131,33 @@ function renderCharts(intervals, windowMs) {
 }
 
 /**
+ * @param {"refusal_counts" | "error_counts"} key
+ * @param {string} heading
  * @param {HistorySample | undefined} oldest
  * @param {ExecutorStatus} status
  */
-function renderRefusals(oldest, status) {
-  const rows = Object.entries(status.refusal_counts)
+function createCountTable(key, heading, oldest, status) {
+  const rows = Object.entries(status[key])
     .filter(([, count]) => count > 0)
     .sort(([, left], [, right]) => right - left)
-    .map(([reason, count]) => [reason, formatCount(count - (oldest?.refusal_counts[reason] ?? 0)), formatCount(count)]);
-  const table = createTable(["Reason", "Last minute", "Since the start"], rows, "None since this executor started.");
-  renderChildren("refusals", table);
+    .map(([code, count]) => [code, formatCount(count - (oldest?.[key][code] ?? 0)), formatCount(count)]);
+  return createTable([heading, "Last minute", "Since the start"], rows, "None since this executor started.");
 }
 
 /** @param {ExecutorStatus} status */
 function renderDivergence(status) {
-  const rows = status.peers
-    .filter((peer) => peer.mismatch_count > 0)
-    .map((peer) => [peer.name, formatCount(peer.mismatch_count), peer.last_mismatch_field ?? "–"]);
-  /** @type {[count: number, text: string][]} */
-  const findings = [
-    [status.outvoted_count, "Intents for which this executor was outvoted"],
-    [status.alarm_count, "Landed transactions that no quorum produced"],
-  ];
-  renderChildren("divergence",
-    ...findings.flatMap(([count, text]) => (count ? [createElement("p", "error", `${text}: ${formatCount(count)}`)] : [])),
-    createTable(["Peer", "Differing votes", "Last differing field"], rows, "No peer's vote has differed."),
+  const executors = [{ ...status, mismatch_count: status.outvoted_count }, ...status.peers];
+  const rows = executors
+    .filter((executor) => executor.last_mismatch_time_ms)
+    .map(({ name, mismatch_count, last_mismatch_field, last_mismatch_time_ms }) => {
+      const ageS = Math.max(0, status.time_ms - Number(last_mismatch_time_ms)) / 1000;
+      return [name, formatCount(mismatch_count), last_mismatch_field ?? "–", `${formatCount(ageS)} s ago`];
+    });
+  const alarmText = `Landed transactions that no quorum produced: ${formatCount(status.alarm_count)}`;
+  renderChildren(
+    "divergence",
+    status.alarm_count > 0 ? createElement("p", "error", alarmText) : "",
+    createTable(["Executor", "Differing votes", "Last differing field", "When"], rows, "No vote has differed."),
   );
 }
 
@@ -208,16 +221,18 @@ export function renderOverview(status, history, windowMs, staleAgeMs) {
   const samples = history.filter(({ time_ms }) => status.time_ms - time_ms <= HISTORY_MS + 1000);
   const intervals = measureIntervals(samples, status.answer_latency);
   const isStale = staleAgeMs !== undefined;
-  document.title = `${status.name} · quorate`;
+  getElement("identity").dataset.name = status.name;
   getElement("live").classList.toggle("stale", isStale);
   renderChildren("identity", `${status.name} · version ${status.version}`);
+  renderChildren("scope", `A new intent that is sent to ${status.name} ${describeProspect(status, isStale)}.`);
   if (isStale) renderVerdict("No answer", "error");
   else renderVerdict(...describeVerdict(status));
   renderProblems(status);
   renderFigures(status, intervals.at(-1), windowMs);
   renderRegions(status, staleAgeMs);
   renderCharts(intervals, windowMs);
-  renderRefusals(samples.at(0), status);
+  renderChildren("refusals", createCountTable("refusal_counts", "Reason", samples.at(0), status));
+  renderChildren("rejections", createCountTable("error_counts", "Error", samples.at(0), status));
   renderDivergence(status);
   renderLedger(status);
   renderLimits(status);

@@ -1,6 +1,10 @@
 // Rates and percentiles from the differences between the executor's samples of its counters.
 
 export const HISTORY_MS = 60_000;
+/** Samples are a second apart unless the executor was paused. */
+const MIN_PAUSE_MS = 2000;
+/** After a pause, the executor counts the outcomes that it missed within this time. */
+const CATCH_UP_MS = 3000;
 
 /**
  * @typedef {object} Interval
@@ -30,12 +34,25 @@ function findPercentileMs(counts, buckets, fraction) {
 }
 
 /**
- * Returns the interval between each two consecutive samples.
+ * Omits the samples of a catch-up, so that its outcomes are spread over the pause in which they happened.
  * @param {HistorySample[]} samples
+ */
+function omitCatchUps(samples) {
+  let caughtUpAtMs = -Infinity;
+  return samples.filter(({ time_ms }, index) => {
+    if (index > 0 && time_ms - samples[index - 1].time_ms >= MIN_PAUSE_MS) caughtUpAtMs = time_ms + CATCH_UP_MS;
+    return time_ms >= caughtUpAtMs;
+  });
+}
+
+/**
+ * Returns the interval between each two consecutive samples.
+ * @param {HistorySample[]} history
  * @param {LatencyBucket[]} buckets
  * @returns {Interval[]}
  */
-export function measureIntervals(samples, buckets) {
+export function measureIntervals(history, buckets) {
+  const samples = omitCatchUps(history);
   return samples.slice(1).flatMap((later, index) => {
     const earlier = samples[index];
     const durationS = (later.time_ms - earlier.time_ms) / 1000;

@@ -7,8 +7,15 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "caps")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps")
     class RefusalCountsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    class ErrorCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -50,6 +57,9 @@ class ExecutorStatus(_message.Message):
     FAILED_COUNT_FIELD_NUMBER: _ClassVar[int]
     RETAINED_SINCE_MS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_NAMES_FIELD_NUMBER: _ClassVar[int]
+    ERROR_COUNTS_FIELD_NUMBER: _ClassVar[int]
+    LAST_MISMATCH_FIELD_FIELD_NUMBER: _ClassVar[int]
+    LAST_MISMATCH_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     CAPS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
@@ -86,8 +96,11 @@ class ExecutorStatus(_message.Message):
     failed_count: int
     retained_since_ms: int
     token_names: _containers.RepeatedScalarFieldContainer[str]
+    error_counts: _containers.ScalarMap[str, int]
+    last_mismatch_field: str
+    last_mismatch_time_ms: int
     caps: _containers.RepeatedCompositeFieldContainer[CapStatus]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ...) -> None: ...
 
 class CapStatus(_message.Message):
     __slots__ = ("name", "maximum", "spent", "reserved", "period_end_s")
@@ -188,7 +201,7 @@ class FeePayerStatus(_message.Message):
     def __init__(self, address: _Optional[str] = ..., is_pending: _Optional[bool] = ..., default_from_slot: _Optional[int] = ..., is_funded: _Optional[bool] = ...) -> None: ...
 
 class PeerStatus(_message.Message):
-    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash", "compared_outcome_count")
+    __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash", "compared_outcome_count", "last_mismatch_time_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     HEALTH_FIELD_NUMBER: _ClassVar[int]
@@ -200,6 +213,7 @@ class PeerStatus(_message.Message):
     HANDSHAKE_ERROR_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_HASH_FIELD_NUMBER: _ClassVar[int]
     COMPARED_OUTCOME_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LAST_MISMATCH_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     health: str
@@ -211,7 +225,8 @@ class PeerStatus(_message.Message):
     handshake_error: str
     configuration_hash: str
     compared_outcome_count: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ..., compared_outcome_count: _Optional[int] = ...) -> None: ...
+    last_mismatch_time_ms: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., health: _Optional[str] = ..., slot_lag: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., round_trip_ms: _Optional[float] = ..., mismatch_count: _Optional[int] = ..., last_mismatch_field: _Optional[str] = ..., handshake_error: _Optional[str] = ..., configuration_hash: _Optional[str] = ..., compared_outcome_count: _Optional[int] = ..., last_mismatch_time_ms: _Optional[int] = ...) -> None: ...
 
 class LatencyBucket(_message.Message):
     __slots__ = ("upper_bound_ms", "count")
