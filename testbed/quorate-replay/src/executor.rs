@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_protocol::node::{
-    Control, ControlInput, Driver, Node, NodeSettings, ShardInput, ShardWorker, Ticket, replay_log,
+    BuildBatch, Control, ControlInput, Driver, Node, NodeSettings, ShardInput, ShardWorker, Ticket, replay_log,
 };
 use quorate_protocol::wire::Frame;
 use quorate_protocol::{Cluster, ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request, RequestFlags, TokenId};
@@ -34,6 +34,7 @@ pub struct Executor {
     sync: Option<(u64, Ticket)>,
     token: TokenId,
     waiter: Waiter,
+    builds: BuildBatch<Waiter>,
     packets: Vec<Packet>,
     frames: Vec<Frame>,
     shard_inputs: Vec<ShardInput<Waiter>>,
@@ -59,6 +60,7 @@ impl Executor {
             sync: None,
             token: TokenId::from_name("bots"),
             waiter: (Arc::from([0]), 0, 0),
+            builds: BuildBatch::default(),
             packets: Vec::new(),
             frames: Vec::new(),
             shard_inputs: Vec::new(),
@@ -124,7 +126,8 @@ impl Executor {
                     break;
                 }
                 let build_count = driver.build_count.get();
-                self.worker.run_pass(&mut self.shard_inputs);
+                self.worker.run_pass(&mut self.shard_inputs, &mut self.builds);
+                self.node.run_builds(&mut self.builds);
                 self.busy_until_us += (driver.build_count.get() - build_count) * build_us;
             }
         });

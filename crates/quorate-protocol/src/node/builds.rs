@@ -1,0 +1,77 @@
+//! Builds and signs requests of any shards. It holds no shard, so any thread can do it while others run the shards.
+
+use std::sync::atomic::Ordering;
+
+use smallvec::SmallVec;
+
+use super::{Driver, Node, ShardInput};
+use crate::{BuildError, BuildId, BuildResults, MAX_BUILD_BATCH_COUNT, MAX_PIN_AGE_SLOTS, RefusalReason, Request};
+
+struct Build {
+    shard_index: usize,
+    id: BuildId,
+    request: Request,
+}
+
+/// The requests that are signed together.
+pub struct BuildBatch<W> {
+    builds: Vec<Build>,
+    /// Empty between two calls.
+    inputs: Vec<ShardInput<W>>,
+}
+
+impl<W> Default for BuildBatch<W> {
+    fn default() -> Self {
+        Self { builds: Vec::new(), inputs: Vec::new() }
+    }
+}
+
+impl<W> BuildBatch<W> {
+    pub fn is_empty(&self) -> bool {
+        self.builds.is_empty()
+    }
+
+    pub(super) fn count_free_lanes(&self) -> usize {
+        MAX_BUILD_BATCH_COUNT - self.builds.len()
+    }
+
+    pub(super) fn push(&mut self, shard_index: usize, id: BuildId, request: Request) {
+        self.builds.push(Build { shard_index, id, request });
+    }
+}
+
+impl<D: Driver> Node<D> {
+    /// Empties `batch`, and sends each shard its results.
+    pub fn run_builds(&self, batch: &mut BuildBatch<D::Waiter>) {
+        if batch.is_empty() {
+            return;
+        }
+        let requests: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> = batch.builds.iter().map(|build| &build.request).collect();
+        let mut results = self.build_transactions(&requests).into_iter();
+        drop(requests);
+        for builds in batch.builds.chunk_by(|left, right| left.shard_index == right.shard_index) {
+            let ids = builds.iter().map(|build| build.id);
+            batch.inputs.push(ShardInput::Builds(ids.zip(&mut results).collect()));
+            self.driver.send_to_shard(builds[0].shard_index, &mut batch.inputs);
+        }
+        batch.builds.clear();
+    }
+
+    fn build_transactions(&self, requests: &[&Request]) -> BuildResults {
+        if self.driver.is_stopped() {
+            return requests.iter().map(|_| Err(BuildError::Refused(RefusalReason::Stopped))).collect();
+        }
+        // The builder measures a pin's age against the feed, which may itself be behind the ledger.
+        let oldest_slot = self.ledger_slot.load(Ordering::Relaxed).saturating_sub(MAX_PIN_AGE_SLOTS);
+        let mut results = self.driver.build_transactions(requests);
+        let fee_payers = self.fee_payers.load();
+        for (result, request) in results.iter_mut().zip(requests) {
+            if request.pinned_slot < oldest_slot {
+                *result = Err(BuildError::Refused(RefusalReason::StalePin));
+            } else if result.as_ref().is_ok_and(|built| !fee_payers.usable.contains(&built.fee_payer)) {
+                *result = Err(BuildError::Refused(RefusalReason::FeePayerPending));
+            }
+        }
+        results
+    }
+}

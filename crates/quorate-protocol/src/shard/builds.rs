@@ -1,0 +1,81 @@
+//! Hands requests out for their builds, and takes the results back. The shard handles other input meanwhile.
+
+use smallvec::SmallVec;
+
+use super::table::IntentIndex;
+use super::{Host, Shard};
+use crate::{BuildError, BuiltTransaction, Request};
+
+/// The signer has this many lanes.
+pub const MAX_BUILD_BATCH_COUNT: usize = 8;
+
+pub type BuildResult = Result<BuiltTransaction, BuildError>;
+pub type BuildResults = SmallVec<[BuildResult; MAX_BUILD_BATCH_COUNT]>;
+
+/// Counts the builds that one shard has handed out, from 1.
+pub(super) type BuildNumber = u64;
+
+/// Names one attempt to build one request.
+#[derive(Clone, Copy, Debug)]
+pub struct BuildId {
+    index: IntentIndex,
+    number: BuildNumber,
+}
+
+impl<H: Host> Shard<H> {
+    /// Passes at most `limit` of the most urgent requests to `on_build`. Each must return through
+    /// [`Shard::handle_builds`].
+    pub fn take_builds(&mut self, limit: usize, mut on_build: impl FnMut(BuildId, &Request)) {
+        let last_number = self.build_count + limit as u64;
+        while self.build_count < last_number && self.get_build_queue_length() > 0 {
+            let indexes = std::iter::from_fn(|| self.shared.build_queue.pop());
+            let indexes: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> =
+                indexes.take((last_number - self.build_count) as usize).collect();
+            self.intents.prefetch_intents(indexes.iter().copied());
+            for index in indexes {
+                let mut build_count = self.build_count;
+                if let Some((intent, mut context)) = self.open_intent(index)
+                    && let Some(voting) = intent.get_voting_mut()
+                {
+                    voting.take_builds(&mut context, build_count + 1..=last_number, |number, request| {
+                        build_count = number;
+                        on_build(BuildId { index, number }, request);
+                    });
+                }
+                self.build_count = build_count;
+            }
+        }
+    }
+
+    pub fn handle_builds(&mut self, builds: Vec<(BuildId, BuildResult)>) {
+        self.intents.prefetch_intents(builds.iter().map(|(id, _)| id.index));
+        for (BuildId { index, number }, result) in builds {
+            // A slot that arrived during the build may be the one that it lacked.
+            let has_new_slot = number <= self.build_count_at_new_slot;
+            self.update_voting(index, |voting, context| {
+                voting.store_build(context, number, result);
+                if has_new_slot {
+                    voting.handle_new_slot();
+                }
+            });
+        }
+    }
+
+    /// Reports that the state of a new slot is available for builds.
+    pub fn handle_new_slot(&mut self) {
+        self.build_count_at_new_slot = self.build_count;
+        for index in std::mem::take(&mut self.shared.slot_waiters) {
+            self.update_voting(index, |voting, _| voting.handle_new_slot());
+        }
+    }
+
+    /// Returns the number of intents that wait for [`Shard::take_builds`].
+    pub fn get_build_queue_length(&self) -> usize {
+        self.shared.build_queue.get_length()
+    }
+
+    /// Returns how long the next build that the nearest quorum needs has waited.
+    pub fn get_build_delay_us(&self) -> u64 {
+        self.shared.build_queue.get_delay_us(self.now_us)
+    }
+}
