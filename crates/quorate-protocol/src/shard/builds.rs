@@ -26,6 +26,7 @@ impl<H: Host> Shard<H> {
     /// Passes at most `limit` of the most urgent requests to `on_build`. Each must return through
     /// [`Shard::handle_builds`].
     pub fn take_builds(&mut self, limit: usize, mut on_build: impl FnMut(BuildId, &Request)) {
+        self.shared.build_queue.update_deferral(self.now_us, self.shared.view.quorum_excess_us);
         let last_number = self.build_count + limit as u64;
         while self.build_count < last_number && self.get_build_queue_length() > 0 {
             let indexes = std::iter::from_fn(|| self.shared.build_queue.pop());
@@ -41,6 +42,8 @@ impl<H: Host> Shard<H> {
                         build_count = number;
                         on_build(BuildId { index, number }, request);
                     });
+                    let time_us = context.header.timers.find_next_time_us(context.now_us);
+                    self.timers.schedule_intent(index, time_us);
                 }
                 self.build_count = build_count;
             }
