@@ -32,7 +32,7 @@ impl<H: Host> Shard<H> {
             let indexes = std::iter::from_fn(|| self.shared.build_queue.pop());
             let indexes: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> =
                 indexes.take((last_number - self.build_count) as usize).collect();
-            self.intents.prefetch_intents(indexes.iter().copied());
+            self.prefetch_indexes(indexes.iter().copied());
             for index in indexes {
                 let mut build_count = self.build_count;
                 if let Some((intent, mut context)) = self.open_intent(index)
@@ -51,7 +51,7 @@ impl<H: Host> Shard<H> {
     }
 
     pub fn handle_builds(&mut self, builds: Vec<(BuildId, BuildResult)>) {
-        self.intents.prefetch_intents(builds.iter().map(|(id, _)| id.index));
+        self.prefetch_indexes(builds.iter().map(|(id, _)| id.index));
         for (BuildId { index, number }, result) in builds {
             // A slot that arrived during the build may be the one that it lacked.
             let has_new_slot = number <= self.build_count_at_new_slot;
