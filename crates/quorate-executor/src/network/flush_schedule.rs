@@ -1,4 +1,4 @@
-//! When the network thread sends its open packets. `journal/scheduling.md` has the measurements.
+//! When the network sends its open packets. `journal/scheduling.md` has the measurements.
 //!
 //! Each packet costs its headers and two system calls, so a link sends at most one partial packet per interval. The
 //! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all.
