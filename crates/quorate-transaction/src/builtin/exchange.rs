@@ -7,6 +7,7 @@ use solana_instruction::{AccountMeta, Instruction};
 use super::valuation::scale_value;
 use super::{ASSET_REGISTRY, BASIS_POINTS, EXCHANGE_PROGRAM, PricedAsset};
 use crate::programs::TOKEN_PROGRAM;
+use crate::strategy::create_instruction;
 
 /// How far an execution price or amount may be from its pinned value.
 pub(super) const SLIPPAGE_BPS: u64 = 50;
@@ -35,14 +36,16 @@ impl Swap<'_> {
             subtract_slippage(self.sell.price)?,
             scale_value(self.buy.price, BASIS_POINTS + SLIPPAGE_BPS, BASIS_POINTS)?,
         ];
-        let mut accounts = list_common_accounts(self.authority, self.account, self.owner);
+        let mut instruction = start_instruction(EXCHANGE_PROGRAM, SWAP_TAG, &arguments);
+        let accounts = &mut instruction.accounts;
+        push_common_accounts(accounts, self.authority, self.account, self.owner);
         for PricedAsset { asset, .. } in [self.sell, self.buy] {
             accounts.extend([asset.mint, asset.oracle].map(|address| AccountMeta::new_readonly(address, false)));
             accounts.extend(
                 [asset.pool, asset.pool_vault, asset.fee_vault].map(|address| AccountMeta::new(address, false)),
             );
         }
-        Ok(Instruction { program_id: EXCHANGE_PROGRAM, accounts, data: encode_data(SWAP_TAG, &arguments) })
+        Ok(instruction)
     }
 }
 
@@ -50,18 +53,21 @@ pub(super) fn subtract_slippage(value: u64) -> Result<u64, RefusalReason> {
     scale_value(value, BASIS_POINTS - SLIPPAGE_BPS, BASIS_POINTS)
 }
 
-/// Returns the accounts that start every instruction that moves tokens, with capacity for five more of two assets.
-pub(super) fn list_common_accounts(authority: AccountMeta, account: Address, owner: Address) -> Vec<AccountMeta> {
-    let mut accounts = Vec::with_capacity(15);
+/// Appends the accounts that start every instruction that moves tokens.
+pub(super) fn push_common_accounts(
+    accounts: &mut Vec<AccountMeta>,
+    authority: AccountMeta,
+    account: Address,
+    owner: Address,
+) {
     accounts.extend([authority, AccountMeta::new(account, false)]);
     accounts.extend([owner, ASSET_REGISTRY, TOKEN_PROGRAM].map(|address| AccountMeta::new_readonly(address, false)));
-    accounts
 }
 
-/// Returns the instruction data of both programs: a tag, then little-endian arguments.
-pub(super) fn encode_data(tag: u8, arguments: &[u64]) -> Vec<u8> {
-    let mut data = Vec::with_capacity(1 + size_of_val(arguments));
-    data.push(tag);
-    arguments.iter().for_each(|argument| data.extend(argument.to_le_bytes()));
-    data
+/// Returns an instruction without accounts. The data of both programs is a tag, then little-endian arguments.
+pub(super) fn start_instruction(program_id: Address, tag: u8, arguments: &[u64]) -> Instruction {
+    let mut instruction = create_instruction(program_id);
+    instruction.data.push(tag);
+    arguments.iter().for_each(|argument| instruction.data.extend(argument.to_le_bytes()));
+    instruction
 }

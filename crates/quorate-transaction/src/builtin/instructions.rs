@@ -11,6 +11,7 @@ use solana_instruction::{AccountMeta, Instruction};
 use crate::message::KeySet;
 use crate::message::compute_budget::{FRAME_COMPUTE_UNITS, get_default_compute_units};
 use crate::programs::MEMO_PROGRAM;
+use crate::strategy::create_instruction;
 use crate::wire::{Reader, write_prefixed_bytes, write_varint};
 use crate::{
     MAX_ACCOUNT_COUNT, MAX_COMPUTE_UNIT_LIMIT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, PinnedState, Plan,
@@ -95,16 +96,17 @@ pub fn decode_input(input: StrategyInput<'_>) -> Option<Plan> {
     let mut instructions = Vec::with_capacity(input.instruction_count);
     for _ in 0..input.instruction_count {
         let encoded = input.next()?;
-        let mut accounts = Vec::with_capacity(encoded.accounts.len());
+        let mut instruction = create_instruction(*encoded.program_id);
+        instruction.data.extend_from_slice(encoded.data);
         for byte in encoded.accounts {
             let pubkey = *input.keys.get(usize::from(byte & KEY_INDEX_MASK))?;
-            accounts.push(AccountMeta {
+            instruction.accounts.push(AccountMeta {
                 pubkey,
                 is_signer: byte & SIGNER_FLAG != 0,
                 is_writable: byte & WRITABLE_FLAG != 0,
             });
         }
-        instructions.push(Instruction { program_id: *encoded.program_id, accounts, data: encoded.data.to_vec() });
+        instructions.push(instruction);
     }
     input.reader.0.is_empty().then(|| Plan { instructions, lookup_tables: input.lookup_tables.to_vec() })
 }

@@ -2,9 +2,9 @@
 
 use quorate_types::RefusalReason;
 use solana_address::Address;
-use solana_instruction::{AccountMeta, Instruction};
+use solana_instruction::AccountMeta;
 
-use super::exchange::{encode_data, list_common_accounts, subtract_slippage};
+use super::exchange::{push_common_accounts, start_instruction, subtract_slippage};
 use super::valuation::{add_values, read_registry, scale_value, select_lookup_tables};
 use super::{ASSET_REGISTRY, AssetRegistry, BASIS_POINTS, Balance, LENDING_PROGRAM, Position, PricedAsset, Swap};
 use crate::programs::CLOCK_SYSVAR;
@@ -46,18 +46,20 @@ impl Strategy for LiquidationStrategy {
         let registry = read_registry(state)?;
         let balance_count = position.deposits.len() + position.borrows.len();
 
-        let mut refresh_accounts = Vec::with_capacity(3 + 2 * balance_count);
+        let mut refresh = start_instruction(LENDING_PROGRAM, REFRESH_TAG, &[]);
+        let refresh_accounts = &mut refresh.accounts;
         refresh_accounts.push(AccountMeta::new(address, false));
         refresh_accounts
             .extend([ASSET_REGISTRY, CLOCK_SYSVAR].map(|address| AccountMeta::new_readonly(address, false)));
-        let deposits = summarize_balances(state, &registry, &position.deposits, &mut refresh_accounts)?;
-        let borrows = summarize_balances(state, &registry, &position.borrows, &mut refresh_accounts)?;
+        let deposits = summarize_balances(state, &registry, &position.deposits, refresh_accounts)?;
+        let borrows = summarize_balances(state, &registry, &position.borrows, refresh_accounts)?;
         if deposits.collateral_value >= borrows.total_value {
             let (collateral, debt) = (deposits.collateral_value, borrows.total_value);
             let detail = format_args!("position {address} has collateral={collateral}, debt={debt} micro-dollars");
             return Err(state.describe_refusal(RefusalReason::PositionHealthy, detail));
         }
         let health_bps = scale_value(deposits.collateral_value, BASIS_POINTS, borrows.total_value)?;
+        refresh.data.extend(health_bps.to_le_bytes());
         let (Some((collateral, deposit_value)), Some((debt, debt_value))) = (&deposits.largest, &borrows.largest)
         else {
             let detail = format_args!("position {address} has no deposit to seize");
@@ -80,7 +82,9 @@ impl Strategy for LiquidationStrategy {
         }
 
         let authority = AccountMeta::new(state.get_fee_payer(), true);
-        let mut accounts = list_common_accounts(authority.clone(), address, position.owner);
+        let mut liquidation = start_instruction(LENDING_PROGRAM, LIQUIDATE_TAG, &[repay_amount, min_proceeds]);
+        let accounts = &mut liquidation.accounts;
+        push_common_accounts(accounts, authority.clone(), address, position.owner);
         for PricedAsset { asset, .. } in [debt, collateral] {
             accounts.extend([asset.mint, asset.oracle].map(|address| AccountMeta::new_readonly(address, false)));
             accounts.extend(
@@ -88,10 +92,7 @@ impl Strategy for LiquidationStrategy {
             );
         }
         let mut instructions = Vec::with_capacity(3);
-        let (refresh_data, data) =
-            (encode_data(REFRESH_TAG, &[health_bps]), encode_data(LIQUIDATE_TAG, &[repay_amount, min_proceeds]));
-        instructions.push(Instruction { program_id: LENDING_PROGRAM, accounts: refresh_accounts, data: refresh_data });
-        instructions.push(Instruction { program_id: LENDING_PROGRAM, accounts, data });
+        instructions.extend([refresh, liquidation]);
         if collateral.asset.mint != debt.asset.mint {
             let owner = position.owner;
             let swap =

@@ -16,7 +16,7 @@ use crate::build_failure::BuildFailure;
 use crate::builtin::instructions;
 use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
-use crate::strategy::call_strategy;
+use crate::strategy::{call_strategy, release_instructions};
 use crate::{
     Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, SettingsError,
     SlotState, Strategy, StrategyRegistry, TransactionOptions, ValidationError, encode_body,
@@ -168,6 +168,8 @@ impl MessageBuilder {
             let tables: SmallVec<[_; 4]> = tables.iter().map(PinnedTable::to_lookup_table).collect();
             compiler.compile(blockhash, request.key, &tables)?
         };
+        drop(compiler);
+        release_instructions(plan.instructions);
 
         let inputs = pinned.get_input_hashes();
         let field_hashes = [

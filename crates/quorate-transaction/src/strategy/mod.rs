@@ -1,11 +1,13 @@
 //! The extension point: a versioned, pure function from a request and pinned state to instructions.
 
 mod determinism;
+mod instruction_pool;
 mod isolation;
 mod pinned_state;
 mod registry;
 
 pub use determinism::{DeterminismError, check_determinism};
+pub(crate) use instruction_pool::{create_instruction, release_instructions};
 pub use isolation::abort_on_panic_outside_strategies;
 pub(crate) use isolation::call_strategy;
 pub use pinned_state::PinnedState;
