@@ -4,6 +4,7 @@
 
 mod call;
 pub mod config;
+mod datagram;
 mod error;
 mod intent;
 mod intent_id;
@@ -12,6 +13,7 @@ mod intent_status;
 pub mod limits;
 
 pub use call::{Call, Operation};
+pub use datagram::{DATAGRAM_KEY_BYTES, DatagramHeader, DatagramKey, MAX_DATAGRAM_BYTES};
 pub use error::{ApiError, ErrorCode};
 pub use intent::{Intent, IntentHeader, check_intent_size};
 pub use intent_id::parse_intent_id;

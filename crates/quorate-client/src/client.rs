@@ -10,6 +10,7 @@ use quorate_types::{Address, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::datagrams::DatagramSockets;
 use crate::driver::{Completion, Driver};
 use crate::executor_client::{ExecutorClient, request_temporary_signer};
 use crate::options::ClientOptions;
@@ -62,6 +63,7 @@ impl Client {
         let mut changes = driver.connections_changed.subscribe();
         let mut tasks = JoinSet::new();
         tasks.spawn(driver.clone().run_timer());
+        tasks.spawn(driver.clone().send_datagrams(DatagramSockets::new(options.datagram_sender.clone())));
         for (index, executor) in ExecutorClient::list_from_options(&options)?.into_iter().enumerate() {
             tasks.spawn(driver.clone().run_endpoint(index, executor));
         }
@@ -96,6 +98,11 @@ impl Client {
 
     pub fn get_statistics(&self) -> Statistics {
         self.driver.update_router(|router, _| router.statistics)
+    }
+
+    /// Returns the indexes of the connected endpoints that datagrams do not reach. Their backups go on the stream.
+    pub fn list_blocked_endpoints(&self) -> Vec<usize> {
+        self.driver.update_router(|router, _| router.list_blocked_endpoints())
     }
 
     /// Sends `intent` at once, and returns a future of its final answer. Dropping the future does not cancel it.

@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use quorate_api::proto::CallBatch;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::Slot;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Sleep;
 
+use crate::datagrams::{DatagramSession, DatagramSockets};
 use crate::executor_client::{ExecutorClient, GrpcClient, ReconnectBackoff};
-use crate::options::ClientOptions;
+use crate::options::{BackupTransport, ClientOptions};
 use crate::results::{ClientError, FinalAnswer, Observer};
 use crate::router::{Event, Router, RouterSettings};
 
@@ -32,6 +33,8 @@ struct Sender {
     generation: AtomicUsize,
     /// The open stream's connection, for other calls.
     connection: Mutex<Option<GrpcClient>>,
+    /// It changes only under the router's lock, together with the link whose sequence numbers are its nonces.
+    datagram_session: Mutex<Option<Arc<DatagramSession>>>,
 }
 
 /// Ends the sending half of a stream, which HTTP/2 runs in a task of its own, when the receiving half ends.
@@ -57,6 +60,8 @@ pub(crate) struct Driver {
     /// The origin of the router's clock.
     started_at: Instant,
     senders: Vec<Sender>,
+    backup_transport: BackupTransport,
+    datagrams_queued: Notify,
     /// A copy of the router's, for reading without its lock.
     pin_slot: AtomicU64,
     pub observer: Option<Arc<dyn Observer>>,
@@ -81,6 +86,8 @@ impl Driver {
             }),
             started_at: Instant::now(),
             senders: options.endpoints.iter().map(|_| Sender::default()).collect(),
+            backup_transport: options.backup_transport,
+            datagrams_queued: Notify::new(),
             pin_slot: AtomicU64::new(0),
             observer: options.observer.clone(),
             connections_changed: watch::Sender::new(()),
@@ -114,6 +121,9 @@ impl Driver {
         if std::mem::replace(timer_at_us, timeout_us) != timeout_us || timer.is_elapsed() {
             timer.as_mut().reset((self.started_at + Duration::from_micros(timeout_us)).into());
         }
+        if router.has_datagrams() {
+            self.datagrams_queued.notify_one();
+        }
         drop(guard);
         endpoints.iter().for_each(|index| self.senders[index].waker.wake());
         events.into_iter().for_each(|event| self.deliver_event(event));
@@ -140,13 +150,33 @@ impl Driver {
         }
     }
 
-    /// The timer serves hedges, resends and pings. No first copy waits for it.
+    /// The timer serves extra copies, resends and pings. No first copy waits for it.
     pub async fn run_timer(self: Arc<Self>) {
         loop {
             std::future::poll_fn(|context| self.state.lock().timer.as_mut().poll(context)).await;
             // After a stall of this thread, acknowledgements wait in the sockets. They are read first.
             tokio::task::yield_now().await;
             self.update_router(Router::handle_timer);
+        }
+    }
+
+    /// Each datagram holds whatever is queued when this task runs.
+    pub async fn send_datagrams(self: Arc<Self>, mut sockets: DatagramSockets) {
+        let mut datagrams = Vec::new();
+        loop {
+            self.datagrams_queued.notified().await;
+            // Taking datagrams has no effect that `update_router` would apply.
+            let mut state = self.state.lock();
+            for index in state.router.take_endpoints_with_datagrams().iter() {
+                let Some(session) = &*self.senders[index].datagram_session.lock() else { continue };
+                while let Some((sequence, batch)) = state.router.take_datagram(index) {
+                    datagrams.push((index, session.clone(), sequence, batch));
+                }
+            }
+            drop(state);
+            for (index, session, sequence, batch) in datagrams.drain(..) {
+                sockets.send_batch(index, &session, sequence, &batch);
+            }
         }
     }
 
@@ -168,15 +198,24 @@ impl Driver {
         executor: &ExecutorClient,
         backoff: &mut ReconnectBackoff,
     ) -> Result<std::convert::Infallible, ApiError> {
-        let mut grpc_client = executor.connect().await?;
+        let (grpc_client, address) = tokio::join!(executor.connect(), executor.resolve_address());
+        let mut grpc_client = grpc_client?;
         let _guard = StreamGuard(&self.senders[index]);
         *self.senders[index].connection.lock() = Some(grpc_client.clone());
         let opened_at_us = self.get_time_us();
         let mut replies = grpc_client.stream_intents(self.clone().create_call_stream(index)).await?.into_inner();
         let report_end = || ErrorCode::Unreachable.with_message("the executor ended the stream");
-        let first_batch = replies.message().await?.ok_or_else(report_end)?;
-        self.executor_names.get_or_init(|| first_batch.hello.clone().unwrap_or_default().executor_names);
-        self.update_router(|router, now_us| router.handle_connected(index, &first_batch, opened_at_us, now_us));
+        let mut first_batch = replies.message().await?.ok_or_else(report_end)?;
+        let hello = first_batch.hello.get_or_insert_default();
+        self.executor_names.get_or_init(|| hello.executor_names.clone());
+        if self.backup_transport == BackupTransport::Stream {
+            hello.datagram_key.clear();
+        }
+        let session = DatagramSession::from_hello(hello, address).map(Arc::new);
+        self.update_router(|router, now_us| {
+            *self.senders[index].datagram_session.lock() = session;
+            router.handle_connected(index, &first_batch, opened_at_us, now_us);
+        });
         *backoff = ReconnectBackoff::default();
         self.connections_changed.send_replace(());
         loop {

@@ -1,6 +1,6 @@
 //! Calls to one executor: status, explanations, the emergency stop and the outcome stream.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use quorate_api::config::Endpoint;
@@ -86,6 +86,15 @@ impl ExecutorClient {
 
     pub fn get_name(&self) -> &str {
         &self.name
+    }
+
+    /// Returns where the executor's datagrams go: the URL's port, at the host's first IPv4 address or else its first.
+    pub(crate) async fn resolve_address(&self) -> Option<SocketAddr> {
+        let uri = self.transport.uri();
+        let default_port = if uri.scheme_str() == Some("https") { 443 } else { 80 };
+        let authority = format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(default_port));
+        let addresses = tokio::time::timeout(CONNECT_TIMEOUT, tokio::net::lookup_host(authority)).await.ok()?.ok()?;
+        addresses.min_by_key(SocketAddr::is_ipv6)
     }
 
     async fn open_channel(&self) -> Result<Channel, tonic::transport::Error> {

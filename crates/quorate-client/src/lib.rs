@@ -15,6 +15,7 @@
 //! ```
 
 mod client;
+mod datagrams;
 mod driver;
 mod executor_client;
 mod options;
@@ -23,7 +24,7 @@ pub mod router;
 
 pub use client::{Client, FireOptions, Fired};
 pub use executor_client::{ExecutorClient, OutcomeSubscription};
-pub use options::{ClientOptions, Connection, Connector};
+pub use options::{BackupTransport, ClientOptions, Connection, Connector, DatagramSender};
 pub use quorate_api::config::{Endpoint, Token};
 pub use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, format_signature, parse_instruction_json, proto};
 pub use quorate_types::{AccountMeta, Action, Address, Instruction, TargetWeight, TransactionOptions};

@@ -21,6 +21,21 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
 pub type Connector =
     Arc<dyn Fn(&str) -> Option<BoxFuture<'static, std::io::Result<Box<dyn Connection>>>> + Send + Sync>;
 
+/// Sends a datagram to the endpoint with the given index, and must not block. If it returns `false`, the client sends
+/// the datagram to the host and port of the endpoint's URL.
+pub type DatagramSender = Arc<dyn Fn(usize, &[u8]) -> bool + Send + Sync>;
+
+/// How the backups of intents travel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BackupTransport {
+    /// As UDP datagrams, and on the stream to an executor that those do not reach.
+    #[default]
+    Datagram,
+    /// On the streams only, for a network that forbids UDP. It costs more CPU, and under packet loss a failover misses
+    /// triggers; see `journal/backup.md`.
+    Stream,
+}
+
 #[derive(Clone)]
 pub struct ClientOptions {
     /// One to seven executors. Indexes in results refer to this list.
@@ -34,8 +49,10 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Further intents are rejected while this many have no result.
     pub max_in_flight_count: usize,
+    pub backup_transport: BackupTransport,
     pub observer: Option<Arc<dyn Observer>>,
     pub connector: Option<Connector>,
+    pub datagram_sender: Option<DatagramSender>,
 }
 
 impl ClientOptions {
@@ -47,8 +64,10 @@ impl ClientOptions {
             region: None,
             timeout: Duration::from_secs(60),
             max_in_flight_count: 200_000,
+            backup_transport: BackupTransport::default(),
             observer: None,
             connector: None,
+            datagram_sender: None,
         }
     }
 

@@ -30,17 +30,16 @@ impl BackupSession {
         Arc::new(Self { service, token_hash: caller.record.sha256, calls })
     }
 
-    pub fn hold_backups(self: &Arc<Self>, calls: Vec<Call>) {
+    /// Appends those of `calls` that the token permits to `backups`, and replies to the others.
+    pub fn stage_backups(self: &Arc<Self>, calls: Vec<Call>, backups: &mut Vec<Backup<Waiter>>) {
         if calls.is_empty() {
             return;
         }
-        self.service.metrics.backup_count.inc_by(calls.len() as u64);
         let caller = match self.service.tokens.find_caller(&self.token_hash) {
             Ok(caller) => caller,
             Err(error) => return calls.iter().for_each(|call| self.report_error(call.tag, error.clone())),
         };
         let (token, now) = (Some(caller.usage.token_id), Instant::now());
-        let mut backups = Vec::with_capacity(calls.len());
         for call in calls {
             match caller.authorize_backup(now).and_then(|()| decode_header(&call)) {
                 Ok((key, deadline_ms)) => {
@@ -50,7 +49,6 @@ impl BackupSession {
                 Err(error) => self.report_error(call.tag, error),
             }
         }
-        self.service.engine.hold_backups(backups);
     }
 
     fn report_error(&self, tag: u64, error: ApiError) {

@@ -21,6 +21,7 @@ pub(crate) struct Metrics {
     pub refused_connection_count: IntCounter,
     pub stream_count: IntGauge,
     pub backup_count: IntCounter,
+    pub discarded_datagram_count: IntCounter,
     pub promoted_backup_count: IntCounter,
     /// By [`IntentStatus::to_index`].
     answer_counts: [IntCounter; 4],
@@ -63,6 +64,10 @@ impl Metrics {
             refused_connection_count: register(&registry, refused_connections),
             stream_count: add_gauge("quorate_api_streams", "Open StreamIntents calls."),
             backup_count: add_counter("quorate_api_backups_total", "Backups that clients sent."),
+            discarded_datagram_count: add_counter(
+                "quorate_api_discarded_datagrams_total",
+                "Datagrams on the API port that were repeated, or not sealed with the key of an open stream.",
+            ),
             promoted_backup_count: add_counter(
                 "quorate_api_promoted_backups_total",
                 "Backups that became calls, because no peer had forwarded their intent.",

@@ -12,7 +12,8 @@ use quorate_transaction::{ActiveBuilder, RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
 
 use crate::calls::{CallEvent, CallTable, IdOperation};
-use crate::engine::{Engine, NodeState};
+use crate::datagrams::DatagramSessions;
+use crate::engine::{Backup, Engine, NodeState, Waiter};
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::names::Names;
@@ -31,6 +32,7 @@ pub(crate) struct Service {
     pub tokens: Arc<TokenTable>,
     pub metrics: Metrics,
     pub history: History,
+    pub datagram_sessions: DatagramSessions,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
     pub builder: Arc<ActiveBuilder>,
@@ -56,6 +58,7 @@ impl Service {
             tokens: Arc::new(tokens),
             metrics: Metrics::new(),
             history: History::default(),
+            datagram_sessions: DatagramSessions::default(),
             server_state,
             builder,
             names: Mutex::default(),
@@ -85,6 +88,13 @@ impl Service {
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
             time_ms: self.engine.get_time_ms(),
+        }
+    }
+
+    pub fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {
+        if !backups.is_empty() {
+            self.metrics.backup_count.inc_by(backups.len() as u64);
+            self.engine.hold_backups(backups);
         }
     }
 

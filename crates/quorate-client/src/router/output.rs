@@ -25,6 +25,10 @@ impl<C> Router<C> {
         std::mem::take(&mut self.endpoints_with_datagrams)
     }
 
+    pub fn has_datagrams(&self) -> bool {
+        !self.endpoints_with_datagrams.is_empty()
+    }
+
     /// Returns the next message of an endpoint's stream. Call it until it returns `None`.
     pub fn take_batch(&mut self, index: usize, now_us: u64) -> Option<CallBatch> {
         let link = self.links[index].as_mut()?;

@@ -1,6 +1,7 @@
 //! The gateway and the Rust SDK over real sockets, in front of a scripted engine.
 
 mod alerts;
+mod backups;
 mod bad_input;
 mod bodies;
 mod fixture;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use quorate_client::{
-    ApiError, Client, ClientError, ClientOptions, Connection, Connector, ErrorCode, FinalAnswer, FireOptions, Intent,
-    IntentStatus, Observer,
+    ApiError, BackupTransport, Client, ClientError, ClientOptions, Connection, Connector, ErrorCode, FinalAnswer,
+    FireOptions, Intent, IntentStatus, Observer,
 };
 use quorate_config::{ClientConfig, Topology};
 use quorate_protocol::{RefusalReason, Slot};
@@ -86,9 +86,13 @@ impl Bot {
         calls: Arc<CallTable>,
         thread_index: usize,
     ) -> anyhow::Result<Self> {
-        let http = (protocol != Protocol::Grpc).then(|| HttpTransport::new(&options, protocol == Protocol::Http2));
+        let http = matches!(protocol, Protocol::Http | Protocol::Http2)
+            .then(|| HttpTransport::new(&options, protocol == Protocol::Http2));
         let http = http.transpose()?.map(Arc::new);
-        let client = Client::connect(ClientOptions { observer: Some(calls.clone()), ..options }).await;
+        let backup_transport =
+            if protocol == Protocol::GrpcOnly { BackupTransport::Stream } else { BackupTransport::Datagram };
+        let client =
+            Client::connect(ClientOptions { backup_transport, observer: Some(calls.clone()), ..options }).await;
         Ok(Self { calls, thread_index, client: client.context("a bot cannot connect to the cluster")?, http })
     }
 

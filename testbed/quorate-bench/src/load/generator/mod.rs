@@ -11,6 +11,7 @@ mod bot_thread;
 mod call_table;
 mod drain;
 mod http;
+mod local_datagrams;
 mod local_link;
 mod pacer;
 
@@ -48,9 +49,11 @@ const MAX_THREAD_BOT_COUNT: usize = 75;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Protocol {
-    /// The Rust SDK's gRPC stream.
+    /// The Rust SDK's gRPC stream, and its backups as datagrams.
     #[default]
     Grpc,
+    /// The same, with the backups on the streams.
+    GrpcOnly,
     /// JSON over HTTP/1.1, with one connection per waiting request.
     Http,
     /// JSON over HTTP/2, with one connection per bot and executor.
@@ -106,6 +109,11 @@ impl Generator {
                     options.connector = direct_addresses.as_ref().map(|addresses| {
                         bot::create_connector(&workload.topology, region_index, addresses, timer.clone())
                     });
+                    if let Some(addresses) = &direct_addresses {
+                        let sender =
+                            local_datagrams::create_sender(&workload.topology, region_index, addresses, timer.clone());
+                        options.datagram_sender = Some(sender?);
+                    }
                     connecting.push(threads[thread_index].runtime.spawn(Bot::connect(
                         options,
                         protocol,
