@@ -3,7 +3,7 @@
 Each executor has a validator of its own. It needs about 8 cores, so CI does not run it:
 
     tests/solana/local-cluster/install PREFIX
-    scripts/run-isolated .venv/bin/python tests/solana/run_forks.py PREFIX/bin/local-cluster tower
+    scripts/run-isolated .venv/bin/python tests/solana/run_forks.py PREFIX/bin/local-cluster alpenglow
 """
 
 import argparse
@@ -34,7 +34,7 @@ def run_process(command: list[object], **options: object) -> Iterator[subprocess
             process.kill()
 
 
-def create_deployment(binary: str, directory: Path, nodes: list[Node], fee_payer: Keypair) -> list[Path]:
+def create_deployment(binary: str, directory: Path, nodes: list[Node], fee_payer: Keypair, slot_ms: int) -> list[Path]:
     """Runs `quorate init`, and writes the description that `Cluster` reads. Returns the executors' configurations."""
     machines = [
         f'{{ address = "127.0.0.1", api_port = {7400 + 10 * index}, peer_port = {7401 + 10 * index}, '
@@ -49,6 +49,7 @@ def create_deployment(binary: str, directory: Path, nodes: list[Node], fee_payer
         first_block_height = {nodes[0].get_height("finalized") + 1}
         [settings]
         shard_count = 1
+        slot_ms = {slot_ms}
         [limits]
         max_transfer_lamports = 1000000000
         [regions.local]
@@ -109,18 +110,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("local_cluster_binary", type=Path)
     parser.add_argument("consensus", choices=["tower", "alpenglow"])
+    parser.add_argument("--slot-ms", type=int, default=200)
     arguments = parser.parse_args()
     check_network_isolation()
     binary, fee_payer = os.environ.get("QUORATE_BINARY", "target/debug/quorate"), Keypair()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        command = [arguments.local_cluster_binary.resolve(), arguments.consensus, NODE_COUNT, "-", fee_payer.pubkey()]
+        command = [arguments.local_cluster_binary.resolve(), arguments.consensus, NODE_COUNT, arguments.slot_ms]
+        command.append(fee_payer.pubkey())
         environment = {"HOME": str(directory), "FARF_DIR": str(directory), "RUST_LOG": "off"}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         validators = stack.enter_context(run_process(command, cwd=directory, env=environment, **pipes))
         contacts = json.loads(next(line for line in validators.stdout or [] if line.startswith("[{")))
         nodes = [Node(f"http://127.0.0.1:{contact['rpc_port']}") for contact in contacts]
-        for path in create_deployment(binary, directory, nodes, fee_payer):
+        for path in create_deployment(binary, directory, nodes, fee_payer, arguments.slot_ms):
             stack.enter_context(run_process([binary, "executor", "--config", path]))
         cluster = Cluster(directory)
         cluster.wait_until_ready()

@@ -1,4 +1,4 @@
-//! Keeps QUIC connections to the coming leaders, and writes transactions to the current and the next one.
+//! Keeps QUIC connections to the coming leaders, and writes transactions to them.
 
 use std::collections::HashMap;
 use std::io;
@@ -26,6 +26,8 @@ use crate::{SendFailure, Submission};
 
 /// A leader has four consecutive slots, so this many from the current one belong to the current and the next.
 const TARGET_SLOT_COUNT: usize = 5;
+/// A leader keeps a transaction that arrives up to 20 slots before its turn.
+const LATE_TARGET_SLOT_COUNT: usize = 16;
 /// A connection is opened this many slots before its leader's turn.
 const CONNECTED_SLOT_COUNT: usize = 20;
 const SCHEDULE_SLOT_COUNT: usize = 512;
@@ -123,9 +125,11 @@ impl LeaderSender {
         Ok(Self { links, lost_count })
     }
 
-    /// Returns the open connections to the current and the next leader.
-    pub fn list_connections(&self) -> Vec<Connection> {
-        self.links.lock().iter_connections(TARGET_SLOT_COUNT).collect()
+    /// Returns the open connections to the coming leaders in the order of their turns, and how many of those are to the
+    /// current and the next one.
+    pub fn list_connections(&self) -> (Vec<Connection>, usize) {
+        let links = self.links.lock();
+        (links.iter_connections(LATE_TARGET_SLOT_COUNT).collect(), links.iter_connections(TARGET_SLOT_COUNT).count())
     }
 
     /// Returns whether a connection to one of the coming leaders is open.

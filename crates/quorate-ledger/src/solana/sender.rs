@@ -20,6 +20,9 @@ use crate::{Block, SendFailure, SendReport, Submission};
 
 /// A leader discards equal packets for this long.
 const LEADER_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A transaction that is not confirmed after this long also goes to later leaders, in case the next ones lose their
+/// blocks. Those could land it seconds later, so a short window does without them.
+const WIDENING_DELAY: Duration = Duration::from_millis(800);
 /// An endpoint forwards a copy once, to the leaders of that moment.
 const ENDPOINT_REPEAT_INTERVAL: Duration = Duration::from_millis(800);
 
@@ -34,6 +37,7 @@ enum Target {
 /// What has become of one transaction.
 struct Delivery {
     signature: Signature,
+    first_offered_at: Instant,
     is_confirmed: bool,
     /// The targets that have a copy, and until when that is recent.
     copies: Vec<(Target, Instant)>,
@@ -79,9 +83,9 @@ impl TransactionSender {
     /// A submission counts as sent if any target has a recent copy. It must run inside the runtime's context.
     pub fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport {
         let mut report = SendReport::default();
-        let connections = self.leaders.as_ref().map_or_else(Vec::new, LeaderSender::list_connections);
+        let (connections, near_count) = self.leaders.as_ref().map(LeaderSender::list_connections).unwrap_or_default();
         for submission in submissions {
-            match self.send_copies(submission, &connections, clock) {
+            match self.send_copies(submission, (&connections, near_count), clock) {
                 Ok(()) => report.sent_count += 1,
                 Err(failure) => report.unsent.push((submission.tag, failure)),
             }
@@ -92,13 +96,19 @@ impl TransactionSender {
     fn send_copies(
         &self,
         submission: &Submission<'_>,
-        connections: &[Connection],
+        (connections, near_count): (&[Connection], usize),
         clock: &dyn Fn() -> u64,
     ) -> Result<(), SendFailure> {
         let transaction = parse_transaction(submission.bytes).map_err(|_| SendFailure::TransportError)?;
         let (signature, known) = (transaction.signature, self.find_delivery(submission.tag));
         let shared = known.filter(|delivery| delivery.lock().signature == signature).unwrap_or_else(|| {
-            let delivery = Delivery { signature, is_confirmed: false, copies: Vec::new(), rejection: None };
+            let delivery = Delivery {
+                signature,
+                first_offered_at: Instant::now(),
+                is_confirmed: false,
+                copies: Vec::new(),
+                rejection: None,
+            };
             let shared = Arc::new(Mutex::new(delivery));
             self.deliveries.lock().insert(submission.tag, Arc::clone(&shared));
             shared
@@ -111,6 +121,8 @@ impl TransactionSender {
         let is_tipped = !tipped_endpoints.is_empty();
         // First copies precede repeats inside an endpoint's rate limit.
         let priority = if delivery.copies.is_empty() { Priority::Live } else { Priority::Bulk };
+        let is_late = now > delivery.first_offered_at + WIDENING_DELAY;
+        let connections = if is_late { connections } else { &connections[..near_count] };
         let mut result = Err(SendFailure::NoConnection);
         let mut offer_copy = |target, interval, send_copy: &dyn Fn() -> Result<(), SendFailure>| {
             let has_copy = delivery.copies.iter().any(|&(holder, until)| holder == target && now < until);
