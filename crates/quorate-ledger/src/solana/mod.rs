@@ -241,6 +241,7 @@ impl LedgerConnection for SolanaConnection {
             watched_addresses: self.settings.watched_accounts.as_slice().into(),
             compute_unit_price: self.settings.compute_unit_price,
             window: None,
+            solana_slot: 0,
         };
         Ok(self.create_subscription(move |runtime| Ok(runtime.block_on(reader.read_window()))))
     }

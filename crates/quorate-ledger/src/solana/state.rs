@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use quorate_transaction::{Address, MAX_PIN_AGE_SLOTS, SlotState, SlotWindow, Snapshot, WatchedState};
+use quorate_types::Slot;
 use tokio::sync::watch;
 
 use super::tables::TableCache;
@@ -15,6 +16,8 @@ pub(super) struct StateReader {
     pub watched_addresses: Arc<[Address]>,
     pub compute_unit_price: u64,
     pub window: Option<SlotWindow>,
+    /// The Solana slot of the window's newest block.
+    pub solana_slot: Slot,
 }
 
 impl StateReader {
@@ -36,6 +39,9 @@ impl StateReader {
             window.get_newest_state().get_blockhash(height) != bank.find_blockhash(height).as_ref()
         });
         let new_count = self.window.as_ref().map_or(1, |window| bank.position.height - window.get_newest_slot());
+        // Without watched accounts a block lacks only its slot, which is known unless one was skipped.
+        let previous_slot = std::mem::replace(&mut self.solana_slot, bank.position.solana_slot);
+        let is_complete = self.watched_addresses.is_empty() && previous_slot + new_count == self.solana_slot;
         for age in (0..new_count.min(MAX_PIN_AGE_SLOTS + 1)).rev() {
             let accounts = if age == 0 { &bank.accounts[..] } else { &[] };
             let snapshot = Snapshot {
@@ -46,7 +52,7 @@ impl StateReader {
             };
             let watched = WatchedState {
                 addresses: Arc::clone(&self.watched_addresses),
-                solana_slot: (age == 0).then_some(bank.position.solana_slot),
+                solana_slot: (age == 0 || is_complete).then(|| self.solana_slot - age),
                 tables: self.tables.clone(),
             };
             let state = SlotState::from_watched_snapshot(&snapshot, watched);

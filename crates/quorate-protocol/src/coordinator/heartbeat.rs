@@ -34,6 +34,8 @@ pub struct Heartbeat {
     pub clock: ClockSample,
     /// The newest slot from which the sender can build.
     pub newest_slot: Slot,
+    /// Bit `i` is set if the state of the slot `i` before the newest lacks its accounts.
+    pub incomplete_slots: u8,
     /// How long work currently waits at the sender for a core or a sync.
     pub backlog_us: u64,
     /// The part of `backlog_us` that is spent waiting for a sync.

@@ -80,6 +80,8 @@ pub struct LocalStatus {
     pub wall_offset_us: i64,
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
+    /// See [`Heartbeat::incomplete_slots`].
+    pub incomplete_slots: u8,
     /// The lowest followed slot among the shards, whose outcomes through it are appended to the log.
     pub followed_slot: Slot,
     /// Whether the shards are activated, and so every imported outcome is synced.
@@ -313,6 +315,7 @@ impl Coordinator {
                 echo: peer.clock.get_echo(),
             },
             newest_slot: self.local.newest_slot.unwrap_or(0),
+            incomplete_slots: self.local.incomplete_slots,
             backlog_us: self.local.backlog_us,
             disk_backlog_us: self.local.disk_backlog_us,
             can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded && !self.local.is_stopped,
@@ -395,6 +398,8 @@ impl Coordinator {
     pub fn choose_pin_slot(&self) -> Slot {
         let mut newest_slots = self.peers.each_ref().map(|peer| peer.heartbeat.newest_slot);
         newest_slots[self.cluster.get_own_index()] = self.local.newest_slot.unwrap_or(0);
+        let mut incomplete_slots = self.peers.each_ref().map(|peer| peer.heartbeat.incomplete_slots);
+        incomplete_slots[self.cluster.get_own_index()] = self.local.incomplete_slots;
         let has_old_heartbeat = |index: ExecutorIndex| {
             let peer = &self.peers[index];
             peer.heard_us
@@ -404,6 +409,7 @@ impl Coordinator {
             &self.cluster,
             self.view.inactive | self.cluster.peers.filter(has_old_heartbeat),
             &newest_slots,
+            &incomplete_slots,
         )
     }
 

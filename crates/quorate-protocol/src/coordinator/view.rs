@@ -2,7 +2,7 @@
 
 use super::clock::PeerClock;
 use super::{Heartbeat, Phase, StorePosition};
-use crate::{Cluster, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 
 /// A slot that a quorum has held for more than this many slots is pinned even if a near executor lacks it.
 const MAX_PIN_LAG_SLOTS: Slot = 2;
@@ -95,11 +95,12 @@ impl Peer {
 }
 
 /// Returns the newest slot that every executor of the nearest quorum's radius holds, so that no vote waits for a feed.
-/// The peers in `ignored` do not count.
+/// If no quorum has the accounts of that slot, an earlier one is better. The peers in `ignored` do not count.
 pub(super) fn choose_pin_slot(
     cluster: &Cluster,
     ignored: ExecutorSet,
     newest_slots: &[Slot; MAX_EXECUTOR_COUNT],
+    incomplete_slots: &[u8; MAX_EXECUTOR_COUNT],
 ) -> Slot {
     let own_index = cluster.get_own_index();
     let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else { return newest_slots[own_index] };
@@ -111,5 +112,11 @@ pub(super) fn choose_pin_slot(
     let newest_slot = active.iter().map(|index| newest_slots[index]).max().unwrap_or(0);
     let near = active.iter().filter(|&index| cluster.get_delay_us(own_index, index) <= radius_us);
     let near_slots = near.map(|index| newest_slots[index]).filter(|slot| slot + MAX_PIN_LAG_SLOTS >= newest_slot);
-    near_slots.fold(quorum_slot, Slot::min)
+    let pin_slot = near_slots.fold(quorum_slot, Slot::min);
+    let is_complete = |index: ExecutorIndex, slot: Slot| {
+        let age = newest_slots[index].checked_sub(slot);
+        age.is_some_and(|age| u64::from(incomplete_slots[index]).unbounded_shr(age as u32) & 1 == 0)
+    };
+    let has_quorum = |&slot: &Slot| active.filter(|index| is_complete(index, slot)).len() >= cluster.get_quorum_size();
+    (newest_slot.saturating_sub(MAX_PIN_LAG_SLOTS)..=pin_slot).rfind(has_quorum).unwrap_or(pin_slot)
 }

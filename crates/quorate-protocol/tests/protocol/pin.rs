@@ -24,3 +24,20 @@ fn slot_that_a_peer_reported_before_a_partition_does_not_lower_the_pin() {
         assert_eq!(coordinator.choose_pin_slot(), expected_slot, "now_us={now_us}");
     }
 }
+
+#[test]
+fn pin_is_the_newest_recent_slot_whose_accounts_a_quorum_has() {
+    // This executor's mask, the peer's, and the expected pin. Both have slot 100.
+    for (own_mask, peer_mask, expected_slot) in [(0b10, 0b100, 100), (0b1, 0, 99), (0b1, 0b10, 98), (0b101, 0b10, 100)]
+    {
+        let mut coordinator = create_coordinator(3);
+        assert!(coordinator.handle_packet(1_000, 1, &Incarnations::default()));
+        let mut heartbeat =
+            Heartbeat { phase: Phase::Active, newest_slot: 100, incomplete_slots: peer_mask, ..Heartbeat::default() };
+        heartbeat.clock.sent_us = 1_000;
+        coordinator.handle_heartbeat(1_000, 1, &heartbeat);
+        let local = LocalStatus { newest_slot: Some(100), incomplete_slots: own_mask, ..LocalStatus::default() };
+        coordinator.advance(1_000, &local);
+        assert_eq!(coordinator.choose_pin_slot(), expected_slot, "own_mask={own_mask:b}, peer_mask={peer_mask:b}");
+    }
+}

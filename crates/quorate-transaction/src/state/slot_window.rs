@@ -40,6 +40,13 @@ impl SlotWindow {
         &self.states[0]
     }
 
+    /// Returns a mask in which bit `i` is set if the executor missed the block `i` before the newest.
+    pub fn find_incomplete_slots(&self) -> u8 {
+        let is_missed =
+            |state: &SlotState| state.get_watched_state().is_some_and(|watched| watched.solana_slot.is_none());
+        self.states.iter().rev().fold(0, |mask, state| mask << 1 | u8::from(is_missed(state)))
+    }
+
     /// Returns the state of `pinned_slot`. A slot before the window's snapshot never arrives, so it is stale too.
     pub fn get_pinned_state(&self, pinned_slot: Slot) -> Result<&SlotState, BuildError> {
         let age = self.get_newest_slot().checked_sub(pinned_slot).ok_or(BuildError::SlotUnavailable)?;
