@@ -12,9 +12,9 @@ use crate::load::clock::convert_ms_to_us;
 use crate::load::schedule::compute_burst_rate_between;
 use crate::load::workload::Workload;
 
-/// The time that a restarted executor has to become ready, once it can reach enough peers. It is twice the target for a
-/// cold start.
-const MAX_RECOVERY_US: i64 = 10_000_000;
+/// The time that a restarted executor has to become ready, once it can reach enough peers. Both are the product's targets.
+const MAX_RECOVERY_US: i64 = 2_000_000;
+const MAX_COLD_START_US: i64 = 5_000_000;
 /// The most bytes between regions that an intent may cost. A cap that leaves an executor its even share excuses nothing.
 const INTER_REGION_BYTES_PER_INTENT: f64 = 1000.0;
 /// The last slot with wrong prices is the bots' pin until the next one has been published and has reached them.
@@ -58,7 +58,7 @@ impl<'a> Availability<'a> {
             origin_us,
             slot_us,
         };
-        let limit_restart = |&(executor, restart)| (executor, availability.limit_recovery(executor, restart));
+        let limit_restart = |&(executor, restart)| (executor, availability.limit_recovery(executor, restart, index));
         availability.recoveries = index.restarts.iter().map(limit_restart).collect();
         availability
     }
@@ -90,7 +90,7 @@ impl<'a> Availability<'a> {
     }
 
     /// Cuts `restart` to the recovery time, which starts anew after a fault that hit the executor or its peers' quorum.
-    fn limit_recovery(&self, executor: ExecutorSet, restart: Interval) -> Interval {
+    fn limit_recovery(&self, executor: ExecutorSet, restart: Interval, index: &FaultIndex) -> Interval {
         let topology = &self.workload.topology;
         let prevents_recovery = |time_us: i64| {
             let faults = self.find_effects(Interval { start_us: time_us, end_us: time_us });
@@ -98,11 +98,17 @@ impl<'a> Availability<'a> {
             let live = disabling.fold(topology.get_all_executors(), |live, fault| live - fault.targets);
             (live & executor).is_empty() || (live - executor).len() < topology.get_quorum_size()
         };
-        let mut end_us = restart.start_us + MAX_RECOVERY_US;
+        let compute_end_us = |start_us: i64| {
+            let recovery = Interval { start_us, end_us: start_us + MAX_RECOVERY_US };
+            let restarts = index.restarts.iter().filter(|(_, other)| other.overlaps(recovery));
+            let running = restarts.fold(topology.get_all_executors() - executor, |running, (peer, _)| running - *peer);
+            start_us + if running.len() < topology.get_quorum_size() { MAX_COLD_START_US } else { MAX_RECOVERY_US }
+        };
+        let mut end_us = compute_end_us(restart.start_us);
         loop {
             let effects = self.effects.iter().filter(|(effect, _)| effect.overlaps(Interval { end_us, ..restart }));
             let fault_ends_us = effects.map(|(effect, _)| effect.end_us).filter(|&time_us| prevents_recovery(time_us));
-            match fault_ends_us.max().map(|time_us| time_us + MAX_RECOVERY_US) {
+            match fault_ends_us.max().map(compute_end_us) {
                 Some(later_end_us) if later_end_us > end_us => end_us = later_end_us,
                 _ => return Interval { end_us: end_us.min(restart.end_us), ..restart },
             }

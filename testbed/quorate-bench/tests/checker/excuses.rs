@@ -86,7 +86,24 @@ fn cap_is_judged_by_the_rate_while_it_lasts() {
 }
 
 #[test]
-fn executors_that_never_become_ready_are_excused_only_for_the_recovery_time() {
+fn executor_with_a_quorum_of_running_peers_is_excused_for_two_seconds() {
+    // Without eu-central, a quorum needs the restarted executor.
+    for (pause_ms, expected) in [(2_900.0, false), (3_100.0, true)] {
+        let is_counted = is_miss_counted(3_500.0, |scenario| {
+            scenario.timeline.restarts.push(Restart {
+                executor: "us-east-1".into(),
+                started_at_ms: ORIGIN_MS + 1000.0,
+                ended_at_ms: ORIGIN_MS + 60_000.0,
+                is_ready: false,
+            });
+            scenario.add_fault(FaultKind::Pause, &["eu-central"], pause_ms, 20_000.0);
+        });
+        assert_eq!(is_counted, expected, "pause_ms={pause_ms}");
+    }
+}
+
+#[test]
+fn executors_that_never_become_ready_are_excused_only_for_the_time_of_a_cold_start() {
     let add_restarts = |scenario: &mut Scenario| {
         scenario.timeline.restarts.extend(["us-east-1", "us-east-2", "eu-central-1"].map(|name| Restart {
             executor: name.into(),
@@ -95,11 +112,11 @@ fn executors_that_never_become_ready_are_excused_only_for_the_recovery_time() {
             is_ready: false,
         }));
     };
-    assert!(!is_miss_counted(10_900.0, add_restarts));
-    assert!(is_miss_counted(11_100.0, add_restarts));
+    assert!(!is_miss_counted(5_900.0, add_restarts));
+    assert!(is_miss_counted(6_100.0, add_restarts));
     // The recovery time starts anew after a fault that prevents a recovery, but not after any other.
     for (targets, time_ms, expected) in
-        [("us-east", 14_900.0, false), ("us-east", 15_100.0, true), ("ap-northeast", 11_100.0, true)]
+        [("us-east", 9_900.0, false), ("us-east", 10_100.0, true), ("ap-northeast", 6_100.0, true)]
     {
         let is_counted = is_miss_counted(time_ms, |scenario| {
             add_restarts(scenario);
