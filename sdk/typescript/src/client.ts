@@ -3,14 +3,15 @@
 import { once } from "node:events";
 
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
+import { addJsonMethod } from "./decoding.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
 import { Executor } from "./generated/quorate/v1/executor_pb.js";
-import type { Provisional } from "./generated/quorate/v1/preview_pb.js";
+import { type Provisional, ProvisionalSchema } from "./generated/quorate/v1/preview_pb.js";
 import type { Intent } from "./intent.js";
 import { type ClientOptions, findEndpoint, type ResolvedOptions, resolveOptions } from "./options.js";
 import { Call, type Kind } from "./routing/call.js";
-import type { Statistics } from "./routing/scheduler.js";
+import type { Statistics } from "./routing/dispatcher.js";
 import { checkKeys, checkUint32, checkUint64 } from "./validation.js";
 
 /** Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest. */
@@ -62,7 +63,12 @@ export class Client {
   }
 
   getStatistics(): Statistics {
-    return { ...this.#driver.router.scheduler.statistics };
+    return { ...this.#driver.router.dispatcher.statistics };
+  }
+
+  /** Returns the names of the connected executors that datagrams do not reach. Their backups go on the stream. */
+  listBlockedEndpoints(): string[] {
+    return this.#driver.router.table.listBlockedIndexes().map((index) => this.#options.endpoints[index]!.name);
   }
 
   /** Sends `intent` when the current callback returns. The promise fails with `RejectedError` or `InDoubtError`. */
@@ -82,8 +88,9 @@ export class Client {
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);
       const call = new Call(tag, encoded, "submit", deadline, now + this.#options.timeoutMs, onFinish);
       const { onProvisional } = checkKeys("options", options, ["onProvisional"]);
-      call.onProvisional = onProvisional && ((provisional) => queueMicrotask(() => onProvisional(provisional)));
-      call.isSlotBound = boundSlot !== undefined;
+      call.onProvisional =
+        onProvisional &&
+        ((provisional) => queueMicrotask(() => onProvisional(addJsonMethod(ProvisionalSchema, provisional))));
       if (boundSlot === undefined || boundSlot === BigInt(namedSlot!))
         call.pinnedSlot = Number(namedSlot ?? table.pinSlot);
       this.#driver.startCall(call, now);
@@ -97,7 +104,7 @@ export class Client {
   async settle(intentId: string): Promise<FinalAnswer> {
     const tag = ++this.#lastTag;
     const encoded = encodeSettle(tag, intentId);
-    return (await this.#startIdCall(tag, encoded, "settle", intentId, this.#options.timeoutMs)) as FinalAnswer;
+    return (await this.#startIdCall(tag, encoded, "settle", this.#options.timeoutMs)) as FinalAnswer;
   }
 
   /** Returns the base58 address of the key that executors derive for `intentId`. The intent may name it as a signer. */
@@ -113,7 +120,7 @@ export class Client {
     const index =
       executor === undefined ? undefined : this.#options.endpoints.indexOf(findEndpoint(this.#options, executor));
     const tag = ++this.#lastTag;
-    return this.#startIdCall(tag, encodeRead(tag, intentId, waitMs), "read", intentId, waitMs + READ_MARGIN_MS, index);
+    return this.#startIdCall(tag, encodeRead(tag, intentId, waitMs), "read", waitMs + READ_MARGIN_MS, index);
   }
 
   /** Ends the streams at once. Intents that were sent and have no answer fail with `InDoubtError`. */
@@ -121,20 +128,12 @@ export class Client {
     return this.#driver.close();
   }
 
-  /** The call is hedged like an intent with the default window. */
-  #startIdCall(
-    tag: number,
-    encoded: Uint8Array,
-    kind: Kind,
-    intentId: string,
-    timeoutMs: number,
-    fixedIndex?: number,
-  ): Promise<Answer> {
+  /** The call is overdue when an intent with the default window would be. */
+  #startIdCall(tag: number, encoded: Uint8Array, kind: Kind, timeoutMs: number, fixedIndex?: number): Promise<Answer> {
     return new Promise((resolve, reject) => {
       const now = performance.now();
       const onFinish = (result: Answer | Error) => (result instanceof Error ? reject(result) : resolve(result));
       const call = new Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeoutMs, onFinish);
-      call.isSlotBound = intentId.startsWith("@");
       call.fixedIndex = fixedIndex;
       this.#driver.startCall(call, now);
     });

@@ -1,6 +1,6 @@
 /** Decodes the stream's responses. What each intent gets is read directly, which is several times faster than reflection. */
 
-import { fromBinary } from "@bufbuild/protobuf";
+import { type DescMessage, fromBinary, type MessageShape, toJson } from "@bufbuild/protobuf";
 import protobuf, { type Reader } from "protobufjs/minimal.js";
 
 import type { Answer, Submitted } from "./answers.js";
@@ -8,6 +8,7 @@ import { encodeBase58 } from "./base58.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { listFieldKeys } from "./field-keys.js";
 import {
+  type Hello,
   HelloSchema,
   type ProvisionalReply,
   ProvisionalReplySchema,
@@ -17,6 +18,7 @@ import {
   ServerStateSchema,
 } from "./generated/quorate/v1/executor_pb.js";
 import { ErrorSchema, IntentAnswerSchema, SubmittedSchema } from "./generated/quorate/v1/intent_pb.js";
+import { SimulationSchema } from "./generated/quorate/v1/preview_pb.js";
 
 const BATCH = listFieldKeys(ReplyBatchSchema);
 const REPLY = listFieldKeys(ReplySchema);
@@ -29,7 +31,9 @@ export interface DecodedBatch {
   replies: (readonly [number, Answer | RejectedError])[];
   provisionalReplies?: ProvisionalReply[];
   state?: ServerState;
+  hello?: Hello;
   timeMs?: number;
+  datagramSequence?: number;
 }
 
 /** Decodes the batches of one stream. */
@@ -43,7 +47,9 @@ export class BatchDecoder {
       replies: [],
       provisionalReplies: undefined,
       state: undefined,
+      hello: undefined,
       timeMs: undefined,
+      datagramSequence: undefined,
     };
     while (reader.pos < reader.len) {
       const key = reader.uint32();
@@ -52,8 +58,11 @@ export class BatchDecoder {
         for (const end = readEnd(reader); reader.pos < end;) batch.acknowledgedTags.push(readNumber(reader));
       } else if (key === BATCH.state) batch.state = fromBinary(ServerStateSchema, reader.bytes());
       else if (key === BATCH.timeMs) batch.timeMs = readNumber(reader);
-      else if (key === BATCH.hello) this.#executorNames = fromBinary(HelloSchema, reader.bytes()).executorNames;
-      else if (key === BATCH.provisionalReplies)
+      else if (key === BATCH.datagramSequence) batch.datagramSequence = readNumber(reader);
+      else if (key === BATCH.hello) {
+        batch.hello = fromBinary(HelloSchema, reader.bytes());
+        this.#executorNames = batch.hello.executorNames;
+      } else if (key === BATCH.provisionalReplies)
         (batch.provisionalReplies ??= []).push(fromBinary(ProvisionalReplySchema, reader.bytes()));
       else reader.skipType(key & WIRE_TYPE_MASK);
     }
@@ -86,7 +95,7 @@ export class BatchDecoder {
           status: "certified",
           pinnedSlot: Number(pinnedSlot),
           voters: this.#listVoters(voterMask),
-          ...(simulation && { simulation }),
+          ...(simulation && { simulation: addJsonMethod(SimulationSchema, simulation) }),
         };
       }
       case "refused": {
@@ -132,6 +141,11 @@ export class BatchDecoder {
   #listVoters(mask: number): string[] {
     return this.#executorNames.filter((_, index) => (mask >> index) & 1);
   }
+}
+
+/** Lets `JSON.stringify` write `message`, whose `bigint` fields it otherwise rejects. */
+export function addJsonMethod<Schema extends DescMessage>(schema: Schema, message: MessageShape<Schema>) {
+  return Object.defineProperty(message, "toJSON", { value: () => toJson(schema, message, { alwaysEmitImplicit: true }) });
 }
 
 /** Reads the length of an embedded value, and returns the position of its end. */

@@ -5,21 +5,17 @@ import { EventEmitter, setMaxListeners } from "node:events";
 
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
+import { connectSocket, DatagramSession } from "./datagrams.js";
 import { BatchDecoder } from "./decoding.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import type { ResolvedOptions } from "./options.js";
 import type { Call } from "./routing/call.js";
 import { Router } from "./routing/router.js";
-import { type Method, ReconnectBackoff, type Stream, Transport } from "./transport.js";
+import { Sender } from "./sender.js";
+import { type Method, ReconnectBackoff, Transport } from "./transport.js";
 
 function createClosedError(): RejectedError {
   return new RejectedError(400, "client_closed", "the client is closed");
-}
-
-interface Sender {
-  readonly stream: Stream<unknown>;
-  /** A batch is scheduled or being written. */
-  isBusy: boolean;
 }
 
 /** Emits `change` when a stream has opened, ended or reported a new state. */
@@ -29,6 +25,7 @@ export class Driver extends EventEmitter<{ change: [] }> {
   readonly #closer = new AbortController();
   readonly #endpointLoops: Promise<void>[];
   readonly #maxInFlightCount: number;
+  readonly #usesDatagrams: boolean;
   #timer: NodeJS.Timeout | undefined;
   #timerAt = Infinity;
 
@@ -36,7 +33,11 @@ export class Driver extends EventEmitter<{ change: [] }> {
     super();
     const regions = options.endpoints.map((endpoint) => endpoint.region);
     const transports = options.endpoints.map((endpoint) => new Transport(endpoint, options));
-    this.router = new Router(regions, options.region, randomInt(2 ** 32), (index) => this.#scheduleBatch(index));
+    this.router = new Router(regions, options.region, randomInt(2 ** 32), {
+      onBatch: (link) => this.#senders.get(link.index)?.scheduleBatch(link),
+      onDatagram: (link) => this.#senders.get(link.index)?.scheduleDatagrams(link),
+    });
+    this.#usesDatagrams = options.backupTransport === "datagram";
     this.#maxInFlightCount = options.maxInFlightCount;
     setMaxListeners(0, this.#closer.signal);
     this.#endpointLoops = transports.map((transport, index) => this.#runEndpoint(index, transport));
@@ -63,10 +64,8 @@ export class Driver extends EventEmitter<{ change: [] }> {
     request: MessageInitShape<Input>,
     timeoutMs: number,
   ): Promise<MessageShape<Output>> {
-    const [links, now] = [this.router.table.listReady(), performance.now()];
-    links.sort((left, right) => left.getHealth(now) - right.getHealth(now) || left.roundTripMs - right.roundTripMs);
     let error = this.isClosed ? createClosedError() : createUnreachableError("no executor is ready");
-    for (const { index } of links) {
+    for (const { index } of this.router.table.listReady()) {
       const stream = this.#senders.get(index)?.stream;
       try {
         if (stream && error.isTransient) return await stream.callMethod(method, request, timeoutMs);
@@ -85,7 +84,7 @@ export class Driver extends EventEmitter<{ change: [] }> {
     await Promise.all(this.#endpointLoops);
   }
 
-  /** The timer serves hedges, resends and pings. No first copy waits for it. */
+  /** The timer serves extra copies, resends and pings. No first copy waits for it. */
   #updateTimer(): void {
     const timerAt = this.router.getTimer();
     if (timerAt >= this.#timerAt || this.isClosed) return;
@@ -111,7 +110,6 @@ export class Driver extends EventEmitter<{ change: [] }> {
     while (!this.isClosed) {
       const error = await this.#runStream(index, transport, backoff).catch((cause: unknown) => cause);
       const failure = error instanceof RejectedError ? error : createUnreachableError(String(error));
-      this.#senders.delete(index);
       if (this.isClosed) return;
       this.router.handleDisconnected(index, failure, performance.now());
       this.#updateTimer();
@@ -121,41 +119,27 @@ export class Driver extends EventEmitter<{ change: [] }> {
   }
 
   async #runStream(index: number, transport: Transport, backoff: ReconnectBackoff): Promise<void> {
-    const openedAt = performance.now();
-    const decoder = new BatchDecoder();
-    const stream = transport.openStream(
-      "StreamIntents",
-      (encoded) => decoder.decodeBatch(encoded),
-      this.#closer.signal,
-    );
-    for await (const batch of stream.responses) {
-      if (this.#senders.has(index)) {
-        this.router.handleBatch(index, batch, performance.now());
-      } else {
-        this.#senders.set(index, { stream, isBusy: false });
-        this.router.handleConnected(index, batch, openedAt, performance.now());
-        backoff.resetDelay();
+    const socket = this.#usesDatagrams ? await connectSocket(transport.host, transport.port) : undefined;
+    try {
+      const [openedAt, decoder, { signal }] = [performance.now(), new BatchDecoder(), this.#closer];
+      const stream = transport.openStream("StreamIntents", (encoded) => decoder.decodeBatch(encoded), signal);
+      for await (const batch of stream.responses) {
+        if (this.#senders.has(index)) {
+          this.router.handleBatch(index, batch, performance.now());
+        } else {
+          // The link counts the sequence numbers of this session, so both begin and end together.
+          const session = this.#usesDatagrams ? batch.hello && DatagramSession.fromHello(batch.hello) : undefined;
+          this.#senders.set(index, new Sender(stream, session, socket));
+          this.router.handleConnected(index, batch, session !== undefined, openedAt, performance.now());
+          backoff.resetDelay();
+        }
+        this.#updateTimer();
+        if (batch.state) this.emit("change");
       }
-      this.#updateTimer();
-      if (batch.state) this.emit("change");
+    } finally {
+      this.#senders.get(index)?.close();
+      this.#senders.delete(index);
+      socket?.close();
     }
-  }
-
-  /** The calls that one callback of the application starts share a message. */
-  #scheduleBatch(index: number): void {
-    const sender = this.#senders.get(index);
-    if (!sender || sender.isBusy) return;
-    sender.isBusy = true;
-    process.nextTick(() => this.#sendBatch(index, sender));
-  }
-
-  /** Each message holds whatever is queued when the previous one has been written. */
-  #sendBatch(index: number, sender: Sender): void {
-    // The sender of an ended stream must not take the next stream's calls.
-    if (this.#senders.get(index) !== sender) return;
-    const batch = this.router.takeBatch(index, performance.now());
-    sender.isBusy = batch.length > 0;
-    if (!sender.isBusy) return;
-    sender.stream.sendRequest(Buffer.concat(batch), () => this.#sendBatch(index, sender));
   }
 }

@@ -64,7 +64,29 @@ const INSTRUCTIONS = listFieldKeys(InstructionsSchema);
 const INSTRUCTION = listFieldKeys(InstructionSchema);
 const ACCOUNT = listFieldKeys(AccountMetaSchema);
 export const PING_TAG = 0;
-export const ENCODED_PING = startCall(PING_TAG).ldelim().finish();
+const ENCODED_PING = startCall(PING_TAG).ldelim().finish();
+const ENCODED_BATCH_OPTIONS = protobuf.Writer.create().uint32(BATCH.defersAcknowledgements).bool(true).finish();
+
+type EncodedCalls = readonly { readonly encoded: Uint8Array }[];
+
+/** Returns one message of the stream. */
+export function encodeBatch(batch: { hasPing: boolean; calls: EncodedCalls; backups: EncodedCalls }): Buffer {
+  const parts = batch.hasPing ? [ENCODED_BATCH_OPTIONS, ENCODED_PING] : [ENCODED_BATCH_OPTIONS];
+  for (const call of batch.calls) parts.push(call.encoded);
+  if (batch.backups.length > 0) parts.push(encodeBackups(batch.backups));
+  return Buffer.concat(parts);
+}
+
+/** Returns a batch that has `calls` as its backups. A backup differs from its call only in the field's key. */
+export function encodeBackups(calls: EncodedCalls): Buffer {
+  const batch = Buffer.concat(calls.map((call) => call.encoded));
+  let offset = 0;
+  for (const { encoded } of calls) {
+    batch[offset] = BATCH.backups;
+    offset += encoded.length;
+  }
+  return batch;
+}
 
 export function encodeRead(tag: number, intentId: string, waitMs: number): Uint8Array {
   parseIntentId(intentId);

@@ -26,4 +26,4 @@ export type {
 } from "./intent.js";
 export { computeIntentKey } from "./intent.js";
 export { type ClientOptions, type Endpoint, loadClientOptions } from "./options.js";
-export type { Statistics } from "./routing/scheduler.js";
+export type { Statistics } from "./routing/dispatcher.js";

@@ -18,7 +18,7 @@ const CONFIG_TYPES = {
   endpoint: "array",
 };
 const ENDPOINT_TYPES = { name: "string", region: "string", url: "string" };
-const OPTION_KEYS = ["endpoints", "token", "caPem", "region", "timeoutMs", "maxInFlightCount"];
+const OPTION_KEYS = ["endpoints", "token", "caPem", "region", "timeoutMs", "maxInFlightCount", "backupTransport"];
 /** `URL` has normalized the host. */
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -40,9 +40,16 @@ export interface ClientOptions {
   readonly timeoutMs?: number;
   /** Further calls are rejected while this many have no result. Defaults to 50,000. */
   readonly maxInFlightCount?: number;
+  /**
+   * How the backups of intents travel. The default is "datagram", which uses the stream to an executor that UDP does not
+   * reach. "stream" is for a network that forbids UDP: under packet loss a failover then misses triggers; see
+   * journal/backup.md.
+   */
+  readonly backupTransport?: "datagram" | "stream";
 }
 
-export type ResolvedOptions = ClientOptions & { readonly timeoutMs: number; readonly maxInFlightCount: number };
+export type ResolvedOptions = ClientOptions &
+  Required<Pick<ClientOptions, "timeoutMs" | "maxInFlightCount" | "backupTransport">>;
 
 interface ConfigFile {
   version: number;
@@ -72,7 +79,7 @@ export async function loadClientOptions(path: string): Promise<ClientOptions> {
 
 /** Validates `options` and adds the defaults. */
 export function resolveOptions(options: ClientOptions): ResolvedOptions {
-  const { endpoints, token, caPem, timeoutMs = 60_000, maxInFlightCount = 50_000 } = options;
+  const { endpoints, token, caPem, timeoutMs = 60_000, maxInFlightCount = 50_000, backupTransport = "datagram" } = options;
   for (const key of Object.keys(options))
     checkValue(OPTION_KEYS.includes(key), "options", key, `only the keys ${OPTION_KEYS.join(", ")}`);
   checkType("endpoints", endpoints, "array");
@@ -95,7 +102,9 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
   }
   checkValue(timeoutMs > 0, "timeoutMs", timeoutMs, "a positive number");
   checkValue(maxInFlightCount > 0, "maxInFlightCount", maxInFlightCount, "a positive number");
-  return { ...options, timeoutMs, maxInFlightCount };
+  const isKnownTransport = ["datagram", "stream"].includes(backupTransport);
+  checkValue(isKnownTransport, "backupTransport", backupTransport, "'datagram' or 'stream'");
+  return { ...options, timeoutMs, maxInFlightCount, backupTransport };
 }
 
 export function findEndpoint({ endpoints }: ClientOptions, name: string): Endpoint {
@@ -105,12 +114,12 @@ export function findEndpoint({ endpoints }: ClientOptions, name: string): Endpoi
 }
 
 /** Refuses plain HTTP to a host other than loopback, which would expose the token. */
-export function parseUrl({ name, url }: Endpoint): { address: string; isSecure: boolean } {
+export function parseUrl({ name, url }: Endpoint): { hostname: string; port: number; isSecure: boolean } {
   const { protocol, hostname = "", port }: Partial<URL> = URL.parse(url) ?? {};
   const isSecure = protocol === "https:";
   const isValid = isSecure || (protocol === "http:" && LOOPBACK_HOST.test(hostname));
   if (!isValid) throw new ConfigError(`url of ${name}: expected https://HOST:PORT, or http on a loopback address`);
-  return { address: `${hostname}:${port || (isSecure ? 443 : 80)}`, isSecure };
+  return { hostname, port: Number(port || (isSecure ? 443 : 80)), isSecure };
 }
 
 function checkValue(isValid: boolean, key: string, value: unknown, expected: string): asserts isValid {

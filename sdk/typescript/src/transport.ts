@@ -73,6 +73,8 @@ export interface Stream<Response> {
 }
 
 export class Transport {
+  readonly host: string;
+  readonly port: number;
   readonly #name: string;
   readonly #address: string;
   readonly #credentials = grpc.credentials.createInsecure();
@@ -80,12 +82,14 @@ export class Transport {
   readonly #metadata = new grpc.Metadata();
 
   constructor(endpoint: Endpoint, { token, caPem = "" }: ClientOptions) {
-    const { address, isSecure } = parseUrl(endpoint);
+    const { hostname, port, isSecure } = parseUrl(endpoint);
+    const host = hostname.replace(/^\[|\]$/g, "");
+    this.host = host;
+    this.port = port;
     this.#name = endpoint.name;
-    this.#address = address;
+    this.#address = `${hostname}:${port}`;
     this.#metadata.set("authorization", `Bearer ${token}`);
     if (!isSecure) return;
-    const host = new URL(endpoint.url).hostname.replace(/^\[|\]$/g, "");
     this.#credentials = grpc.credentials.createSsl(Buffer.from(caPem), null, null, {
       checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
     });

@@ -37,6 +37,7 @@ test("every field of a batch is decoded", () => {
     state: { pinSlot: 7n },
     hello: { executorNames: ["a", "b", "c"] },
     timeMs: 1_800_000_000_000n,
+    datagramSequence: 8n,
   };
   assert.deepEqual(
     [ReplyBatchSchema.fields.length, SubmittedSchema.fields.length],
@@ -67,7 +68,9 @@ test("every field of a batch is decoded", () => {
     ],
     provisionalReplies: batch.provisionalReplies,
     state: batch.state,
+    hello: batch.hello,
     timeMs: 1_800_000_000_000,
+    datagramSequence: 8,
   });
 });
 
@@ -79,6 +82,13 @@ test("an unknown conflict stays unknown", () => {
     assert.ok("isConflict" in answer);
     assert.equal(answer.isConflict, conflict);
   }
+});
+
+test("a dry run's answer can be written as JSON", () => {
+  const status = { case: "certified", value: { simulation: { computeUnits: 150n } } } as const;
+  const batch = create(ReplyBatchSchema, { replies: [{ result: { case: "answer", value: { status } } }] });
+  const [, answer] = new BatchDecoder().decodeBatch(Buffer.from(toBinary(ReplyBatchSchema, batch))).replies[0]!;
+  assert.match(JSON.stringify(answer), /"simulation":\{"hasFailed":false,"computeUnits":"150"/);
 });
 
 test("base58 equals that of bs58 for every length and number of leading zeros", () => {

@@ -1,52 +1,103 @@
-/** The streams to all executors, and the choice of an executor and of the default pin. */
+/** The streams to all executors, their ranking, and the choice of the default pin. */
 
 import { createUnreachableError, RejectedError } from "../errors.js";
-import type { Link } from "./link.js";
+import type { EndpointMask } from "./call.js";
+import { Health, type Link } from "./link.js";
 
-/** Scores that differ by less than this are equal. An executor outside the bot's region must be better by as much. */
-export const SCORE_TOLERANCE_MS = 10;
-/** Executors whose round trips differ by less than this are equally near. */
-const ROUND_TRIP_TOLERANCE_MS = 1;
-/** A burst of calls is spread in runs of this length. */
-const MAX_TURN_LENGTH = 32;
+/** What an executor outside the bot's region adds to its round trip. */
+const REMOTE_BIAS_MS = 20;
+/** Executors whose distances differ by less than this are equally near. */
+const DISTANCE_TOLERANCE_MS = 5;
+/** Equally near executors take turns of this many calls, which keeps the batches large. */
+const TURN_LENGTH = 32;
 
-/** `excluded` is a bit mask of endpoint indexes. */
 export class LinkTable {
   /** The open streams, in the order of their endpoints. */
   links: Link[] = [];
   /** By endpoint index: why the last stream ended or did not open. */
   readonly connectionErrors = new Map<number, RejectedError>();
+  /** By endpoint index: the endpoints of its region. */
+  readonly regions: readonly EndpointMask[];
+  /** The region of the nearest executor that is neither stopped nor unavailable. */
+  nearestRegion: EndpointMask = 0;
   pinSlot = 0;
-  readonly #regions: readonly string[];
-  readonly #homeRegion: string | undefined;
-  #previousIndex: number;
+  readonly #homeRegion: EndpointMask;
+  readonly #firstTurn: number;
+  /** By health: the endpoints with that health or a better one. */
+  #endpointsByHealth: EndpointMask[] = [];
+  /** By candidates: the result of `#listBest`, which changes only with a health or a round trip. */
+  #bestLinks: (Link[] | undefined)[] = [];
 
   constructor(regions: readonly string[], homeRegion: string | undefined, seed: number) {
-    this.#regions = regions;
-    this.#homeRegion = homeRegion;
-    this.#previousIndex = seed % regions.length;
+    const findRegion = (name?: string) => regions.reduce((mask, other, index) => mask | (+(other === name) << index), 0);
+    this.regions = regions.map(findRegion);
+    this.#homeRegion = findRegion(homeRegion);
+    this.#firstTurn = seed % 1_000;
+    this.updateRanking();
   }
 
   findLink(index: number): Link | undefined {
     return this.links.find((link) => link.index === index);
   }
 
-  listReady(excluded = 0): Link[] {
-    return this.links.filter((link) => link.isReady && !((excluded >> link.index) & 1));
+  /** Returns the endpoints whose health is `worstHealth` or better. */
+  getEndpoints(worstHealth: Health): EndpointMask {
+    return this.#endpointsByHealth[worstHealth]!;
   }
 
-  /** Returns the executors that may get a hedge or a retry. */
-  listAlternatives(excluded: number): Link[] {
-    return this.links.filter((link) => link.isResponsive() && !((excluded >> link.index) & 1));
+  /** Returns the ready executors, the healthiest and nearest first. */
+  listReady(): Link[] {
+    const ready = this.links.filter((link) => link.health !== Health.Unavailable);
+    return ready.sort((left, right) => left.health - right.health || this.#compareDistances(left, right));
+  }
+
+  /** Returns the connected endpoints that datagrams do not reach. */
+  listBlockedIndexes(): number[] {
+    return this.links.filter((link) => link.datagrams?.isBlocked).map((link) => link.index);
+  }
+
+  /** Returns whether the health of `link` has changed. */
+  updateHealth(link: Link, now: number): boolean {
+    const health = link.computeHealth();
+    if (health === link.health) return false;
+    link.health = health;
+    link.changedAt = now;
+    this.updateRanking();
+    return true;
+  }
+
+  /** Call it after a change of `links` or of a round trip. */
+  updateRanking(): void {
+    const listLinks = (worstHealth: Health) => this.links.filter((link) => link.health <= worstHealth);
+    const healths = [Health.Healthy, Health.Slow, Health.Failed, Health.Stopped];
+    this.#endpointsByHealth = healths.map((health) => listLinks(health).reduce((sum, link) => sum | link.mask, 0));
+    const [nearest] = listLinks(Health.Failed).sort((left, right) => this.#compareDistances(left, right));
+    this.nearestRegion = nearest ? this.regions[nearest.index]! : 0;
+    this.#bestLinks = [];
+  }
+
+  selectLink(tag: number, candidates: EndpointMask): Link | undefined {
+    const best = this.#listBest(candidates);
+    return best.length > 0 ? best[(this.#firstTurn + Math.floor(tag / TURN_LENGTH)) % best.length] : undefined;
+  }
+
+  /**
+   * The best executors know the quorum that is fastest for this client. One that resumes after a pause responds before
+   * it has caught up, so the pin trails the newest that any executor reports by one at most.
+   */
+  updatePin(): void {
+    const best = this.#listBest(this.getEndpoints(Health.Stopped));
+    const findNewest = (links: Link[]) => Math.max(...links.map((link) => link.pinSlot));
+    if (best.length > 0) this.pinSlot = Math.max(findNewest(best), findNewest(this.listReady()) - 1);
   }
 
   hasTriedAllEndpoints(): boolean {
-    return this.links.length + this.connectionErrors.size === this.#regions.length;
+    return this.links.length + this.connectionErrors.size === this.regions.length;
   }
 
   /** Whether waiting for an executor is useless, as after the token's revocation. */
   hasPermanentError(): boolean {
-    if (this.links.some((link) => link.isReady)) return false;
+    if (this.getEndpoints(Health.Stopped) !== 0) return false;
     return [...this.connectionErrors.values()].some((error) => !error.isTransient);
   }
 
@@ -67,43 +118,18 @@ export class LinkTable {
     return cause instanceof RejectedError ? cause : explainLink(cause);
   }
 
-  /** The best executors take turns. A turn lasts until its batch is sent, so spreading does not shrink batches. */
-  selectLink(candidates: readonly Link[], now: number): Link {
-    const best = this.#listBest(candidates, now);
-    const previous = best.find((link) => link.index === this.#previousIndex);
-    if (previous && previous.outbox.length % MAX_TURN_LENGTH !== 0) return previous;
-    const next = best.find((link) => link.index > this.#previousIndex) ?? best[0]!;
-    this.#previousIndex = next.index;
-    return next;
+  /** Returns the nearest of the healthiest `candidates` that are ready, in the order of their endpoints. */
+  #listBest(candidates: EndpointMask): Link[] {
+    const cached = this.#bestLinks[candidates];
+    if (cached) return cached;
+    const ready = this.listReady().filter((link) => link.mask & candidates);
+    const isEqual = (link: Link) =>
+      link.health === ready[0]!.health && this.#compareDistances(link, ready[0]!) < DISTANCE_TOLERANCE_MS;
+    return (this.#bestLinks[candidates] = ready.filter(isEqual).sort((left, right) => left.index - right.index));
   }
 
-  /**
-   * The best executors know the quorum that is fastest for this client. One that resumes after a pause responds before
-   * it has caught up, so the pin trails the newest that any executor reports by one at most.
-   */
-  updatePin(now: number): void {
-    const ready = this.listReady();
-    const findNewest = (links: Link[]) => Math.max(...links.map((link) => link.pinSlot));
-    if (ready.length > 0) this.pinSlot = Math.max(findNewest(this.#listBest(ready, now)), findNewest(ready) - 1);
-  }
-
-  /** Returns the best of the ready `candidates`, with those that are as near and as good. */
-  #listBest(candidates: readonly Link[], now: number): Link[] {
-    const getRankMs = (link: Link) =>
-      link.getScoreMs(now) + (this.#regions[link.index] === this.#homeRegion ? 0 : SCORE_TOLERANCE_MS);
-    const best = candidates.reduce((left, right) =>
-      (left.getHealth(now) - right.getHealth(now) || getRankMs(left) - getRankMs(right)) <= 0 ? left : right,
-    );
-    const region = this.#regions[best.index];
-    const maxScoreMs = best.getScoreMs(now) + SCORE_TOLERANCE_MS;
-    const equals = candidates.filter(
-      (link) =>
-        (this.#regions[link.index] === region ||
-          (region !== this.#homeRegion && Math.abs(link.roundTripMs - best.roundTripMs) < ROUND_TRIP_TOLERANCE_MS)) &&
-        link.getHealth(now) === best.getHealth(now) &&
-        link.stalledSince === undefined &&
-        link.getScoreMs(now) < maxScoreMs,
-    );
-    return equals.length > 0 ? equals : [best];
+  #compareDistances(left: Link, right: Link): number {
+    const getDistanceMs = (link: Link) => link.roundTripMs + (link.mask & this.#homeRegion ? 0 : REMOTE_BIAS_MS);
+    return getDistanceMs(left) - getDistanceMs(right);
   }
 }

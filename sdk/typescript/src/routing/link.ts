@@ -1,139 +1,143 @@
-/** What a client knows of one executor. */
+/** What a client knows of one executor, and what it has yet to send there. */
 
 import type { ServerState } from "../generated/quorate/v1/executor_pb.js";
-import type { Call } from "./call.js";
+import type { Call, EndpointMask } from "./call.js";
+import { DatagramPath } from "./datagram-path.js";
+import { Outbox } from "./outbox.js";
 
-/** An acknowledgement is overdue at least this long after the round trip. */
-const MIN_ACKNOWLEDGEMENT_MARGIN_MS = 3;
-/** A stall of this length is a failure. */
-const MAX_STALL_MS = 100;
+/**
+ * An executor has stalled if it owes an acknowledgement and is silent for this long beyond the round trip. It may defer
+ * one by 100 ms.
+ */
+const STALL_TIMEOUT_MS = 140;
 /** The round trip is the minimum of this many samples. */
 const ROUND_TRIP_SAMPLE_COUNT = 4;
-/** Longer delays come from outages, and say nothing about the next call. */
-const MAX_DELAY_SAMPLE_MS = 300;
-/** An acknowledgement delay that lasts this long is a standing queue, not a burst. */
-const STANDING_PERIOD_MS = 250;
-const HALF_LIFE_MS = 1_000;
+/** From this round trip on, a lost segment or a small congestion window can hold a call for much of its window. */
+const MIN_DISTANT_ROUND_TRIP_MS = 20;
+/** Both limits leave room for a ping. */
+const MAX_BATCH_CALL_COUNT = 1_024 - 1;
+const MAX_BATCH_BYTES = (256 << 10) - 64;
 
 /** How suitable an executor is for a call. Lower is better. */
 export enum Health {
   Healthy,
-  /** It has no quorum, or has stalled for `MAX_STALL_MS`. */
+  /** A quorum of its peers suspects it. */
+  Slow,
+  /** It has no quorum, or has stalled. */
   Failed,
   Stopped,
-  Recovering,
+  /** It is recovering or disconnected, and gets nothing. */
+  Unavailable,
 }
 
-/** The longest recent delay, which halves each `HALF_LIFE_MS`. */
-class PeakDelay {
-  #delayMs = 0;
-  #recordedAt = 0;
-
-  recordDelay(delayMs: number, now: number): void {
-    if (delayMs <= this.getDelayMs(now)) return;
-    this.#delayMs = Math.min(delayMs, MAX_DELAY_SAMPLE_MS);
-    this.#recordedAt = now;
-  }
-
-  getDelayMs(now: number): number {
-    return this.#delayMs && this.#delayMs / (1 << Math.min(30, Math.max(0, (now - this.#recordedAt) / HALF_LIFE_MS)));
-  }
+/** One message of the stream. */
+export interface Batch {
+  readonly hasPing: boolean;
+  readonly calls: Call[];
+  readonly backups: Call[];
 }
 
 export class Link {
+  readonly mask: EndpointMask;
   pinSlot = 0;
-  certificateDelayMs = 0;
   isReady = false;
   hasQuorum = false;
   isStopped = false;
-  outbox: Call[] = [];
-  /** The standing delay of acknowledgements, or how much later a hedge started and still answered first. */
-  readonly penalty = new PeakDelay();
-  /** The time to an acknowledgement, less the round trip. */
-  readonly #acknowledgementDelay = new PeakDelay();
-  /** The start of the present `STANDING_PERIOD_MS`, and its shortest such delay. */
-  #periodStartedAt = 0;
-  #shortestDelayMs = 0;
-  /** When an acknowledgement was due, if the executor has not responded since. */
-  stalledSince: number | undefined;
-  /** Infinite while a ping is queued or under way. */
-  pingDueAt = Infinity;
-  isPingQueued = true;
-  pingSentAt = 0;
-  /** The moving average of the time to a `submitted` answer. */
-  #answerTimeMs: number | undefined;
+  isSlow = false;
+  health = Health.Unavailable;
+  /** When `health` last changed. */
+  changedAt = 0;
+  readonly outbox = new Outbox();
+  readonly backupOutbox = new Outbox();
+  /** Undefined if the client or the executor uses no datagrams. */
+  readonly datagrams: DatagramPath | undefined;
   #roundTripsMs: number[];
-  #respondedAt = -Infinity;
+  /** When the executor counts as stalled, unless it responds. */
+  #stallsAt = Infinity;
+  #isStalled = false;
+  #hasSentSinceResponse = false;
+  /** Infinite while a ping is queued or under way. */
+  #pingDueAt = Infinity;
+  #isPingQueued = true;
+  #pingSentAt: number | undefined;
 
   constructor(
     readonly index: number,
     public roundTripMs: number,
+    hasDatagrams: boolean,
   ) {
+    this.mask = 1 << index;
     this.#roundTripsMs = [roundTripMs];
+    this.datagrams = hasDatagrams ? new DatagramPath() : undefined;
   }
 
-  updateState({ pinSlot, certificateDelayUs, isReady, hasQuorum, isStopped }: ServerState): void {
-    const certificateDelayMs = Number(certificateDelayUs) / 1000;
-    Object.assign(this, { pinSlot: Number(pinSlot), certificateDelayMs, isReady, hasQuorum, isStopped });
+  updateState({ pinSlot, isReady, hasQuorum, isStopped, isSlow }: ServerState): void {
+    Object.assign(this, { pinSlot: Number(pinSlot), isReady, hasQuorum, isStopped, isSlow });
   }
 
-  getHealth(now: number): Health {
-    if (!this.isReady) return Health.Recovering;
+  computeHealth(): Health {
+    if (!this.isReady) return Health.Unavailable;
     if (this.isStopped) return Health.Stopped;
-    return this.hasQuorum && now - (this.stalledSince ?? now) < MAX_STALL_MS ? Health.Healthy : Health.Failed;
+    if (!this.hasQuorum || this.#isStalled) return Health.Failed;
+    return this.isSlow ? Health.Slow : Health.Healthy;
   }
 
-  /** Whether the executor may get a hedge or a retry. */
-  isResponsive(): boolean {
-    return this.isReady && this.hasQuorum && !this.isStopped && this.stalledSince === undefined;
+  /** Returns whether `call` is so much less reliable on the stream than in a datagram that it counts as no copy. */
+  prefersDatagram(call: Call): boolean {
+    return this.roundTripMs >= MIN_DISTANT_ROUND_TRIP_MS && this.datagrams?.canCarry(call) === true;
   }
 
-  /** Returns the predicted time from a send to the intent's first certificate. */
-  getScoreMs(now: number): number {
-    const observedDelayMs = Math.max(this.penalty.getDelayMs(now), now - (this.stalledSince ?? now));
-    return this.roundTripMs / 2 + this.certificateDelayMs + observedDelayMs;
+  expectAcknowledgement(now: number): void {
+    this.#stallsAt = Math.min(this.#stallsAt, now + this.roundTripMs + STALL_TIMEOUT_MS);
   }
 
-  getAcknowledgementTimeoutMs(now: number): number {
-    return this.roundTripMs + Math.max(2 * this.#acknowledgementDelay.getDelayMs(now), MIN_ACKNOWLEDGEMENT_MARGIN_MS);
+  recordResponse(): void {
+    this.#stallsAt = Infinity;
+    this.#isStalled = false;
+    this.#hasSentSinceResponse = false;
   }
 
-  /** Without samples: the outcome takes as long to return as the request takes to reach a quorum. */
-  getAnswerTimeMs(): number {
-    return this.#answerTimeMs ?? this.roundTripMs + 2 * this.certificateDelayMs;
+  getTimer(): number {
+    return this.#isStalled ? this.#pingDueAt : Math.min(this.#pingDueAt, this.#stallsAt);
   }
 
-  recordResponse(now: number): void {
-    this.#respondedAt = now;
-    this.stalledSince = undefined;
+  /** Returns whether a ping became due. */
+  handleTimer(now: number): boolean {
+    this.#isStalled = now >= this.#stallsAt;
+    if (now < this.#pingDueAt) return false;
+    this.#pingDueAt = Infinity;
+    this.#isPingQueued = true;
+    this.datagrams?.queueProbe();
+    this.expectAcknowledgement(now);
+    return true;
   }
 
-  recordAcknowledgement(sentAt: number, now: number): void {
-    const delayMs = now - sentAt - this.roundTripMs;
-    this.#acknowledgementDelay.recordDelay(delayMs, now);
-    this.#shortestDelayMs = Math.min(this.#shortestDelayMs, delayMs);
-    if (now < this.#periodStartedAt + STANDING_PERIOD_MS) return;
-    this.penalty.recordDelay(this.#shortestDelayMs, now);
-    this.#periodStartedAt = now;
-    this.#shortestDelayMs = delayMs;
+  /** Returns the next message of the stream, if there is one. */
+  takeBatch(now: number): Batch | undefined {
+    const hasPing = this.#isPingQueued;
+    if (!hasPing && this.outbox.isEmpty && this.backupOutbox.isEmpty) return undefined;
+    // The callback that queued the calls may have run long, which is no silence of the executor.
+    if (!this.#hasSentSinceResponse && !this.#isStalled && this.#stallsAt !== Infinity) {
+      this.#stallsAt = now + this.roundTripMs + STALL_TIMEOUT_MS;
+    }
+    this.#hasSentSinceResponse = true;
+    if (hasPing) this.#pingSentAt = now;
+    this.#isPingQueued = false;
+    const capacity = { callCount: MAX_BATCH_CALL_COUNT, byteCount: MAX_BATCH_BYTES };
+    const calls = this.outbox.takeCalls(capacity, (call) => !call.isFinished);
+    const backups = this.backupOutbox.takeCalls(capacity, (call) => call.isLive);
+    return hasPing || calls.length + backups.length > 0 ? { hasPing, calls, backups } : undefined;
   }
 
-  /** An executor that still responds to other calls is slow, not stalled. */
-  recordOverdueAcknowledgement(sentAt: number): void {
-    if (this.#respondedAt <= sentAt + this.roundTripMs) this.stalledSince ??= sentAt + this.roundTripMs;
-  }
-
-  /** An answer that is faster than a certificate is that of a known id. */
-  recordAnswerTime(timeMs: number): void {
-    if (timeMs < this.roundTripMs + this.certificateDelayMs) return;
-    const sampleMs = Math.min(timeMs, this.roundTripMs + MAX_DELAY_SAMPLE_MS);
-    this.#answerTimeMs = (7 * (this.#answerTimeMs ?? sampleMs) + sampleMs) / 8;
-  }
-
-  /** The first pings of a stream follow each other at once. */
-  recordPong(intervalMs: number, now: number): void {
-    this.#roundTripsMs = [...this.#roundTripsMs, now - this.pingSentAt].slice(-ROUND_TRIP_SAMPLE_COUNT);
+  /** Returns when the ping was sent. The first pings follow each other at once, as do those after a lost probe. */
+  recordPong(datagramSequence: number, intervalMs: number, now: number): number | undefined {
+    const sentAt = this.#pingSentAt;
+    if (sentAt === undefined) return undefined;
+    this.#pingSentAt = undefined;
+    this.#roundTripsMs = [...this.#roundTripsMs, now - sentAt].slice(-ROUND_TRIP_SAMPLE_COUNT);
     this.roundTripMs = Math.min(...this.#roundTripsMs);
-    this.pingDueAt = now + (this.#roundTripsMs.length === ROUND_TRIP_SAMPLE_COUNT ? intervalMs : 0);
+    const needsProbe = this.datagrams?.recordProbeResult(datagramSequence) === true;
+    this.#pingDueAt = needsProbe || this.#roundTripsMs.length < ROUND_TRIP_SAMPLE_COUNT ? now : now + intervalMs;
+    return sentAt;
   }
 }

@@ -7,77 +7,62 @@ import { equals } from "@bufbuild/protobuf";
 
 import type { Answer } from "../answers.js";
 import type { DecodedBatch } from "../decoding.js";
-import { ENCODED_PING, MAX_INTENT_BYTES, PING_TAG } from "../encoding.js";
+import { PING_TAG } from "../encoding.js";
 import { RejectedError } from "../errors.js";
 import type { ProvisionalReply } from "../generated/quorate/v1/executor_pb.js";
 import { ProvisionalSchema } from "../generated/quorate/v1/preview_pb.js";
-import type { Call, Copy } from "./call.js";
+import { type Call, NO_REPLY } from "./call.js";
 import { ClockOffset } from "./clock.js";
-import { Link } from "./link.js";
+import { Dispatcher, type OutputListener } from "./dispatcher.js";
+import { Health, Link } from "./link.js";
 import { LinkTable } from "./link-table.js";
-import { findBestScoreMs, Scheduler } from "./scheduler.js";
+import { Scheduler } from "./scheduler.js";
 
-const MAX_BATCH_CALL_COUNT = 1_024;
-/** The margin holds one more intent. */
-const MAX_BATCH_BYTES = (256 << 10) - 2 * MAX_INTENT_BYTES;
 const MAX_PIN_LEAD_SLOTS = 16;
 
 export class Router {
   readonly table: LinkTable;
+  readonly dispatcher: Dispatcher;
   readonly scheduler: Scheduler;
   readonly clockOffset: ClockOffset;
+  readonly #listener: OutputListener;
   readonly #pingIntervalMs: number;
 
   /** `seed` sets the first endpoint and the interval between pings, which must differ between clients. */
-  constructor(regions: string[], homeRegion: string | undefined, seed: number, onOutput: (index: number) => void) {
+  constructor(regions: string[], homeRegion: string | undefined, seed: number, listener: OutputListener) {
     this.table = new LinkTable(regions, homeRegion, seed);
-    this.scheduler = new Scheduler(this.table, onOutput);
+    this.dispatcher = new Dispatcher(this.table, listener);
+    this.scheduler = new Scheduler(this.table, this.dispatcher);
     this.clockOffset = new ClockOffset(regions.length);
+    this.#listener = listener;
     this.#pingIntervalMs = 2_000 + (seed % 4_000);
-  }
-
-  /** Returns the calls of the next message to an endpoint. */
-  takeBatch(index: number, now: number): Uint8Array[] {
-    const link = this.table.findLink(index);
-    if (!link) return [];
-    const batch = link.isPingQueued ? [ENCODED_PING] : [];
-    if (link.isPingQueued) Object.assign(link, { isPingQueued: false, pingSentAt: now });
-    let freeBytes = MAX_BATCH_BYTES;
-    let takenCount = 0;
-    for (const call of link.outbox) {
-      if (freeBytes <= 0 || batch.length === MAX_BATCH_CALL_COUNT) break;
-      takenCount += 1;
-      if (!this.scheduler.calls.has(call.tag)) continue;
-      call.findCopy(index)!.sentAt = now;
-      freeBytes -= call.encoded.length;
-      batch.push(call.encoded);
-    }
-    link.outbox = link.outbox.slice(takenCount);
-    return batch;
   }
 
   /** Returns the time at which the driver calls `handleTimer`. */
   getTimer(): number {
-    return this.table.links.reduce((time, link) => Math.min(time, link.pingDueAt), this.scheduler.getTimer());
+    return this.table.links.reduce((time, link) => Math.min(time, link.getTimer()), this.scheduler.getTimer());
   }
 
   handleTimer(now: number): void {
-    this.scheduler.handleTimer(now);
-    for (const link of this.table.links.filter(({ pingDueAt }) => now >= pingDueAt)) {
-      Object.assign(link, { pingDueAt: Infinity, isPingQueued: true });
-      this.scheduler.onOutput(link.index);
+    let hasHealthChanged = false;
+    for (const link of this.table.links) {
+      if (link.handleTimer(now)) this.#announcePing(link);
+      hasHealthChanged = this.table.updateHealth(link, now) || hasHealthChanged;
     }
+    if (hasHealthChanged) this.scheduler.handleHealthChange(now);
+    this.scheduler.handleTimer(now);
   }
 
-  handleConnected(index: number, firstBatch: DecodedBatch, openedAt: number, now: number): void {
-    const link = new Link(index, now - openedAt);
+  /** `firstBatch` is the stream's first response, to a request that was sent at `openedAt`. */
+  handleConnected(index: number, firstBatch: DecodedBatch, hasDatagrams: boolean, openedAt: number, now: number): void {
+    const link = new Link(index, now - openedAt, hasDatagrams);
     if (firstBatch.state) link.updateState(firstBatch.state);
     this.table.links = [...this.table.links, link].sort((left, right) => left.index - right.index);
     this.table.connectionErrors.delete(index);
-    this.scheduler.onOutput(index);
-    this.#recordClusterTime(link, firstBatch, openedAt, now);
-    this.table.updatePin(now);
-    this.scheduler.reviewStrandedCalls(now);
+    this.table.updateHealth(link, now);
+    this.#announcePing(link);
+    if (firstBatch.timeMs !== undefined) this.clockOffset.recordSample(index, firstBatch.timeMs, openedAt, now);
+    this.scheduler.handleHealthChange(now);
   }
 
   /** Reports that a stream has ended or did not open. */
@@ -86,126 +71,115 @@ export class Router {
     const link = this.table.findLink(index);
     if (!link) return;
     this.table.links = this.table.links.filter((other) => other !== link);
-    this.scheduler.statistics.disconnectCount += 1;
-    const unsentCalls = new Set(link.outbox);
+    this.table.updateRanking();
+    this.dispatcher.statistics.disconnectCount += 1;
+    const unsentCalls = new Set(link.outbox.listCalls());
     for (const call of this.scheduler.calls.values()) {
-      const copy = call.removeCopy(index);
+      if (!(call.holders & link.mask)) continue;
       // An executor that ends a stream with an error code has first replied to every call that it took.
-      const mayHaveEffect = copy && !unsentCalls.has(call) && (error.isTransient || copy.isAcknowledged);
-      if (mayHaveEffect && call.kind !== "read") call.indeterminateReason = error.message;
+      const mayHaveEffect = error.isTransient && (call.backups & link.mask || !unsentCalls.has(call));
+      if (call.kind !== "read" && (mayHaveEffect || call.indeterminateReason)) call.indeterminateReason = error.message;
+      call.waiting &= ~link.mask;
+      call.backups &= ~link.mask;
     }
-    this.table.updatePin(now);
-    const isPermanent = this.table.hasPermanentError();
-    this.scheduler.reviewCalls((call) => call.waiting.length === 0 && (isPermanent || !call.isBacklogged), now);
+    this.scheduler.handleHealthChange(now);
   }
 
   handleBatch(index: number, batch: DecodedBatch, now: number): void {
     const link = this.table.findLink(index);
     if (!link) return;
-    const previousHealth = link.getHealth(now);
+    const previousHealth = link.health;
     if (batch.state) link.updateState(batch.state);
-    if (batch.acknowledgedTags.length > 0) link.recordResponse(now);
+    if (batch.acknowledgedTags.length + batch.replies.length > 0) link.recordResponse();
+    this.table.updateHealth(link, now);
     for (const tag of batch.acknowledgedTags) {
-      if (tag === PING_TAG) {
-        link.recordPong(this.#pingIntervalMs, now);
-        this.#recordClusterTime(link, batch, link.pingSentAt, now);
-      } else {
-        this.#handleAcknowledgement(link, tag, now);
-      }
+      if (tag === PING_TAG) this.#handlePong(link, batch, now);
+      else this.#handleAcknowledgement(link, tag);
     }
-    for (const reply of batch.provisionalReplies ?? []) this.#handleProvisional(link, reply, now);
+    for (const reply of batch.provisionalReplies ?? []) this.#handleProvisional(link, reply);
     for (const [tag, reply] of batch.replies) {
       const call = this.scheduler.calls.get(tag);
-      const copy = call?.removeCopy(index);
-      // The answer to an acknowledged call does not show that the executor still receives new ones.
-      if (!copy?.isAcknowledged) link.recordResponse(now);
-      if (call && copy) this.#handleReply(call, copy, link, reply, now);
+      if (call && call.holders & link.mask) this.#handleReply(call, link, reply, now);
     }
-    if (batch.state) this.table.updatePin(now);
-    if (link.getHealth(now) !== previousHealth) this.scheduler.reviewStrandedCalls(now);
+    if (link.health !== previousHealth) this.scheduler.handleHealthChange(now);
+    else if (batch.state) this.table.updatePin();
   }
 
-  #recordClusterTime(link: Link, { timeMs }: DecodedBatch, sentAt: number, now: number): void {
-    if (timeMs !== undefined) this.clockOffset.recordSample(link.index, timeMs, sentAt, now);
+  #announcePing(link: Link): void {
+    this.#listener.onDatagram(link);
+    this.#listener.onBatch(link);
   }
 
-  #handleAcknowledgement(link: Link, tag: number, now: number): void {
+  #handlePong(link: Link, { timeMs, datagramSequence = 0 }: DecodedBatch, now: number): void {
+    const sentAt = link.recordPong(datagramSequence, this.#pingIntervalMs, now);
+    this.table.updateRanking();
+    if (sentAt !== undefined && timeMs !== undefined) this.clockOffset.recordSample(link.index, timeMs, sentAt, now);
+  }
+
+  /** A backup that is acknowledged has become a call. */
+  #handleAcknowledgement(link: Link, tag: number): void {
     const call = this.scheduler.calls.get(tag);
-    const copy = call?.findCopy(link.index);
-    if (!call || !copy) return;
-    copy.isAcknowledged = true;
-    link.recordAcknowledgement(copy.sentAt, now);
-    if (copy === call.waiting.at(-1)) this.scheduler.scheduleHedge(call, copy, link, now);
+    if (!call) return;
+    call.indeterminateReason ??= NO_REPLY;
+    call.backups &= ~link.mask;
+    call.waiting |= link.mask;
   }
 
-  #handleReply(call: Call, copy: Copy, link: Link, reply: Answer | RejectedError, now: number): void {
-    if (reply instanceof RejectedError) return this.#handleError(call, copy, link, reply, now);
+  #handleReply(call: Call, link: Link, reply: Answer | RejectedError, now: number): void {
+    // An executor that has both the call and a backup has rejected the intent only after two rejections.
+    if (call.waiting & link.mask) call.waiting &= ~link.mask;
+    else call.backups &= ~link.mask;
+    if (reply instanceof RejectedError) return this.#handleError(call, link, reply, now);
     if (reply.status === "pending" && call.kind !== "read") {
       call.indeterminateReason = reply.reason;
       return this.#backOff(call, now);
     }
-    this.#recordProgress(call, copy, link, reply.status === "submitted", now);
+    if (reply.status === "submitted") this.#refundLandedCopy(call, link);
     this.scheduler.finishCall(call, reply);
   }
 
   /** On a ledger with slow finality, the first provisional result shows what the answer shows on any other. */
-  #handleProvisional(link: Link, { tag, provisional }: ProvisionalReply, now: number): void {
+  #handleProvisional(link: Link, { tag, provisional }: ProvisionalReply): void {
     const call = this.scheduler.calls.get(Number(tag));
-    const copy = call?.findCopy(link.index);
-    if (!call || !copy || !provisional) return;
+    if (!call || !(call.holders & link.mask) || !provisional) return;
     if (call.provisional && (!provisional.confirmed || equals(ProvisionalSchema, provisional, call.provisional)))
       return;
-    this.#recordProgress(call, copy, link, true, now);
+    this.#refundLandedCopy(call, link);
     call.provisional = provisional;
-    this.scheduler.endHedging(call);
+    this.scheduler.endLiveness(call);
     call.onProvisional?.(provisional);
   }
 
-  /**
-   * Credits `copy` with the landing, unless its result came so fast that the intent was already under way. An executor
-   * that took the intent earlier and has not answered is then slower than it reports.
-   */
-  #recordProgress(call: Call, copy: Copy, link: Link, isSubmitted: boolean, now: number): void {
-    const { sentAt, isCharged, isAcknowledged } = copy;
-    if (call.provisional || !isSubmitted || !isAcknowledged) return;
-    const wasUnderWay = now - sentAt < (link.getAnswerTimeMs() * 3) / 4;
-    if (!isCharged) link.recordAnswerTime(now - sentAt);
-    if (wasUnderWay) return;
-    if (isCharged) this.scheduler.budget.refundCopy();
-    for (const slowCopy of call.waiting) {
-      const { stalledSince, penalty } = this.table.findLink(slowCopy.index)!;
-      // A stall has its own effect on the score, which ends with it.
-      if (stalledSince === undefined) penalty.recordDelay(sentAt - slowCopy.sentAt, now);
-    }
+  #refundLandedCopy(call: Call, link: Link): void {
+    if (!call.provisional && call.charged & link.mask) this.dispatcher.budget.refundCopy();
   }
 
-  #handleError(call: Call, copy: Copy, link: Link, error: RejectedError, now: number): void {
+  #handleError(call: Call, link: Link, error: RejectedError, now: number): void {
     // The state that says the same may still be on its way.
     link.isReady &&= error.code !== "recovering";
     link.isStopped ||= error.code === "stopped";
+    this.table.updateHealth(link, now);
     if (error.code === "invalid_pin" && (call.pinnedSlot ?? Infinity) <= this.table.pinSlot + MAX_PIN_LEAD_SLOTS) {
       error = new RejectedError(503, "recovering", `the executor lags: ${error.message}`);
     }
-    const mayHaveEffect = copy.isAcknowledged || error.code === "unreachable";
-    if (call.kind !== "read" && (mayHaveEffect || call.indeterminateReason)) call.indeterminateReason = error.message;
+    const mayHaveEffect = error.code === "unreachable" || call.indeterminateReason !== undefined;
+    if (call.kind !== "read" && mayHaveEffect) call.indeterminateReason = error.message;
     call.lastError = error;
+    if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
-    if (call.waiting.length > 0) this.scheduler.reviewCall(call, now);
-    else if (mayResend && this.#tryResend(call, error, now)) this.scheduler.statistics.resendCount += 1;
-    else if (call.indeterminateReason || (mayResend && error.code === "recovering")) this.#backOff(call, now);
+    if (mayResend && this.#tryResend(call, error, now)) return;
+    if (call.indeterminateReason || (mayResend && error.code === "recovering")) this.#backOff(call, now);
     else this.scheduler.finishCall(call, error);
   }
 
-  /** Every executor works on every intent, so an overload is likely to be general, and its retries need the budget. */
+  /** Every executor works on every intent, so an overload is likely to be general, and its retry needs the budget. */
   #tryResend(call: Call, { code }: RejectedError, now: number): boolean {
-    if (code !== "recovering" && code !== "stopped") {
-      const links = this.table.listAlternatives(call.tried);
-      const canLand = links.length > 0 && now + findBestScoreMs(links, now) <= call.deadline;
-      return canLand && this.scheduler.trySendExtraCopy(call, links, "retry", now);
-    }
-    const links = this.table.listReady(call.tried);
-    if (links.length > 0) this.scheduler.queueCopy(call, this.table.selectLink(links, now), false, now);
-    return links.length > 0;
+    if (code !== "recovering" && code !== "stopped") return this.dispatcher.trySendExtraCopy(call, now);
+    const link = this.table.selectLink(call.tag, this.table.getEndpoints(Health.Stopped) & ~call.tried);
+    if (!link) return false;
+    this.dispatcher.statistics.resendCount += 1;
+    this.dispatcher.queueCall(call, link, now);
+    return true;
   }
 
   #backOff(call: Call, now: number): void {
