@@ -4,6 +4,7 @@ use std::fmt;
 
 use quorate_protocol::{Answer, Event, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
 
+use crate::bookkeeping::{check_cap_is_kept, check_cap_is_refunded, check_outcome_details};
 use crate::history::{EPOCH_US, IntentHistory, StopEvent};
 use crate::{History, MS};
 
@@ -20,6 +21,10 @@ pub enum Guarantee {
     Deadline,
     /// Final answers and stored outcomes agree with the ledger and with each other.
     TrueAnswers,
+    /// An outcome has the token and the action of the request that landed, and `conflict` follows from the action.
+    TrueDetails,
+    /// No executor votes beyond a cap, or counts what was not spent.
+    SpendingCaps,
     /// A final answer is on a quorum of disks, and no executor later denies the intent.
     DurableAnswers,
     /// A dry run or a read stores no outcome.
@@ -52,11 +57,12 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, IntentKey, &IntentHistory) -> Result<(), String>;
 
-const CHECKERS: [(Guarantee, Checker); 10] = [
+const CHECKERS: [(Guarantee, Checker); 11] = [
     (Guarantee::AtMostOnce, check_at_most_once),
     (Guarantee::QuorumMatch, check_quorum_match),
     (Guarantee::Deadline, check_deadline),
     (Guarantee::TrueAnswers, check_true_answers),
+    (Guarantee::TrueDetails, check_outcome_details),
     (Guarantee::DurableAnswers, check_durable_answers),
     (Guarantee::NoSpuriousOutcome, check_spurious_outcome),
     (Guarantee::SilentMinority, check_silent_minority),
@@ -72,7 +78,9 @@ pub fn check_history(history: &History) -> Vec<Violation> {
             Some(Violation { guarantee, description: format!("key={key}: {}", checker(history, key, intent).err()?) })
         })
     };
-    CHECKERS.iter().filter_map(find_violation).collect()
+    let cap_error = check_cap_is_kept(history).and_then(|()| check_cap_is_refunded(history)).err();
+    let cap_violation = cap_error.map(|description| Violation { guarantee: Guarantee::SpendingCaps, description });
+    CHECKERS.iter().filter_map(find_violation).chain(cap_violation).collect()
 }
 
 /// Returns whether a rollback beyond the fault model may have erased a refusal of `intent`.

@@ -4,6 +4,7 @@
 //! clocks and ledger. One seeded generator makes every choice, so a seed replays exactly. The world records a
 //! [`History`], and each function in [`checkers`] tests one guarantee against it. `docs/verification.md` has the usage.
 
+mod bookkeeping;
 pub mod checkers;
 mod client;
 mod costs;
@@ -26,7 +27,7 @@ pub use fault::{Fault, FaultKind, RollbackScope};
 pub use history::{History, IntentHistory, StopEvent};
 pub use ledger::ChainSettings;
 pub use scenario::{RunReport, Scenario, Step, run_seed};
-pub use settings::{Settings, create_topology};
+pub use settings::{CapSettings, Settings, create_topology};
 pub use transaction::ActionKind;
 pub use world::{FaultId, World};
 

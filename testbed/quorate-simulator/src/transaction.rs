@@ -1,15 +1,19 @@
 //! A stand-in for the transaction builder: bytes are a function of the request and of the builder's inputs.
 
+use std::num::NonZeroU8;
+
 use bytes::{BufMut, Bytes};
 use quorate_protocol::{
-    BuildError, BuiltTransaction, Digest, FeePayerAddress, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request,
-    Signature, Slot,
+    ActionHash, BuildError, BuiltTransaction, Digest, FeePayerAddress, FeePayerId, Fingerprint, IntentKey,
+    RefusalReason, Request, Resource, Signature, Slot,
 };
 
 /// Every executor has the first, and the second while [`FaultKind::SecondFeePayer`](crate::FaultKind) is in force.
 pub const FEE_PAYERS: [FeePayerAddress; 2] = [[1; 32], [2; 32]];
 
 const ADDRESS_BYTES: usize = 32;
+/// A body has a count, an address and the action's number. A compute-unit price may follow.
+const ACTION_BYTES: usize = ADDRESS_BYTES + 2;
 
 /// A pin that is further behind the newest slot is stale.
 const MAX_PIN_AGE_SLOTS: Slot = 4;
@@ -28,9 +32,17 @@ pub enum ActionKind {
 
 impl ActionKind {
     /// Each kind names an address of its own, so that requests exercise the peers' address dictionaries.
-    pub(crate) fn to_body(self) -> Bytes {
-        [1].into_iter().chain([self as u8; ADDRESS_BYTES + 1]).collect()
+    pub(crate) fn to_body(self, compute_unit_price: Option<NonZeroU8>) -> Bytes {
+        [1].into_iter().chain([self as u8; ADDRESS_BYTES + 1]).chain(compute_unit_price.map(u8::from)).collect()
     }
+}
+
+fn read_price(body: &[u8]) -> u8 {
+    body.get(ACTION_BYTES).copied().unwrap_or(0)
+}
+
+pub(crate) fn compute_action_hash(body: &[u8]) -> Option<ActionHash> {
+    (read_price(body) != 0).then(|| ActionHash::from_body(&[&body[..ACTION_BYTES]]))
 }
 
 /// # Panics
@@ -47,6 +59,7 @@ pub(crate) struct BuildInputs {
     pub lifetime_slots: u64,
     /// How many of [`FEE_PAYERS`] are configured.
     pub fee_payer_count: usize,
+    pub has_cap: bool,
     pub newest_slot: Option<Slot>,
     /// The slots whose prices arrived wrong.
     pub corrupt_slots: Vec<Slot>,
@@ -70,6 +83,7 @@ impl BuildInputs {
             key: request.key,
             pinned_slot: request.pinned_slot,
             action_number,
+            compute_unit_price: read_price(&request.body),
             is_price_wrong,
             build_defect: self.build_defect,
         };
@@ -84,7 +98,7 @@ impl BuildInputs {
             fingerprint: Fingerprint([0, 0, is_price_wrong.into(), 0, 0, 0, self.build_defect.into(), 0]),
             fee_payer: FeePayerId::from_address(&transaction.get_fee_payer()),
             fee_lamports: 5_000,
-            charge: Vec::new(),
+            charge: Vec::from_iter(self.has_cap.then(|| (Resource::Transfer, transaction.get_transfer_amount()))),
         })
     }
 }
@@ -95,6 +109,7 @@ pub struct Transaction {
     pub key: IntentKey,
     pub pinned_slot: Slot,
     pub action_number: u8,
+    pub compute_unit_price: u8,
     pub is_price_wrong: bool,
     pub build_defect: u8,
 }
@@ -103,7 +118,7 @@ impl Transaction {
     fn to_bytes(self) -> Bytes {
         let mut bytes = self.key.0.to_vec();
         bytes.put_u64_le(self.pinned_slot);
-        bytes.put_slice(&[self.action_number, self.is_price_wrong.into(), self.build_defect]);
+        bytes.put_slice(&[self.action_number, self.is_price_wrong.into(), self.build_defect, self.compute_unit_price]);
         bytes.into()
     }
 
@@ -114,6 +129,7 @@ impl Transaction {
             action_number: bytes[24],
             is_price_wrong: bytes[25] != 0,
             build_defect: bytes[26],
+            compute_unit_price: bytes[27],
         }
     }
 
@@ -131,8 +147,18 @@ impl Transaction {
         Signature(signature)
     }
 
+    /// Returns 1 to 3. The versions of an intent differ in it.
+    pub fn get_transfer_amount(self) -> u64 {
+        1 + (self.pinned_slot + u64::from(self.action_number)) % 3
+    }
+
+    pub fn has_action_of(&self, request: &Request) -> bool {
+        self.action_number == read_action_number(request)
+    }
+
     pub fn is_built_from(&self, request: &Request) -> bool {
-        (self.key, self.pinned_slot, self.action_number)
-            == (request.key, request.pinned_slot, read_action_number(request))
+        (self.key, self.pinned_slot, self.compute_unit_price)
+            == (request.key, request.pinned_slot, read_price(&request.body))
+            && self.has_action_of(request)
     }
 }

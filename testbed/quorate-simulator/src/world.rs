@@ -1,6 +1,8 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
-use quorate_protocol::{Answer, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome};
+use quorate_protocol::{
+    Answer, CapUsage, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome,
+};
 use rand::Rng;
 
 use crate::client::{CallId, Clients};
@@ -80,6 +82,12 @@ impl World {
 
     pub fn find_coordinator(&self, index: ExecutorIndex) -> Option<&Coordinator> {
         self.find_process(index).map(Process::get_coordinator)
+    }
+
+    /// Returns each running executor's count against [`Settings::cap`].
+    pub fn list_cap_usage(&self) -> Vec<CapUsage> {
+        let all = self.environment.settings.topology.get_all_executors();
+        all.iter().filter_map(|index| self.find_process(index)?.find_cap_usage()).collect()
     }
 
     /// Returns the executors that have completed recovery.

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use super::{Driver, Node};
 use crate::wire::LogRecord;
-use crate::{Counters, IntentKey, IntentKind, Outcome, RequestSummary, SpendingMeter, UnfinishedIntent};
+use crate::{Counters, IntentKey, IntentKind, Outcome, SpendingMeter, UnfinishedIntent};
 
 #[derive(Default)]
 pub(super) struct LoggedRequests {
-    by_intent: BTreeMap<IntentKey, Vec<RequestSummary>>,
+    by_intent: BTreeMap<IntentKey, UnfinishedIntent>,
     /// The spending counters of the peers that have been copied.
     pub peer_counters: Vec<Counters>,
 }
@@ -20,14 +20,14 @@ impl LoggedRequests {
         let mut by_intent = BTreeMap::new();
         for intent in unfinished.iter().filter(|intent| intent.terms.kind != IntentKind::DryRun) {
             intent.requests.iter().for_each(|request| spending.restore_charge(intent.terms.key, request));
-            by_intent.insert(intent.terms.key, intent.requests.clone());
+            by_intent.insert(intent.terms.key, intent.clone());
         }
         Self { by_intent, peer_counters: Vec::new() }
     }
 
     /// Completes the copy of a peer that may know the landing from its block alone.
     pub fn complete_outcome(&self, outcome: &mut Outcome) {
-        let mut requests = self.by_intent.get(&outcome.key).into_iter().flatten();
+        let mut requests = self.by_intent.get(&outcome.key).into_iter().flat_map(|intent| &intent.requests);
         if let Some(request) = requests.find(|request| request.has_landed(outcome)) {
             request.complete_outcome(outcome);
         }
@@ -40,12 +40,12 @@ impl<D: Driver> Node<D> {
     pub(super) async fn recover_spending(&self) {
         let logged = std::mem::take(&mut *self.logged_requests.lock());
         self.update_spending_time();
-        for (&key, requests) in &logged.by_intent {
-            if self.spending.has_reservation(key)
-                && let Some(outcome) = self.read_repaired_outcome(key).await
-            {
-                let counters = self.spending.count_outcome(&outcome, requests);
-                self.driver.append_log(&[LogRecord::Spending(counters), LogRecord::Outcome(outcome)]);
+        for (&key, intent) in logged.by_intent.iter().filter(|(key, _)| self.spending.has_reservation(**key)) {
+            if let Some(outcome) = self.read_repaired_outcome(key).await {
+                let counters = self.spending.count_outcome(&outcome, &intent.requests);
+                self.driver.append_log(&[LogRecord::Charge(key, counters), LogRecord::Outcome(outcome)]);
+            } else if intent.terms.kind.get_bound_slot().is_some_and(|slot| slot < self.get_view().retention_floor) {
+                self.spending.release_reservation(key);
             }
         }
         logged.peer_counters.iter().for_each(|counters| self.spending.merge_counters(counters));

@@ -32,15 +32,23 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
                 outcomes.push(outcome);
             }
             LogRecord::Progress(newer) => progress = *newer,
-            // The shards append their records in another order than they count.
-            LogRecord::Spending(counters) => {
-                for (budget, counter) in counters {
-                    let known = spending.entry(budget).or_default();
-                    *known = counter.max(*known);
-                }
+            LogRecord::Spending(counters) => raise_counters(&mut spending, counters),
+            LogRecord::Charge(key, counters) => {
+                raise_counters(&mut spending, counters);
+                // The outcome may be lost, and must not count again.
+                let requests = unfinished.get_mut(&key).into_iter().flat_map(|intent| &mut intent.requests);
+                requests.for_each(|request| request.charge.clear());
             }
         }
     }
     let unfinished = unfinished.into_values().collect();
     Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending }
+}
+
+/// The shards append their records in another order than they count.
+fn raise_counters(spending: &mut Counters, counters: Counters) {
+    for (budget, counter) in counters {
+        let known = spending.entry(budget).or_default();
+        *known = counter.max(*known);
+    }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
-use crate::{Counters, FeePayerTable, IntentKind, Outcome, Progress, Record, RequestSummary};
+use crate::{Counters, FeePayerTable, IntentKey, IntentKind, Outcome, Progress, Record, RequestSummary};
 
 pub const LOG_FORMAT_VERSION: u8 = 3;
 
@@ -20,8 +20,10 @@ pub enum LogRecord {
     Outcome(Outcome),
     /// Replaces every earlier `Progress`.
     Progress(Box<Progress>),
-    /// Some of the spending counters. The greatest value of each is the newest.
+    /// The spending counters. The greatest value of each is the newest.
     Spending(Counters),
+    /// The counters that the landing of an intent has raised. It precedes the outcome.
+    Charge(IntentKey, Counters),
 }
 
 impl LogRecord {

@@ -1,10 +1,10 @@
 //! The rules of the caps per period. `quorate-simulator` tests them in a cluster.
 
 use quorate_protocol::node::replay_log;
-use quorate_protocol::wire::LogRecord;
+use quorate_protocol::wire::{IntentTerms, LogRecord};
 use quorate_protocol::{
-    ActionHash, Budget, Cap, Counters, ExecutionError, ExecutorSet, IntentKey, Outcome, OutcomeDetails, OutcomeStatus,
-    PeriodCaps, RefusalReason, RequestSummary, Resource, Signature, SpendingMeter, TokenId,
+    ActionHash, Budget, Cap, Counters, ExecutionError, ExecutorSet, IntentKey, IntentKind, Outcome, OutcomeDetails,
+    OutcomeStatus, PeriodCaps, Record, RefusalReason, RequestSummary, Resource, Signature, SpendingMeter, TokenId,
 };
 
 const FEE_LAMPORTS: u64 = 5;
@@ -162,6 +162,17 @@ fn replay_takes_the_newest_counters_in_any_order() {
     let counters = [earlier_period, land_transfer(&meter, "b", 10), land_transfer(&meter, "c", 20)];
     let replay = replay_log(counters.into_iter().rev().map(LogRecord::Spending).collect(), true, 0);
     assert_eq!(list_amounts(&create_meter(replay.spending, 61)), [(30, 0), (30, 0), (2 * FEE_LAMPORTS, 0)]);
+}
+
+#[test]
+fn replay_drops_the_charge_of_a_vote_whose_landing_is_counted() {
+    let key = IntentKey::from_intent_id("a");
+    let terms = IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms: 1 };
+    let vote = LogRecord::Intent { terms, record: Record::default(), requests: [create_transfer("small", 9)].into() };
+    let charge = LogRecord::Charge(key, land_transfer(&create_meter(Counters::new(), 0), "a", 9));
+    for (records, expected) in [(vec![vote.clone()], 2), (vec![vote, charge], 0)] {
+        assert_eq!(replay_log(records, true, 0).unfinished[0].requests[0].charge.len(), expected);
+    }
 }
 
 #[test]

@@ -3,15 +3,18 @@
 //! Each seed enables a random subset of the fault kinds, so that rare combinations repeat within one run. Most faults
 //! start close to a trigger or a restart, where they interfere with a vote or a recovery.
 
+use std::num::NonZeroU8;
+
 use quorate_config::Topology;
-use quorate_protocol::{ExecutorSet, RequestFlags};
+use quorate_protocol::{ExecutorSet, RequestFlags, TokenId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Scenario, Step};
 use crate::{
-    ActionKind, ChainSettings, Fault, FaultKind, MS, Pin, RollbackScope, SECOND, Settings, Trigger, create_topology,
+    ActionKind, CapSettings, ChainSettings, Fault, FaultKind, MS, Pin, RollbackScope, SECOND, Settings, Trigger,
+    create_topology,
 };
 
 const LAYOUTS: [&[usize]; 12] = [
@@ -30,6 +33,8 @@ const LAYOUTS: [&[usize]; 12] = [
 ];
 /// Every seed that is a multiple of this number runs on a chain.
 const CHAIN_SEED_PERIOD: u64 = 5;
+/// One in this many seeds has tokens, compute-unit prices and a cap.
+const TOKEN_SEED_PERIOD: u64 = 3;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -72,6 +77,9 @@ impl Scenario {
         let mut scenario = Self { awaits_readiness: generator.random.random_bool(0.95), ..Self::new(settings) };
         generator.add_triggers(&mut scenario);
         generator.add_faults(&mut scenario);
+        if seed % TOKEN_SEED_PERIOD == 1 {
+            generator.add_tokens(&mut scenario);
+        }
         scenario
     }
 }
@@ -187,6 +195,18 @@ impl Generator {
             settles: self.random.random_bool(0.05),
             is_abandoned: self.random.random_bool(0.2),
             ..Trigger::new(intent_number, self.random.random_range(0..self.region_count))
+        }
+    }
+
+    fn add_tokens(&mut self, scenario: &mut Scenario) {
+        let [capped, other] = ["capped", "other"].map(TokenId::from_name);
+        let (maximum, period_s) = (self.random.random_range(3..20), choose(&mut self.random, &[1, 2, 86_400, 86_400]));
+        scenario.settings.cap = Some(CapSettings { token: capped, maximum, period_s });
+        for (_, step) in &mut scenario.steps {
+            if let Step::Fire(trigger) = step {
+                trigger.token = Some(choose(&mut self.random, &[capped, capped, other]));
+                trigger.compute_unit_price = NonZeroU8::new(choose(&mut self.random, &[0, 0, 1, 2]));
+            }
         }
     }
 

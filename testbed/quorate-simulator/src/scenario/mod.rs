@@ -113,6 +113,7 @@ impl Scenario {
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
+        world.environment.history.final_usage = world.list_cap_usage();
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));
         }

@@ -1,0 +1,105 @@
+//! An outcome keeps its token and its action, and a cap its count, through restarts and partitions.
+
+use std::num::NonZeroU8;
+
+use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, TokenId};
+use quorate_simulator::{ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+
+use crate::fixture::*;
+
+/// A block is final after 16 s.
+const SLOW_CHAIN: ChainSettings = ChainSettings {
+    skip_fraction: 0.0,
+    fork_fraction: 0.0,
+    finality_block_count: 40,
+    queued_fraction: 0.0,
+    failure_fraction: 0.0,
+    awaits_finality: true,
+};
+
+fn get_token() -> TokenId {
+    TokenId::from_name("capped")
+}
+
+/// A transaction transfers 1 to 3.
+fn create_capped_settings(maximum: u64) -> Settings {
+    Settings { cap: Some(CapSettings { token: get_token(), maximum, period_s: 86_400 }), ..create_settings() }
+}
+
+fn create_capped_trigger(intent_number: u64, ingress: ExecutorIndex) -> Trigger {
+    Trigger { intent_number, token: Some(get_token()), ..create_trigger(ingress) }
+}
+
+fn sum_transfers(world: &World) -> u64 {
+    world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
+}
+
+fn list_usage(world: &World) -> Vec<(u64, u64)> {
+    world.list_cap_usage().iter().map(|usage| (usage.spent, usage.reserved)).collect()
+}
+
+#[test]
+fn rolling_restart_before_finality_keeps_the_token_the_action_and_the_charge() {
+    for kind in [FaultKind::Kill, FaultKind::Wipe] {
+        let mut world = start_world(Settings { chain: Some(SLOW_CHAIN), ..create_capped_settings(100) });
+        world.fire_trigger(&Trigger { compute_unit_price: NonZeroU8::new(1), ..create_capped_trigger(0, A) });
+        world.run_for(SECOND);
+        for index in ALL {
+            restart_executor(&mut world, index, kind);
+            await_activation(&mut world, index);
+        }
+        assert!(count_landings(&world) == 1 && get_intent(&world).outcome_holders.is_empty(), "kind={kind:?}");
+        for (action, expected) in [(ActionKind::Instructions, true), (ActionKind::Liquidation, false)] {
+            let call =
+                world.fire_trigger(&Trigger { action, compute_unit_price: NonZeroU8::new(2), ..create_trigger(B) });
+            let outcome = await_outcome(&mut world, call);
+            assert_eq!(world.get_result(call), Some(Answer::Final { outcome, is_conflict: expected }));
+        }
+        finish_run(&mut world);
+        assert_eq!(ALL.map(|index| world.list_outcomes(index)[0].details.token), [Some(get_token()); 5]);
+        if kind == FaultKind::Kill {
+            assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+        }
+    }
+}
+
+#[test]
+fn partitioned_executor_does_not_give_a_landing_the_token_of_its_own_request() {
+    for action in [ActionKind::Liquidation, ActionKind::Instructions] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+        world.fire_trigger(&create_capped_trigger(0, A));
+        let call =
+            world.fire_trigger(&Trigger { action, token: Some(TokenId::from_name("other")), ..create_trigger(E) });
+        assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+        assert_eq!(world.list_outcomes(E)[0].details.token, None, "action={action:?}");
+        finish_run(&mut world);
+        assert_eq!(await_outcome(&mut world, call).details.token, Some(get_token()), "action={action:?}");
+    }
+}
+
+#[test]
+fn simultaneous_intents_that_do_not_fit_together_use_only_what_lands() {
+    let mut world = start_world(create_capped_settings(3));
+    // The same pin gives each of them the same amount, and the cap holds fewer than five.
+    let calls = ALL.map(|index| world.fire_trigger(&create_capped_trigger(index as u64, index)));
+    let statuses = calls.map(|call| await_outcome(&mut world, call).status);
+    assert!(statuses.contains(&OutcomeStatus::Refused { reason: RefusalReason::PeriodLimitExceeded }), "{statuses:?}");
+    finish_run(&mut world);
+    assert!(sum_transfers(&world) <= 5, "statuses={statuses:?}");
+    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+}
+
+#[test]
+fn cap_is_exact_for_consecutive_intents_on_slow_disks_that_are_replaced() {
+    let mut world = start_world(Settings { sync_us: 10 * MS..=10 * MS, ..create_capped_settings(10) });
+    for number in 0..15 {
+        let call = world.fire_trigger(&create_capped_trigger(number, ALL[number as usize % 5]));
+        await_outcome(&mut world, call);
+        restart_executor(&mut world, ALL[number as usize % 5], FaultKind::Wipe);
+        world.await_quiescence().unwrap();
+    }
+    assert!((8..=10).contains(&sum_transfers(&world)), "sum={}", sum_transfers(&world));
+    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+    finish_run(&mut world);
+}
