@@ -30,7 +30,7 @@ pub const MAX_DATAGRAM_BATCH_BYTES: usize = 1_372;
 /// A backup of a larger encoded intent goes on the stream. The rest of a datagram holds the other fields of its call.
 pub const MAX_DATAGRAM_INTENT_BYTES: usize = MAX_DATAGRAM_BATCH_BYTES - 36;
 /// How long an executor keeps a deferred acknowledgement while it has nothing else to send.
-pub const MAX_ACKNOWLEDGEMENT_DELAY_MS: u64 = 100;
+pub const MAX_ACKNOWLEDGEMENT_DELAY_MS: u64 = 40;
 /// The limit of one token's calls that wait for an answer at one executor.
 pub const MAX_WAITING_CALL_COUNT: usize = 250_000;
 

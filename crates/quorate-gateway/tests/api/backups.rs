@@ -3,6 +3,7 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
 
+use quorate_api::limits::MAX_ACKNOWLEDGEMENT_DELAY_MS;
 use quorate_api::proto::{CallBatch, reply};
 use quorate_api::{Call, DatagramHeader, DatagramKey, Intent, Operation};
 use quorate_client::{BackupTransport, Client, ClientOptions, FireOptions};
@@ -160,7 +161,10 @@ async fn deferred_acknowledgement_arrives_without_an_answer() {
         let sent_at = std::time::Instant::now();
         stream.sender.unbounded_send(CallBatch { calls, defers_acknowledgements: true, backups: Vec::new() }).unwrap();
         assert_eq!(stream.replies.message().await.unwrap().unwrap().acknowledged_tags, [tag]);
-        assert!(sent_at.elapsed().as_millis() >= 100, "the acknowledgement was not deferred");
+        assert!(
+            sent_at.elapsed().as_millis() >= MAX_ACKNOWLEDGEMENT_DELAY_MS.into(),
+            "the acknowledgement was not deferred"
+        );
     }
 }
 

@@ -42,7 +42,7 @@ export type CallBatch = Message<"quorate.v1.CallBatch"> & {
   backups: Call[];
 
   /**
-   * The acknowledgements of this stream's intents may wait up to 100 ms for another message to carry them.
+   * The acknowledgements of this stream's intents may wait up to 40 ms for another message to carry them.
    *
    * @generated from field: bool defers_acknowledgements = 3;
    */
