@@ -149,7 +149,7 @@ impl ReplayCluster {
             Task::FetchState { peer, request } => {
                 let (client, mut server) = MemoryStream::create_pair();
                 self.spawn_task(peer, async move |node| drop(node.serve_catch_up(index, &mut server).await));
-                self.spawn_task(index, async move |node| drop(node.fetch_state(peer, *request, Ok(client)).await));
+                self.spawn_task(index, async move |node| node.fetch_state(peer, *request, Ok(client), |_| ()).await);
             }
             Task::ScanBlocks { followed_slot } => {
                 let ledger = Rc::clone(&self.ledger);

@@ -1,16 +1,18 @@
 //! Runs both ends of a catch-up over TLS streams.
 
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use quorate_protocol::node::{CatchUpStream, CopyCounts};
 use quorate_protocol::wire::CatchUpFrame;
-use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex};
+use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet};
 use quorate_scheduling::Placement;
 use quorate_transaction::Hash;
-use quorate_transport::{IncomingStream, PeerStream, StreamListener};
+use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
 
 use super::Tasks;
 
@@ -49,18 +51,34 @@ impl CatchUpStream for FramedStream {
     }
 }
 
+/// Connections that are opened at the start, so that their two round trips pass while the executor finds its peers.
+pub(super) type EarlyConnections = HashMap<ExecutorIndex, JoinHandle<io::Result<PeerStream>>>;
+
+pub(super) fn start_early_connections(streams: &StreamEndpoint, peers: ExecutorSet) -> EarlyConnections {
+    let start_connection = |peer| {
+        let streams = streams.clone();
+        (peer, std::thread::spawn(move || streams.connect(peer, READ_TIMEOUT)))
+    };
+    peers.iter().map(start_connection).collect()
+}
+
 impl Tasks {
     pub(super) fn fetch_state(&self, peer: ExecutorIndex, request: CatchUpRequest) {
-        let started_at = Instant::now();
-        let result = block_on(self.node.fetch_state(peer, request, self.connect(peer)));
-        let (peer, duration_ms) = (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
-        match result {
-            Ok((_, counts)) if request.scope != CatchUpScope::Recovery && counts.outcome_count == 0 => {}
-            Ok((_, CopyCounts { outcome_count, unfinished_count })) => {
-                tracing::info!(peer, outcome_count, unfinished_count, duration_ms, "copied a peer's state");
+        let (started_at, scope) = (Instant::now(), request.scope);
+        let early_connection = self.early_connections.lock().remove(&peer);
+        let early_stream = early_connection.and_then(|thread| thread.join().expect("a connect does not panic").ok());
+        let stream = early_stream.map_or_else(|| self.connect(peer), |stream| self.start_stream(stream));
+        block_on(self.node.fetch_state(peer, request, stream, |result| {
+            let (peer, duration_ms) =
+                (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
+            match result {
+                Ok((_, counts)) if scope == CatchUpScope::Refusals && counts.outcome_count == 0 => {}
+                Ok((_, CopyCounts { outcome_count, unfinished_count })) => {
+                    tracing::info!(peer, ?scope, outcome_count, unfinished_count, duration_ms, "copied a peer's state");
+                }
+                Err(error) => tracing::info!(peer, "a copy from a peer ended early: {error}"),
             }
-            Err(error) => tracing::info!(peer, "a copy from a peer ended early: {error}"),
-        }
+        }));
     }
 
     pub(super) fn run_repairs(&self) -> ! {

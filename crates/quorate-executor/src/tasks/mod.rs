@@ -5,6 +5,7 @@ mod catch_up;
 use std::sync::Arc;
 
 use futures::executor::block_on;
+use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_protocol::Slot;
 use quorate_protocol::node::{BlockEntry, ShardInput, Task};
@@ -12,6 +13,7 @@ use quorate_scheduling::Placement;
 use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
 
+use self::catch_up::{EarlyConnections, start_early_connections};
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
 
@@ -19,6 +21,7 @@ pub struct Tasks {
     node: Arc<ProcessNode>,
     config: Arc<ExecutorConfig>,
     streams: StreamEndpoint,
+    early_connections: Mutex<EarlyConnections>,
 }
 
 impl Tasks {
@@ -29,7 +32,8 @@ impl Tasks {
         streams: StreamEndpoint,
     ) -> anyhow::Result<Arc<Self>> {
         let listener = streams.listen()?;
-        let tasks = Arc::new(Self { node, config, streams });
+        let early_connections = Mutex::new(start_early_connections(&streams, node.get_cluster().peers));
+        let tasks = Arc::new(Self { node, config, streams, early_connections });
         tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
@@ -64,6 +68,7 @@ impl Tasks {
                 self.spawn("block-scanner", placement, move |tasks| tasks.scan_blocks(followed_slot));
             }
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
+                tasks.early_connections.lock().clear();
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
                 Ok(())

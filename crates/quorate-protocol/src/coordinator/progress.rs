@@ -33,8 +33,7 @@ pub struct Progress {
     pub log_position: LogPosition,
     /// How far each peer's log was seen.
     pub seen_positions: [LogPosition; MAX_EXECUTOR_COUNT],
-    /// Recovery copies each peer's outcomes from here. Earlier ones depend on nothing that this disk can have lost,
-    /// and landed in a slot up to `followed_slot`.
+    /// Recovery copies each peer's outcomes from here. This disk has the earlier ones, as far as they are retained.
     pub copy_positions: [StorePosition; MAX_EXECUTOR_COUNT],
     /// The length of this executor's outcome store at each start, oldest first.
     pub starts: Vec<StorePosition>,

@@ -2,8 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Coordinator, Effect, LogPosition, Phase, StorePosition};
-use crate::{ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Slot};
+use super::{Coordinator, Effect, LogPosition, Phase, Progress, StorePosition};
+use crate::{
+    ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus,
+    Slot,
+};
 
 /// The pause before a failed copy from a peer is tried again.
 const FETCH_RETRY_US: u64 = 100_000;
@@ -12,10 +15,12 @@ const DISCOVERY_MARGIN_US: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpScope {
-    /// Every outcome, and the unfinished intents.
-    Recovery,
-    /// The refusals that an active executor lacks, except those of slot-bound ids below its retention floor.
-    Refusals { retention_floor: Slot },
+    /// For a recovery: every outcome, and the unfinished intents.
+    Outcomes,
+    /// The same with keys in place of outcomes, while another peer sends those.
+    Keys,
+    /// The refusals that an active executor lacks.
+    Refusals,
 }
 
 /// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
@@ -24,6 +29,16 @@ pub struct CatchUpRequest {
     pub incarnations: Incarnations,
     pub position: StorePosition,
     pub scope: CatchUpScope,
+    /// The requester has every landing through this slot.
+    pub followed_slot: Slot,
+    pub retention_floor: Slot,
+}
+
+impl CatchUpRequest {
+    pub fn needs_outcome(&self, outcome: &Outcome) -> bool {
+        let is_followed = matches!(outcome.status, OutcomeStatus::Submitted { slot, .. } if slot <= self.followed_slot);
+        !is_followed && outcome.is_retained(self.retention_floor)
+    }
 }
 
 /// The peer's state at a moment before it listed its unfinished intents and the last of its outcomes.
@@ -41,7 +56,8 @@ pub struct CatchUpReply {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Source {
-    is_fetching: bool,
+    /// The scope of the copy in progress.
+    scope: Option<CatchUpScope>,
     /// The peer's newest slot when the copy began.
     newest_slot: Slot,
     retry_us: u64,
@@ -66,12 +82,13 @@ pub(super) struct Recovery {
 }
 
 impl Coordinator {
-    /// Syncs the requester's incarnation. Returns the sequence number of the first outcome to send and the log sequence
-    /// to await before [`Coordinator::create_catch_up_reply`], or `None` if this executor is no source.
-    pub fn accept_catch_up(&mut self, request: &CatchUpRequest) -> Option<(u64, LogSequence)> {
+    /// Appends the requester's incarnation, which must be synced before [`Coordinator::create_catch_up_reply`]. Returns
+    /// the position of the first outcome to send, or `None` if this executor is no source.
+    pub fn accept_catch_up(&mut self, request: &CatchUpRequest) -> Option<StorePosition> {
         self.merge_incarnations(&request.incarnations);
-        matches!(self.phase, Phase::Recovering | Phase::Active)
-            .then(|| (self.progress.resolve_position(&request.position), self.append_progress()))
+        let incarnation = self.incarnation.filter(|_| matches!(self.phase, Phase::Recovering | Phase::Active))?;
+        self.append_progress();
+        Some(StorePosition { incarnation, outcome_count: self.progress.resolve_position(&request.position) })
     }
 
     pub fn create_catch_up_reply(&self, requester: ExecutorIndex) -> Option<CatchUpReply> {
@@ -96,12 +113,25 @@ impl Coordinator {
             return;
         }
         self.recovery.sources[peer] =
-            Source { is_fetching: false, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
+            Source { scope: None, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
         if let Some(reply) = reply {
             self.merge_incarnations(&reply.incarnations);
             self.check_seen_position(reply.seen_position);
             self.progress.retention_floor = self.progress.retention_floor.max(reply.retention_floor);
         }
+    }
+
+    /// Reports that the first `outcome_count` outcomes of this store are synced, and include all of `peer` before
+    /// `position`. The next copy starts there, also after a restart.
+    pub fn handle_copy_position(&mut self, peer: ExecutorIndex, position: StorePosition, outcome_count: u64) {
+        self.raise_outcome_count(outcome_count);
+        self.progress.copy_positions[peer] = position.max(self.progress.copy_positions[peer]);
+    }
+
+    /// Returns whether a peer that is not silent is sending every outcome.
+    pub fn is_copying_bulk(&self) -> bool {
+        let is_sending = |peer: ExecutorIndex| self.recovery.sources[peer].scope == Some(CatchUpScope::Outcomes);
+        (self.cluster.peers - self.silent).iter().any(is_sending)
     }
 
     /// Reports an [`Event::UnknownLanding`](crate::Event::UnknownLanding).
@@ -227,22 +257,24 @@ impl Coordinator {
         })
     }
 
+    /// Starts the copies from `peers`. The nearest sends the bulk, unless another peer is doing so.
     fn fetch_state(&mut self, now_us: u64, peers: ExecutorSet) {
-        for peer in peers.iter() {
+        for peer in Vec::from_iter(self.cluster.iter_nearest_peers(peers)) {
+            let scope = if self.is_copying_bulk() { CatchUpScope::Keys } else { CatchUpScope::Outcomes };
             let source = &mut self.recovery.sources[peer];
             // The blocks are scanned for the fee payers of every source.
-            if !source.is_fetching && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {
-                source.is_fetching = true;
+            if source.scope.is_none() && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {
+                source.scope = Some(scope);
                 source.newest_slot = self.peers[peer].heartbeat.newest_slot;
-                let position = self.progress.copy_positions[peer];
-                let request = CatchUpRequest {
-                    incarnations: self.progress.incarnations,
-                    position,
-                    scope: CatchUpScope::Recovery,
-                };
-                self.effects.push_back(Effect::FetchState { peer, request });
+                self.request_copy(peer, self.progress.copy_positions[peer], scope);
             }
         }
+    }
+
+    pub(super) fn request_copy(&mut self, peer: ExecutorIndex, position: StorePosition, scope: CatchUpScope) {
+        let Progress { incarnations, followed_slot, retention_floor, .. } = self.progress;
+        let request = CatchUpRequest { incarnations, position, scope, followed_slot, retention_floor };
+        self.effects.push_back(Effect::FetchState { peer, request });
     }
 
     fn start_block_scan(&mut self, followed_slot: Slot) {

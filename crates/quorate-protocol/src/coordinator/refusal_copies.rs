@@ -4,7 +4,7 @@
 //! executor therefore compares the refusals in its peers' stores with its own, whenever a peer has stored new ones.
 //! A comparison also covers whatever that peer has compared, so one peer at a time suffices.
 
-use super::{CatchUpReply, CatchUpRequest, CatchUpScope, Coordinator, Effect, Progress, StorePosition};
+use super::{CatchUpReply, CatchUpScope, Coordinator, Progress, StorePosition};
 use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// A comparison starts at most this often.
@@ -59,10 +59,7 @@ impl Coordinator {
         if let Some(peer) = next_peer.filter(|_| is_due && has_time) {
             copies.compared_times_us[peer] = now_us;
             copies.fetching.insert(peer);
-            let scope = CatchUpScope::Refusals { retention_floor: self.progress.retention_floor };
-            let request =
-                CatchUpRequest { incarnations: self.progress.incarnations, position: copies.positions[peer], scope };
-            self.effects.push_back(Effect::FetchState { peer, request });
+            self.request_copy(peer, self.refusal_copies.positions[peer], CatchUpScope::Refusals);
         }
     }
 }

@@ -5,19 +5,19 @@ use std::io::{self, Read, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{PROTOCOL_VERSION, decode_value, encode_value};
-use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, Slot, UnfinishedIntent};
+use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, Slot, StorePosition, UnfinishedIntent};
 
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
-/// The recovering executor sends `Request`. The peer sends the others, in the order of the variants.
+/// The requester sends `Request`. In a recovery the peer sends pages, `Unfinished`, `Spending` and `Reply`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpFrame {
     Request(Box<CatchUpRequest>),
     Outcomes(Vec<Outcome>),
     Unfinished(Vec<UnfinishedIntent>),
     Reply(Box<CatchUpReply>),
-    /// In a comparison of refusals: some of the peer's or, in return, those of them that the requester lacks.
-    RefusedKeys(Vec<IntentKey>),
+    /// Some of the peer's refusals, or the keys whose `Outcomes` the requester needs.
+    Keys(Vec<IntentKey>),
     /// Precedes the `Reply` of a recovery, and counts only landings that the `Outcomes` hold.
     Spending(Counters),
     /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
@@ -27,11 +27,15 @@ pub enum CatchUpFrame {
         complete_hashes: Vec<u64>,
         retention_floor: Slot,
     },
+    /// What the requester needs of the peer's store, from the previous page to this position.
+    OutcomePage(Vec<Outcome>, StorePosition),
+    KeyPage(Vec<IntentKey>, StorePosition),
 }
 
 impl CatchUpFrame {
     /// The most outcomes or keys in one frame.
     pub const MAX_ITEM_COUNT: usize = 4096;
+    pub const MAX_KEY_COUNT: usize = 32_768;
     /// The most intents in one frame. Each has a summary of every request.
     pub const MAX_INTENT_COUNT: usize = 256;
 

@@ -160,8 +160,13 @@ fn encodings_match_the_golden_vectors() {
     let mut codec = HeaderCodec::new(&INCARNATIONS);
     let full_header = collect_bytes(|bytes| codec.encode_header(1, bytes));
     codec.decode_header(1, &mut &full_header[..]).unwrap();
-    let request =
-        CatchUpRequest { incarnations: INCARNATIONS, position: STORE_POSITION, scope: CatchUpScope::Recovery };
+    let request = CatchUpRequest {
+        incarnations: INCARNATIONS,
+        position: STORE_POSITION,
+        scope: CatchUpScope::Outcomes,
+        followed_slot: 7,
+        retention_floor: 3,
+    };
     let reply = CatchUpReply {
         incarnations: INCARNATIONS,
         phase: Phase::Recovering,

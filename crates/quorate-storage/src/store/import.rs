@@ -19,6 +19,13 @@ const CHUNK_COUNT: usize = 256;
 const READ_AHEAD_COUNT: usize = 128;
 const MAX_CACHED_COUNT: usize = 32 * READ_AHEAD_COUNT;
 
+enum KeyState {
+    Unknown,
+    Known(Outcome),
+    /// The key's own record is damaged. Only a repair adds its outcome, which then keeps its sequence number.
+    Damaged,
+}
+
 pub(super) struct Importer<'a> {
     shared: &'a Shared,
     reader: Option<SegmentReader>,
@@ -47,24 +54,38 @@ impl<'a> Importer<'a> {
         Ok(added_count)
     }
 
+    pub fn list_unknown_keys(&mut self, keys: Vec<IntentKey>) -> Result<Vec<IntentKey>> {
+        let mut unknown_keys = Vec::new();
+        for key in keys {
+            if matches!(self.look_up_key(key)?, KeyState::Unknown) {
+                unknown_keys.push(key);
+            }
+        }
+        Ok(unknown_keys)
+    }
+
+    fn look_up_key(&mut self, key: IntentKey) -> Result<KeyState> {
+        loop {
+            match self.find_outcome(key) {
+                Err(error) if self.shared.quarantine.report_error(&error) => return Ok(KeyState::Damaged),
+                // The indexer is replacing a corrupt run.
+                Err(error) if error.is_corrupt() => self.shared.check_failure()?,
+                result => return Ok(result?.map_or(KeyState::Unknown, KeyState::Known)),
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     fn import_outcome(&mut self, outcome: &Outcome) -> Result<bool> {
         loop {
             let (searched_segment_number, _) = self.shared.layout.split_sequence(self.shared.get_count());
-            let known = match self.find_outcome(outcome.key) {
-                // The outcome's own record is damaged. Its repair keeps the sequence number.
-                Err(error) if self.shared.quarantine.report_error(&error) => return Ok(false),
-                // The indexer is replacing a corrupt run.
-                Err(error) if error.is_corrupt() => {
-                    self.shared.check_failure()?;
-                    std::thread::sleep(POLL_INTERVAL);
-                    continue;
-                }
-                result => result?,
-            };
-            if let Some(known) = known {
-                if !known.agrees_with(outcome) {
-                    tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
-                }
+            let state = self.look_up_key(outcome.key)?;
+            if let KeyState::Known(known) = state
+                && !known.agrees_with(outcome)
+            {
+                tracing::error!(?known, imported = ?outcome, "an imported outcome contradicts the stored one");
+            }
+            if !matches!(state, KeyState::Unknown) {
                 return Ok(false);
             }
             let spare_table = &mut self.shared.spare_table.lock();

@@ -9,8 +9,8 @@ use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
 use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
-use quorate_protocol::node::{BlockEntry, Driver, Task};
-use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
+use quorate_protocol::node::{BlockEntry, CopyCounts, Driver, Task};
+use quorate_protocol::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
 
 use super::driver::Output;
 use super::stream::{SimulatedStream, Socket};
@@ -71,16 +71,19 @@ impl Process {
         self.spawn(async move |node| {
             let stream = socket.map(|socket| SimulatedStream(socket, node.get_driver().clone()));
             let stream = stream.ok_or(io::ErrorKind::HostUnreachable.into());
-            if let Ok((reply, _)) = node.fetch_state(peer, request, stream).await
-                && request.scope == CatchUpScope::Recovery
-            {
-                let RecoverySources { mut all, mut active } = sources.get();
-                all.insert(peer);
-                if reply.phase == Phase::Active {
-                    active.insert(peer);
+            let record_source = |result: &io::Result<(CatchUpReply, CopyCounts)>| {
+                if let Ok((reply, _)) = result
+                    && request.scope != CatchUpScope::Refusals
+                {
+                    let RecoverySources { mut all, mut active } = sources.get();
+                    all.insert(peer);
+                    if reply.phase == Phase::Active {
+                        active.insert(peer);
+                    }
+                    sources.set(RecoverySources { all, active });
                 }
-                sources.set(RecoverySources { all, active });
-            }
+            };
+            node.fetch_state(peer, request, stream, record_source).await;
         });
     }
 

@@ -1,12 +1,22 @@
 //! Copies a peer's state, and ends the copying when recovery is complete.
+//!
+//! One source sends the bulk: every outcome, and its new ones until the activation. The others send only keys, and then
+//! the few outcomes that the bulk has not brought.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering;
 
 use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex};
+use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey, Outcome, StorePosition};
+
+/// A list of keys runs at most this far ahead of the bulk, so that its outcomes are still in memory when it is checked.
+const MAX_UNKNOWN_KEY_COUNT: usize = 262_144;
+const BULK_POLL_INTERVAL_US: u64 = 10_000;
+/// A copy stores its position this often, and resumes there after a failure or a restart.
+const POSITION_INTERVAL_US: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CopyCounts {
@@ -15,55 +25,49 @@ pub struct CopyCounts {
     pub unfinished_count: usize,
 }
 
+/// One recovery stream from `peer`.
+struct StateCopy<'a, D> {
+    node: &'a Node<D>,
+    peer: ExecutorIndex,
+    counts: CopyCounts,
+    /// The keys that this store lacks, each list with the peer's position after it.
+    unknown_keys: VecDeque<(Vec<IntentKey>, StorePosition)>,
+    /// This store has every outcome of the peer before this position.
+    position: Option<StorePosition>,
+    position_stored_us: u64,
+}
+
 impl<D: Driver> Node<D> {
-    /// Carries out a [`Task::FetchState`](crate::node::Task::FetchState). Recovery tries again after an error.
+    /// Carries out a [`Task::FetchState`](crate::node::Task::FetchState). It passes the result to `report` and to the
+    /// control, which tries again after an error.
     pub async fn fetch_state(
         &self,
         peer: ExecutorIndex,
         request: CatchUpRequest,
         stream: io::Result<impl CatchUpStream>,
-    ) -> io::Result<(CatchUpReply, CopyCounts)> {
-        let result = async { self.import_state(peer, stream?, request).await }.await;
-        let reply = result.as_ref().ok().map(|(reply, _)| Box::new(*reply));
+        report: impl FnOnce(&io::Result<(CatchUpReply, CopyCounts)>),
+    ) {
+        let mut copy = StateCopy::new(self, peer);
+        let result = async {
+            let mut stream = stream?;
+            stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
+            let result = match request.scope {
+                CatchUpScope::Refusals => self.copy_refusals(peer, &mut stream).await?,
+                _ => (copy.receive_state(&mut stream).await?, copy.counts),
+            };
+            Ok((result, stream))
+        };
+        let (result, stream) = match result.await {
+            Ok((result, stream)) => (Ok(result), Some(stream)),
+            Err(error) => (Err(error), None),
+        };
+        copy.store_position().await;
+        report(&result);
+        let reply = result.ok().map(|(reply, _)| Box::new(reply));
         self.driver.send_to_control(&mut vec![ControlInput::CatchUpResult(peer, reply)]);
-        result
-    }
-
-    async fn import_state(
-        &self,
-        peer: ExecutorIndex,
-        mut stream: impl CatchUpStream,
-        request: CatchUpRequest,
-    ) -> io::Result<(CatchUpReply, CopyCounts)> {
-        let mut counts = CopyCounts::default();
-        stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
-        if request.scope != CatchUpScope::Recovery {
-            return self.copy_refusals(peer, stream).await;
-        }
-        loop {
-            let frame = stream.receive_frame().await?;
-            let is_import_allowed = self.is_import_allowed.read().await;
-            match frame {
-                _ if !*is_import_allowed => return Err(io::Error::other("recovery is already complete")),
-                CatchUpFrame::Outcomes(mut outcomes) => {
-                    // An outcome that this store has dropped would otherwise appear in its stream a second time.
-                    let retention_floor = self.get_view().retention_floor;
-                    outcomes.retain(|outcome| outcome.is_retained(retention_floor));
-                    outcomes.iter_mut().for_each(|outcome| self.logged_requests.lock().complete_outcome(outcome));
-                    counts.outcome_count += self.driver.import_outcomes(&outcomes).await
-                }
-                CatchUpFrame::Unfinished(intents) => {
-                    self.restore_intents(&intents);
-                    self.ask_shards(ShardInput::Flush).await;
-                    counts.unfinished_count += intents.len();
-                }
-                CatchUpFrame::Spending(counters) => self.logged_requests.lock().peer_counters.push(counters),
-                CatchUpFrame::Reply(reply) => {
-                    self.driver.sync_store().await;
-                    return Ok((*reply, counts));
-                }
-                _ => return Err(io::Error::other("unexpected frame in a recovery")),
-            }
+        if let Some(mut stream) = stream.filter(|_| request.scope == CatchUpScope::Outcomes) {
+            // The peer sends its new outcomes until the activation, so this ends with an error.
+            _ = copy.receive_state(&mut stream).await;
         }
     }
 
@@ -75,5 +79,124 @@ impl<D: Driver> Node<D> {
         self.recover_spending().await;
         self.ask_shards(ShardInput::Activate).await;
         self.is_ready.store(true, Ordering::Release);
+    }
+}
+
+impl<'a, D: Driver> StateCopy<'a, D> {
+    fn new(node: &'a Node<D>, peer: ExecutorIndex) -> Self {
+        Self {
+            node,
+            peer,
+            counts: CopyCounts::default(),
+            unknown_keys: VecDeque::new(),
+            position: None,
+            position_stored_us: node.driver.get_monotonic_us(),
+        }
+    }
+
+    /// Returns the reply once this store has every outcome that the peer had before it.
+    async fn receive_state(&mut self, stream: &mut impl CatchUpStream) -> io::Result<CatchUpReply> {
+        let mut peer_counters = None;
+        loop {
+            match stream.receive_frame().await? {
+                CatchUpFrame::OutcomePage(outcomes, position) => {
+                    self.import_outcomes(outcomes).await?;
+                    self.position = Some(position);
+                }
+                CatchUpFrame::KeyPage(keys, position) => {
+                    self.unknown_keys.push_back((self.node.driver.list_unknown_keys(keys).await, position));
+                    self.wait_for_bulk(MAX_UNKNOWN_KEY_COUNT, 0).await?;
+                }
+                CatchUpFrame::Unfinished(intents) => {
+                    let _import_guard = self.allow_import().await?;
+                    self.node.restore_intents(&intents);
+                    self.node.ask_shards(ShardInput::Flush).await;
+                    self.counts.unfinished_count += intents.len();
+                }
+                CatchUpFrame::Spending(counters) => peer_counters = Some(counters),
+                CatchUpFrame::Reply(reply) => {
+                    self.fetch_unknown_outcomes(stream).await?;
+                    let _import_guard = self.allow_import().await?;
+                    self.node.logged_requests.lock().peer_counters.extend(peer_counters);
+                    self.node.driver.sync_store().await;
+                    return Ok(*reply);
+                }
+                _ => return Err(io::Error::other("unexpected frame in a recovery")),
+            }
+            if self.node.driver.get_monotonic_us() >= self.position_stored_us + POSITION_INTERVAL_US {
+                self.store_position().await;
+            }
+        }
+    }
+
+    /// Returns a guard that delays the activation, or an error if it has begun.
+    async fn allow_import(&self) -> io::Result<async_lock::RwLockReadGuard<'a, bool>> {
+        let guard = self.node.is_import_allowed.read().await;
+        if *guard { Ok(guard) } else { Err(io::Error::other("recovery is already complete")) }
+    }
+
+    async fn import_outcomes(&mut self, mut outcomes: Vec<Outcome>) -> io::Result<()> {
+        let _import_guard = self.allow_import().await?;
+        // An outcome that this store has dropped would otherwise appear in its stream a second time.
+        let retention_floor = self.node.get_view().retention_floor;
+        outcomes.retain(|outcome| outcome.is_retained(retention_floor));
+        outcomes.iter_mut().for_each(|outcome| self.node.logged_requests.lock().complete_outcome(outcome));
+        self.counts.outcome_count += self.node.driver.import_outcomes(&outcomes).await;
+        Ok(())
+    }
+
+    /// Waits until at most `max_count` keys are unknown, or until `grace_us` after the end of the bulk. Fails if more are
+    /// unknown than one request can name; the next attempt then copies this peer's outcomes.
+    async fn wait_for_bulk(&mut self, max_count: usize, grace_us: u64) -> io::Result<()> {
+        let driver = &self.node.driver;
+        let mut end_us = driver.get_monotonic_us() + grace_us;
+        loop {
+            while let Some((_, position)) = self.unknown_keys.pop_front_if(|(keys, _)| keys.is_empty()) {
+                self.position = Some(position);
+            }
+            let unknown_count: usize = self.unknown_keys.iter().map(|(keys, _)| keys.len()).sum();
+            if unknown_count <= max_count {
+                return Ok(());
+            }
+            if self.node.is_copying_bulk.load(Ordering::Relaxed) {
+                end_us = driver.get_monotonic_us() + grace_us + BULK_POLL_INTERVAL_US;
+            } else if driver.get_monotonic_us() > end_us && unknown_count <= CatchUpFrame::MAX_KEY_COUNT {
+                return Ok(());
+            } else if driver.get_monotonic_us() > end_us {
+                return Err(io::Error::other(format!("the bulk lacked unknown_count={unknown_count} of its outcomes")));
+            }
+            drop(self.allow_import().await?);
+            driver.sleep(BULK_POLL_INTERVAL_US).await;
+            for (keys, _) in &mut self.unknown_keys {
+                *keys = driver.list_unknown_keys(std::mem::take(keys)).await;
+            }
+        }
+    }
+
+    /// Requests the outcomes that the bulk has not brought within the time that the request takes.
+    async fn fetch_unknown_outcomes(&mut self, stream: &mut impl CatchUpStream) -> io::Result<()> {
+        let cluster = &self.node.cluster;
+        self.wait_for_bulk(0, 2 * cluster.get_delay_us(cluster.get_own_index(), self.peer)).await?;
+        let Some(&(_, position)) = self.unknown_keys.back() else { return Ok(()) };
+        let keys: Vec<_> = self.unknown_keys.drain(..).flat_map(|(keys, _)| keys).collect();
+        let frame_count = keys.len().div_ceil(CatchUpFrame::MAX_ITEM_COUNT);
+        stream.send_frame(CatchUpFrame::Keys(keys)).await?;
+        for _ in 0..frame_count {
+            let CatchUpFrame::Outcomes(outcomes) = stream.receive_frame().await? else {
+                return Err(io::Error::other("expected the requested outcomes"));
+            };
+            self.import_outcomes(outcomes).await?;
+        }
+        self.position = Some(position);
+        Ok(())
+    }
+
+    async fn store_position(&mut self) {
+        if let Some(position) = self.position.take() {
+            let outcome_count = self.node.driver.sync_store().await;
+            let input = ControlInput::CopyPosition { peer: self.peer, position, outcome_count };
+            self.node.driver.send_to_control(&mut vec![input]);
+        }
+        self.position_stored_us = self.node.driver.get_monotonic_us();
     }
 }

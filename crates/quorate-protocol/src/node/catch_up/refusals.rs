@@ -6,7 +6,7 @@ use std::io;
 use super::{CatchUpStream, CopyCounts};
 use crate::node::{Driver, Node, ShardInput};
 use crate::wire::{CatchUpFrame, Message};
-use crate::{CatchUpReply, ExecutorIndex, IntentKey, Outcome, Slot};
+use crate::{CatchUpReply, ExecutorIndex, Outcome, Slot};
 
 /// A list of keys is sent after this many pages at the latest, so that the stream does not time out.
 const MAX_PAGE_COUNT: usize = 16;
@@ -40,11 +40,11 @@ impl<D: Driver> Node<D> {
                     refusals.extend(outcomes.into_iter().filter(is_offered));
                 }
             }
-            stream.send_frame(CatchUpFrame::RefusedKeys(refusals.iter().map(|outcome| outcome.key).collect())).await?;
+            stream.send_frame(CatchUpFrame::Keys(refusals.iter().map(|outcome| outcome.key).collect())).await?;
             if refusals.is_empty() {
                 continue;
             }
-            let CatchUpFrame::RefusedKeys(mut missing) = stream.receive_frame().await? else {
+            let CatchUpFrame::Keys(mut missing) = stream.receive_frame().await? else {
                 return Err(create_frame_error());
             };
             missing.sort_unstable();
@@ -60,14 +60,14 @@ impl<D: Driver> Node<D> {
     pub(super) async fn copy_refusals(
         &self,
         peer: ExecutorIndex,
-        mut stream: impl CatchUpStream,
+        stream: &mut impl CatchUpStream,
     ) -> io::Result<(CatchUpReply, CopyCounts)> {
         let mut counts = CopyCounts::default();
         loop {
             match stream.receive_frame().await? {
-                CatchUpFrame::RefusedKeys(keys) if keys.is_empty() => {}
-                CatchUpFrame::RefusedKeys(keys) => {
-                    stream.send_frame(CatchUpFrame::RefusedKeys(self.find_missing_keys(keys).await)).await?
+                CatchUpFrame::Keys(keys) if keys.is_empty() => {}
+                CatchUpFrame::Keys(keys) => {
+                    stream.send_frame(CatchUpFrame::Keys(self.driver.list_unknown_keys(keys).await)).await?
                 }
                 CatchUpFrame::Outcomes(outcomes) => {
                     counts.outcome_count += outcomes.len();
@@ -82,16 +82,6 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    async fn find_missing_keys(&self, keys: Vec<IntentKey>) -> Vec<IntentKey> {
-        let mut missing = Vec::new();
-        for key in keys {
-            if self.driver.read_outcome(key).await == Ok(None) {
-                missing.push(key);
-            }
-        }
-        missing
-    }
-
     async fn store_refusals(&self, sender: ExecutorIndex, outcomes: Vec<Outcome>) -> io::Result<()> {
         let (mut keys, mut batches) = (Vec::new(), self.create_shard_batches());
         for outcome in outcomes {
@@ -102,7 +92,7 @@ impl<D: Driver> Node<D> {
         self.send_to_shards(&mut batches);
         for _ in 0..STORE_POLL_COUNT {
             self.driver.sleep(STORE_POLL_INTERVAL_US).await;
-            keys = self.find_missing_keys(keys).await;
+            keys = self.driver.list_unknown_keys(keys).await;
             if keys.is_empty() {
                 return Ok(());
             }

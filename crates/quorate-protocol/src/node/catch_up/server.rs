@@ -5,7 +5,15 @@ use std::io;
 use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{CatchUpScope, ExecutorIndex};
+use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey, StorePosition};
+
+/// After its reply, the source of the bulk sends its new outcomes at this interval, for at most that time.
+const FOLLOW_INTERVAL_US: u64 = 10_000;
+const MAX_FOLLOW_TIME_US: u64 = 5_000_000;
+
+fn create_source_error() -> io::Error {
+    io::Error::other("this executor's disk is no source")
+}
 
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened.
@@ -15,46 +23,93 @@ impl<D: Driver> Node<D> {
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(stream, hashes).await,
             _ => return Err(io::Error::other("expected a request frame")),
         };
-        let scope = request.scope;
-        let create_error = || io::Error::other("this executor's disk is no source");
-        let first_sequence = self.ask_control(|reply| ControlInput::AcceptCatchUp(request, reply)).await;
-        let first_sequence = first_sequence.ok_or_else(create_error)?;
-        if let CatchUpScope::Refusals { retention_floor } = scope {
-            let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
-            let mut reply = reply.ok_or_else(create_error)?;
+        let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
+        let mut position = first_position.ok_or_else(create_source_error)?;
+        if request.scope == CatchUpScope::Refusals {
+            let mut reply = self.create_reply(peer).await?;
             // The refusals that the reply's other positions cover can be anywhere before the present end.
             let end_sequence = self.driver.get_store_status().outcome_count;
             reply.refusal_positions[self.cluster.get_own_index()].outcome_count = end_sequence;
-            self.serve_refusals(stream, first_sequence, end_sequence, retention_floor).await?;
+            self.serve_refusals(stream, position.outcome_count, end_sequence, request.retention_floor).await?;
             return stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await;
         }
         self.driver.sync_log().await;
-        // The bulk goes first, so that the state below is recent when the stream ends.
-        let next_sequence = self.send_outcomes(stream, first_sequence).await?;
-        let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
-        let reply = reply.ok_or_else(create_error)?;
+        // The long part goes first, so that the state below is recent when it arrives.
+        self.send_pages(stream, &request, &mut position).await?;
+        let reply = self.create_reply(peer).await?;
         let counters = self.spending.get_counters();
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
-        self.send_outcomes(stream, next_sequence).await?;
+        self.send_pages(stream, &request, &mut position).await?;
         for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
         stream.send_frame(CatchUpFrame::Spending(counters)).await?;
-        stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await
+        stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await?;
+        // From here on the requester ends the stream as soon as it needs nothing more.
+        if request.scope == CatchUpScope::Outcomes {
+            _ = self.send_new_outcomes(stream, peer, &request, position).await;
+        } else if let Ok(CatchUpFrame::Keys(keys)) = stream.receive_frame().await {
+            self.send_requested_outcomes(stream, &keys).await?;
+        }
+        Ok(())
     }
 
-    /// Sends the outcomes from `sequence` to the store's present end, and returns the sequence number that follows them.
-    /// It fails at a damaged record, since the requester would take that outcome for one that never was.
-    async fn send_outcomes(&self, stream: &mut impl CatchUpStream, mut sequence: u64) -> io::Result<u64> {
+    async fn create_reply(&self, peer: ExecutorIndex) -> io::Result<CatchUpReply> {
+        self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await.ok_or_else(create_source_error)
+    }
+
+    /// Sends the outcomes or their keys from `position` to the store's present end, and advances `position`. It fails at
+    /// a damaged record, since the requester would take that outcome for one that never was.
+    async fn send_pages(
+        &self,
+        stream: &mut impl CatchUpStream,
+        request: &CatchUpRequest,
+        position: &mut StorePosition,
+    ) -> io::Result<()> {
         let end_sequence = self.driver.get_store_status().outcome_count;
-        sequence = sequence.min(end_sequence);
-        while sequence < end_sequence {
-            let outcomes;
-            (outcomes, sequence) =
-                self.driver.scan_outcomes(sequence, CatchUpFrame::MAX_ITEM_COUNT).await.map_err(io::Error::other)?;
+        position.outcome_count = position.outcome_count.min(end_sequence);
+        while position.outcome_count < end_sequence {
+            let page = self.driver.scan_outcomes(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT).await;
+            let mut outcomes;
+            (outcomes, position.outcome_count) = page.map_err(io::Error::other)?;
+            outcomes.retain(|outcome| request.needs_outcome(outcome));
+            let frame = match request.scope {
+                CatchUpScope::Outcomes => CatchUpFrame::OutcomePage(outcomes, *position),
+                _ => CatchUpFrame::KeyPage(outcomes.iter().map(|outcome| outcome.key).collect(), *position),
+            };
+            stream.send_frame(frame).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the requester's store current while it waits for its other sources. It would otherwise have to request
+    /// these outcomes from them, or learn them from blocks, which lack their details.
+    async fn send_new_outcomes(
+        &self,
+        stream: &mut impl CatchUpStream,
+        peer: ExecutorIndex,
+        request: &CatchUpRequest,
+        mut position: StorePosition,
+    ) -> io::Result<()> {
+        let end_us = self.driver.get_monotonic_us() + MAX_FOLLOW_TIME_US;
+        while self.is_ready() && self.get_view().inactive.contains(peer) && self.driver.get_monotonic_us() < end_us {
+            self.driver.sleep(FOLLOW_INTERVAL_US).await;
+            self.send_pages(stream, request, &mut position).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_requested_outcomes(&self, stream: &mut impl CatchUpStream, keys: &[IntentKey]) -> io::Result<()> {
+        for chunk in keys.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
+            let mut outcomes = Vec::new();
+            for &key in chunk {
+                let stored = self.driver.read_outcome(key).await.map_err(io::Error::other)?;
+                // The reply's retention floor may not cover it.
+                outcomes.push(stored.ok_or_else(|| io::Error::other(format!("the retention has dropped key={key}")))?);
+            }
             stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
         }
-        Ok(sequence)
+        Ok(())
     }
 }
