@@ -1,7 +1,7 @@
 //! Keeps a catch-up stream within the capacity that live traffic leaves.
 //!
 //! TCP fills a bottleneck's queue until it drops packets, and votes would wait in that queue. The datagram link to the
-//! same peer measures the queue, so a stream yields as soon as one forms.
+//! same peer measures the queue, so a stream yields as soon as one forms. Until then only TCP's slow start limits it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,10 +10,8 @@ use quorate_protocol::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 
 /// Below the delay at which a link limits its own repair traffic, so that catch-up yields first.
 const MAX_QUEUE_DELAY_US: u64 = 5_000;
-const INITIAL_BYTES_PER_S: f64 = 4e6;
 const MIN_BYTES_PER_S: f64 = 256e3;
-/// The rate grows by the factor e in this time, until the first queue and after it.
-const INITIAL_GROWTH_TIME_US: f64 = 750_000.0;
+/// The rate grows by the factor e in this time.
 const GROWTH_TIME_US: f64 = 2_000_000.0;
 /// It shrinks by that factor in this time while a queue lasts.
 const DECAY_TIME_US: f64 = 200_000.0;
@@ -57,16 +55,14 @@ impl SharedLinkLoads {
 }
 
 /// The send schedule of one stream, without I/O or clock.
+#[derive(Default)]
 pub struct StreamPacer {
-    bytes_per_s: f64,
-    growth_time_us: f64,
+    /// `None` before the first queue.
+    bytes_per_s: Option<f64>,
+    /// The time of the first write of full size, and the bytes since then. They give the first rate.
+    bulk_started_us: Option<u64>,
+    bulk_byte_count: usize,
     next_send_us: u64,
-}
-
-impl Default for StreamPacer {
-    fn default() -> Self {
-        Self { bytes_per_s: INITIAL_BYTES_PER_S, growth_time_us: INITIAL_GROWTH_TIME_US, next_send_us: 0 }
-    }
 }
 
 impl StreamPacer {
@@ -76,15 +72,25 @@ impl StreamPacer {
     /// Schedules a write of `byte_count` bytes, and returns its time.
     pub fn schedule_write(&mut self, now_us: u64, byte_count: usize, load: LinkLoad) -> u64 {
         let has_queue = load.queue_delay_us > MAX_QUEUE_DELAY_US;
+        if self.bytes_per_s.is_none() && !has_queue {
+            if byte_count == Self::MAX_WRITE_BYTES {
+                self.bulk_started_us.get_or_insert(now_us);
+                self.bulk_byte_count += byte_count;
+            }
+            return now_us;
+        }
+        // The mean rate of a slow start is well below the last one, which has caused the queue.
+        let elapsed_us = now_us - self.bulk_started_us.unwrap_or(now_us) + MAX_BURST_US;
+        let mean_bytes_per_s = self.bulk_byte_count as f64 * 1e6 / elapsed_us as f64;
+        let bytes_per_s = self.bytes_per_s.get_or_insert(mean_bytes_per_s.max(MIN_BYTES_PER_S));
         let min_bytes_per_s = if has_queue { 0.0 } else { MIN_SHARE_OF_LINK_RATE * load.sent_bytes_per_s as f64 };
-        let duration_us = byte_count as f64 * 1e6 / self.bytes_per_s.max(min_bytes_per_s);
+        let duration_us = byte_count as f64 * 1e6 / bytes_per_s.max(min_bytes_per_s);
         let earliest_us = now_us.saturating_sub(MAX_BURST_US);
         if has_queue {
-            self.bytes_per_s = (self.bytes_per_s / (1.0 + duration_us / DECAY_TIME_US)).max(MIN_BYTES_PER_S);
-            self.growth_time_us = GROWTH_TIME_US;
+            *bytes_per_s = (*bytes_per_s / (1.0 + duration_us / DECAY_TIME_US)).max(MIN_BYTES_PER_S);
         } else if self.next_send_us >= earliest_us {
             // A rate that the stream does not use is not raised.
-            self.bytes_per_s *= 1.0 + duration_us / self.growth_time_us;
+            *bytes_per_s *= 1.0 + duration_us / GROWTH_TIME_US;
         }
         let send_us = self.next_send_us.max(earliest_us);
         self.next_send_us = send_us + duration_us as u64;

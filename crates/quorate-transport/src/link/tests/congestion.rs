@@ -1,5 +1,6 @@
 //! Congestion control, priorities and duplicates. Side 0 sends the load; both sides send heartbeats.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use quorate_protocol::{Delivery, Priority};
@@ -200,11 +201,19 @@ fn a_catch_up_stream_uses_spare_capacity_and_keeps_the_queue_short() {
         let bottleneck = Bottleneck::new(capacity, 100.0);
         simulation.paths[0].bottleneck = Some(bottleneck.clone());
         let (start_ms, mut write_us, mut write_count) = (simulation.now_ms, 0, 0);
+        // TCP's slow start, which never ends here: each acknowledged write permits two more.
+        let (mut permitted_count, mut acknowledgement_times_ms) = (1, VecDeque::new());
         for _ in 0..10_000 {
             let (now_us, queue_delay_us) = (simulation.get_time_us(0), simulation.get_statistics(0).queue_delay_us);
-            while write_us <= now_us {
-                write_count +=
-                    usize::from(bottleneck.enqueue_bytes(simulation.now_ms, StreamPacer::MAX_WRITE_BYTES).is_some());
+            while acknowledgement_times_ms.pop_front_if(|time_ms| *time_ms <= simulation.now_ms).is_some() {
+                permitted_count += 2;
+            }
+            while write_us <= now_us && permitted_count > 0 {
+                permitted_count -= 1;
+                if let Some(queue_ms) = bottleneck.enqueue_bytes(simulation.now_ms, StreamPacer::MAX_WRITE_BYTES) {
+                    write_count += 1;
+                    acknowledgement_times_ms.push_back(simulation.now_ms + queue_ms + 2 * DELAY_MS);
+                }
                 write_us = pacer.schedule_write(
                     now_us,
                     StreamPacer::MAX_WRITE_BYTES,
@@ -220,6 +229,12 @@ fn a_catch_up_stream_uses_spare_capacity_and_keeps_the_queue_short() {
         assert!(live.delivered_per_ms == 3.0 && live.mean_delay_ms <= 5 && live.max_delay_ms <= 40, "{live:?}");
         assert!(used_share > 0.5, "capacity={capacity}, used_share={used_share}");
     }
+}
+
+#[test]
+fn a_catch_up_stream_never_waits_without_a_queue() {
+    let mut pacer = StreamPacer::default();
+    assert!((0..10_000).all(|_| pacer.schedule_write(7, StreamPacer::MAX_WRITE_BYTES, LinkLoad::default()) == 7));
 }
 
 #[test]
