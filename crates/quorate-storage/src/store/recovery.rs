@@ -13,8 +13,8 @@ use super::output::Pace;
 use super::run::Run;
 use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
 use super::segment::{
-    Layout, RECORD_BYTES, Record, SegmentReader, list_damaged_sequences, salvage_segment, verify_full_segment,
-    write_segment,
+    Layout, RECORD_BYTES, Record, SegmentReader, list_damaged_sequences, salvage_segment, salvage_stored_records,
+    verify_full_segment, write_segment,
 };
 use crate::error::{DecodeError, Result};
 use crate::file::{self, StorageFile};
@@ -76,27 +76,26 @@ fn count_dropped_records(layout: &Layout, segment_number: u64) -> Result<u32> {
 /// segment is full. One with a damaged record is made full by dropping its unused indexes, so that only the index of the
 /// full segments ever refers to damage.
 fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Result<Option<Vec<Outcome>>> {
-    let mut records = salvage_segment(layout, segment_number)?;
+    let mut records = salvage_stored_records(layout, segment_number)?;
     let synced_length = synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
-    let length =
-        synced_length + records[synced_length..].iter().take_while(|&&record| record != Record::Damaged).count();
-    let to_outcome = |record: &Record| if let Record::Intact(outcome) = record { Some(*outcome) } else { None };
-    let Some(outcomes) = records[..length].iter().map(to_outcome).collect::<Option<Vec<_>>>() else {
-        records[length..].fill(Record::Dropped);
+    let valid_count =
+        records.iter().skip(synced_length).take_while(|record| !matches!(record, Record::Damaged)).count();
+    records.resize(synced_length + valid_count, Record::Damaged);
+    if records.iter().any(|record| !matches!(record, Record::Intact(_))) {
+        records.resize(layout.segment_capacity as usize, Record::Dropped);
         return write_segment(layout, segment_number, &records, Pace::Unlimited).map(|_| None);
-    };
-    if length == 0 {
-        return Ok(Some(outcomes));
     }
     if SegmentReader::open(layout, segment_number).is_ok_and(|reader| reader.record_bytes == RECORD_BYTES) {
         let file = StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?;
-        file.truncate(Layout::get_record_offset(length))?;
+        file.truncate(Layout::get_record_offset(records.len()))?;
         file.sync()?;
-    } else {
+    } else if !records.is_empty() {
         // New outcomes are appended behind a valid header of the present format.
-        write_segment(layout, segment_number, &records[..length], Pace::Unlimited)?;
+        write_segment(layout, segment_number, &records, Pace::Unlimited)?;
     }
-    Ok((length < records.len()).then_some(outcomes))
+    let is_full = records.len() as u64 == layout.segment_capacity;
+    let to_outcome = |record| if let Record::Intact(outcome) = record { Some(outcome) } else { None };
+    Ok((!is_full).then(|| records.into_iter().filter_map(to_outcome).collect()))
 }
 
 /// Returns runs that cover `segment_count` segments. It prefers the widest runs on disk, removes those that an

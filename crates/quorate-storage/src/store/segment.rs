@@ -98,22 +98,27 @@ pub(super) fn write_segment(layout: &Layout, number: u64, records: &[Record], pa
     file.publish(&path).map(|()| dropped_count as u32)
 }
 
-/// Returns one record for each index of a segment. Those that the file lacks count as damaged.
+/// Returns one record for each index of a full segment. Those that the file lacks count as damaged.
 pub(super) fn salvage_segment(layout: &Layout, number: u64) -> Result<Vec<Record>> {
-    let mut records = vec![Record::Damaged; layout.segment_capacity as usize];
+    let mut records = salvage_stored_records(layout, number)?;
+    records.resize(layout.segment_capacity as usize, Record::Damaged);
+    Ok(records)
+}
+
+/// Returns the records of a segment up to the end of its file.
+pub(super) fn salvage_stored_records(layout: &Layout, number: u64) -> Result<Vec<Record>> {
     let reader = match SegmentReader::open(layout, number) {
-        Err(error) if error.is_corrupt() && !layout.get_segment_path(number).exists() => return Ok(records),
+        Err(error) if error.is_corrupt() && !layout.get_segment_path(number).exists() => return Ok(Vec::new()),
         // A record verifies only at its own offset, so a wrong guess of the layout yields no wrong outcome.
         Err(error) if error.is_corrupt() => SegmentReader::open_as_dense(layout, number)?,
         result => result?,
     };
-    for (index, record) in records.iter_mut().enumerate() {
-        if !reader.retained.contains(index) {
-            *record = Record::Dropped;
-        }
-    }
-    let stored_count = reader.file.get_length()? as usize / reader.record_bytes;
-    let end_index = records.len().min(stored_count + reader.dropped_count as usize);
+    let stored_count = reader.file.get_length()? / reader.record_bytes as u64;
+    let end_index =
+        if reader.dropped_count > 0 { layout.segment_capacity } else { stored_count.min(layout.segment_capacity) }
+            as usize;
+    let create_record = |index| if reader.retained.contains(index) { Record::Damaged } else { Record::Dropped };
+    let mut records: Vec<_> = (0..end_index).map(create_record).collect();
     let mut pieces: Vec<_> =
         (0..end_index).step_by(READ_RECORD_COUNT).map(|i| i..end_index.min(i + READ_RECORD_COUNT)).collect();
     while let Some(piece) = pieces.pop() {
