@@ -145,7 +145,8 @@ export class BatchDecoder {
 
 /** Lets `JSON.stringify` write `message`, whose `bigint` fields it otherwise rejects. */
 export function addJsonMethod<Schema extends DescMessage>(schema: Schema, message: MessageShape<Schema>) {
-  return Object.defineProperty(message, "toJSON", { value: () => toJson(schema, message, { alwaysEmitImplicit: true }) });
+  const value = () => toJson(schema, message, { alwaysEmitImplicit: true });
+  return Object.defineProperty(message, "toJSON", { value });
 }
 
 /** Reads the length of an embedded value, and returns the position of its end. */

@@ -6,10 +6,10 @@ import { DatagramPath } from "./datagram-path.js";
 import { Outbox } from "./outbox.js";
 
 /**
- * An executor has stalled if it owes an acknowledgement and is silent for this long beyond the round trip. It may defer
- * one by 100 ms.
+ * An executor has stalled if it owes an acknowledgement and is silent for this long beyond two round trips. The second
+ * one repairs a lost segment, and the executor may defer an acknowledgement by 40 ms.
  */
-const STALL_TIMEOUT_MS = 140;
+const STALL_TIMEOUT_MS = 60;
 /** The round trip is the minimum of this many samples. */
 const ROUND_TRIP_SAMPLE_COUNT = 4;
 /** From this round trip on, a lost segment or a small congestion window can hold a call for much of its window. */
@@ -88,7 +88,7 @@ export class Link {
   }
 
   expectAcknowledgement(now: number): void {
-    this.#stallsAt = Math.min(this.#stallsAt, now + this.roundTripMs + STALL_TIMEOUT_MS);
+    this.#stallsAt = Math.min(this.#stallsAt, this.#getStallTime(now));
   }
 
   recordResponse(): void {
@@ -118,7 +118,7 @@ export class Link {
     if (!hasPing && this.outbox.isEmpty && this.backupOutbox.isEmpty) return undefined;
     // The callback that queued the calls may have run long, which is no silence of the executor.
     if (!this.#hasSentSinceResponse && !this.#isStalled && this.#stallsAt !== Infinity) {
-      this.#stallsAt = now + this.roundTripMs + STALL_TIMEOUT_MS;
+      this.#stallsAt = this.#getStallTime(now);
     }
     this.#hasSentSinceResponse = true;
     if (hasPing) this.#pingSentAt = now;
@@ -139,5 +139,9 @@ export class Link {
     const needsProbe = this.datagrams?.recordProbeResult(datagramSequence) === true;
     this.#pingDueAt = needsProbe || this.#roundTripsMs.length < ROUND_TRIP_SAMPLE_COUNT ? now : now + intervalMs;
     return sentAt;
+  }
+
+  #getStallTime(sentAt: number): number {
+    return sentAt + 2 * this.roundTripMs + STALL_TIMEOUT_MS;
   }
 }
