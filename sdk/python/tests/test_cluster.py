@@ -292,11 +292,9 @@ async def test_every_intent_lands_once_when_an_ingress_fails(
         generator.cancel()
         await run_command(cluster, "heal")
     assert [answer for answer in answers if not isinstance(answer, Submitted)] == []
-    if fault == "pause":
-        assert after.hedge_count > before.hedge_count
-    else:
-        # An intent that was hedged before its stream ended needs no resend. The routing scenarios test the resend.
-        assert after.hedge_count + after.resend_count > before.hedge_count + before.resend_count
+    assert after.datagram_backup_count > before.datagram_backup_count
+    assert client.list_blocked_endpoints() == []
+    if fault == "kill":
         assert after.disconnect_count > before.disconnect_count
     last_slot = max(answer.slot for answer in answers) + 1
     await wait_for_block(cluster, last_slot)

@@ -6,7 +6,7 @@ from .errors import ConfigError, InDoubtError, QuorateError, RejectedError
 from .executor_client import ExecutorClient
 from .intent import Action, Address, Custom, Instructions, Intent, Liquidation, Rebalance, compute_intent_key
 from .options import ClientOptions, Endpoint
-from .routing.scheduler import Statistics
+from .routing.copies import Statistics
 from .v1.preview_pb2 import Provisional
 
 __all__ = [

@@ -18,7 +18,7 @@ from .errors import QuorateError, RejectedError
 from .intent import Intent
 from .options import ClientOptions
 from .routing.call import Call, Kind
-from .routing.scheduler import Statistics
+from .routing.copies import Statistics
 from .v1.executor_pb2 import GetTemporarySignerRequest, TemporarySigner
 from .v1.preview_pb2 import Provisional
 
@@ -56,7 +56,11 @@ class Client:
         return self._driver.router.table.pin_slot
 
     def get_statistics(self) -> Statistics:
-        return copy.copy(self._driver.router.scheduler.statistics)
+        return copy.copy(self._driver.router.dispatcher.statistics)
+
+    def list_blocked_endpoints(self) -> list[str]:
+        """Returns the names of the connected executors that datagrams do not reach. Their backups go on the stream."""
+        return [self._options.endpoints[index].name for index in self._driver.router.table.list_blocked_indexes()]
 
     def submit(
         self, intent: Intent, *, on_provisional: Callable[[Provisional], object] | None = None
@@ -84,7 +88,7 @@ class Client:
         """
         tag = next(self._tags)
         encoded = encode_settle(tag, intent_id)
-        answer: FinalAnswer = await self._start_id_call(tag, encoded, "settle", intent_id, self._options.timeout_ms)
+        answer: FinalAnswer = await self._start_id_call(tag, encoded, "settle", self._options.timeout_ms)
         return answer
 
     async def get_temporary_signer(self, intent_id: str) -> Pubkey:
@@ -103,7 +107,7 @@ class Client:
         index = None if executor is None else self._options.find_endpoint_index(executor)
         tag, wait_ms = next(self._tags), min(check_unsigned("wait_ms", wait_ms, 32), MAX_WAIT_MS)
         encoded = encode_read(tag, intent_id, wait_ms)
-        answer: Answer = await self._start_id_call(tag, encoded, "read", intent_id, wait_ms + READ_MARGIN_MS, index)
+        answer: Answer = await self._start_id_call(tag, encoded, "read", wait_ms + READ_MARGIN_MS, index)
         return answer
 
     async def close(self) -> None:
@@ -130,19 +134,19 @@ class Client:
         encoded = encode_submit(tag, intent, triggered_at_ms, default_pin_slot)
         deadline = now + (intent.window_ms or DEFAULT_WINDOW_MS) - max(0, unix_time_ms - local_time_ms)
         on_finish = partial(resolve_future, future)
-        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish, bound_slot is not None)
+        call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
         if bound_slot in (None, named_slot):
             call.pinned_slot = default_pin_slot if named_slot is None else named_slot
         return call, now
 
     def _start_id_call(
-        self, tag: int, encoded: bytes, kind: Kind, intent_id: str, timeout_ms: float, fixed_index: int | None = None
+        self, tag: int, encoded: bytes, kind: Kind, timeout_ms: float, fixed_index: int | None = None
     ) -> asyncio.Future[Any]:
         """The call is hedged like an intent with the default window."""
         self._driver.check_loop()
         future, now = self._driver.loop.create_future(), get_time_ms()
         call = Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeout_ms, partial(resolve_future, future))
-        call.is_slot_bound, call.fixed_index = intent_id.startswith("@"), fixed_index
+        call.fixed_index = fixed_index
         self._driver.start_call(call, now)
         return future
 
@@ -153,7 +157,7 @@ class Client:
         while True:
             now = get_time_ms()
             is_settled = table.has_tried_all_endpoints() or now >= grace_ends_at
-            if is_settled and table.list_ready():
+            if is_settled and table.ready:
                 return
             error = table.explain_unavailability()
             if now >= deadline or (is_settled and not error.is_transient):

@@ -11,11 +11,12 @@ from google.protobuf.message import Message
 from grpclib.client import Channel, Stream
 
 from .answers import decode_reply
+from .datagrams import DatagramSession
 from .errors import RejectedError, create_unreachable_error
 from .options import ClientOptions
 from .routing.call import Call
 from .routing.router import Router
-from .transport import TRANSPORT_ERRORS, ReconnectBackoff, Response, Transport, receive_message
+from .transport import TRANSPORT_ERRORS, ReconnectBackoff, Response, Transport, get_peer_address, receive_message
 from .v1.executor_pb2 import ReplyBatch
 
 logger = logging.getLogger(__name__)
@@ -37,7 +38,10 @@ class Driver:
         self._transports = [Transport(endpoint, options) for endpoint in options.endpoints]
         self._output_events = [asyncio.Event() for _ in regions]
         seed = random.getrandbits(32)
-        self.router = Router(regions, options.region, seed, lambda index: self._output_events[index].set())
+        self.router = Router(regions, options.region, seed, self._wake_sender, self._schedule_datagrams)
+        self._uses_datagrams = options.backup_transport == "datagram"
+        # By endpoint index. A session changes together with the link whose sequence numbers are its nonces.
+        self._datagram_sessions: dict[int, DatagramSession] = {}
         self._max_in_flight_count = options.max_in_flight_count
         # Set when a stream has opened, ended or reported a new state.
         self.connections_changed = asyncio.Event()
@@ -63,16 +67,16 @@ class Driver:
                 429, "rate_limited", f"the client has max_in_flight_count={limit} calls without a result"
             )
         self.router.scheduler.start_call(call, now)
-        self._set_timer(self.router.get_timer() if call.is_backlogged else call.review_at)
+        self._set_timer(call.review_at)
 
     async def call_method(
         self, method: str, request: Message, response_type: type[Response], timeout_ms: float
     ) -> Response:
         """Asks the ready executors in turn, the healthiest and nearest first, on their streams' connections."""
         self.check_loop()
-        table, now = self.router.table, get_time_ms()
+        table = self.router.table
         error = create_closed_error() if self.is_closed else create_unreachable_error("no executor is ready")
-        for link in sorted(table.list_ready(), key=lambda link: (link.get_health(now), link.round_trip_ms)):
+        for link in table.list_ready():
             if error.is_transient and link.index in table.links:
                 try:
                     transport, channel = self._transports[link.index], self._channels[link.index]
@@ -92,11 +96,24 @@ class Driver:
             self._timer.cancel()
         await asyncio.wait(self._tasks)
 
+    def _wake_sender(self, index: int) -> None:
+        """A new call may be the first that its executor owes an acknowledgement for."""
+        self._output_events[index].set()
+        self._set_timer(self.router.table.links[index].get_timer())
+
+    def _schedule_datagrams(self, index: int) -> None:
+        """Each datagram holds whatever is queued in the event loop's next iteration."""
+        self.loop.call_soon(self._send_datagrams, index)
+
+    def _send_datagrams(self, index: int) -> None:
+        while (session := self._datagram_sessions.get(index)) and (datagram := self.router.take_datagram(index)):
+            session.send_batch(*datagram)
+
     def _update_timer(self) -> None:
         self._set_timer(self.router.get_timer())
 
     def _set_timer(self, timer_at: float) -> None:
-        """The timer serves hedges, resends and pings. No first copy waits for it."""
+        """The timer serves extra copies, resends and pings. No first copy waits for it."""
         if timer_at < self._timer_at and not self.is_closed:
             if self._timer is not None:
                 self._timer.cancel()
@@ -140,6 +157,10 @@ class Driver:
         opened_at = get_time_ms()
         first_batch = await receive_message(stream)
         executor_names = tuple(first_batch.hello.executor_names)
+        if self._uses_datagrams and first_batch.hello.datagram_key:
+            self._datagram_sessions[index] = DatagramSession(first_batch.hello, *get_peer_address(stream))
+        else:
+            first_batch.hello.ClearField("datagram_key")
         self.router.handle_connected(index, first_batch, opened_at, get_time_ms())
         self._update_timer()
         backoff.reset_delay()
@@ -150,6 +171,8 @@ class Driver:
                 self._handle_batch(index, await receive_message(stream), executor_names)
         finally:
             sender.cancel()
+            if (session := self._datagram_sessions.pop(index, None)) is not None:
+                session.close()
 
     def _handle_batch(self, index: int, batch: ReplyBatch, executor_names: tuple[str, ...]) -> None:
         replies = [(reply.tag, decode_reply(reply, executor_names)) for reply in batch.replies]
@@ -166,5 +189,5 @@ class Driver:
             while True:
                 has_output.clear()
                 while batch := self.router.take_batch(index, get_time_ms()):
-                    await stream.send_message(b"".join(batch))
+                    await stream.send_message(batch)
                 await has_output.wait()

@@ -23,6 +23,8 @@ BINCODE_ACCOUNT = struct.Struct("32sBB")
 ACCOUNT_TEMPLATE = b"\x12\x26\x0a\x20%b\x10%c\x18%c"
 PING_TAG = 0
 ENCODED_PING = CallBatch(calls=[Call(tag=PING_TAG)]).SerializeToString()
+ENCODED_DEFERRAL = CallBatch(defers_acknowledgements=True).SerializeToString()
+BACKUPS_FIELD_KEY = CallBatch(backups=[Call()]).SerializeToString()[:1]
 
 Value = TypeVar("Value")
 
@@ -58,6 +60,11 @@ def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_sl
         description = f"intent: expected at most {MAX_INTENT_BYTES} encoded bytes, got {byte_count}"
         raise RejectedError(413, "request_too_large", description)
     return batch.SerializeToString()
+
+
+def convert_to_backup(encoded: bytes) -> bytes:
+    """Moves the only call of an encoded `CallBatch` to its `backups`."""
+    return BACKUPS_FIELD_KEY + encoded[1:]
 
 
 def parse_intent_id(intent_id: str) -> int | None:

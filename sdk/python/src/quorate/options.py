@@ -7,7 +7,7 @@ import tomllib
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 from urllib.parse import urlsplit
 
 from .errors import ConfigError
@@ -40,6 +40,9 @@ class ClientOptions:
     """How long the client follows an intent, and how long `connect` waits for a ready executor."""
     max_in_flight_count: int = 50_000
     """Further calls are rejected while this many have no result."""
+    backup_transport: Literal["datagram", "stream"] = "datagram"
+    """`stream` suits a network that forbids UDP. It costs more CPU, and under packet loss a failover misses triggers;
+    see journal/backup.md."""
 
     def __post_init__(self) -> None:
         names = [endpoint.name for endpoint in self.endpoints]
@@ -53,6 +56,8 @@ class ClientOptions:
         for name, value in (("timeout_ms", self.timeout_ms), ("max_in_flight_count", self.max_in_flight_count)):
             if not value > 0:
                 raise ConfigError(f"{name}: expected a positive number, got {value!r}")
+        if self.backup_transport not in ("datagram", "stream"):
+            raise ConfigError(f"backup_transport: expected 'datagram' or 'stream', got {self.backup_transport!r}")
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:

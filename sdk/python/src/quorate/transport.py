@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import socket
 import ssl
 from collections.abc import AsyncIterator
 from typing import Any, TypeVar
@@ -128,6 +129,14 @@ async def receive_message(stream: Stream[bytes, Response]) -> Response:
         # grpclib replaces this error with the status, if the executor gave one.
         raise StreamTerminatedError("the executor ended the stream")
     return message
+
+
+def get_peer_address(stream: Stream[bytes, Response]) -> tuple[socket.AddressFamily, tuple[Any, ...]]:
+    """Returns the address that an open stream is connected to."""
+    address = None if stream.peer is None else stream.peer.addr()
+    if address is None:
+        raise ConnectionResetError("the executor closed the connection")
+    return socket.AF_INET6 if ":" in address[0] else socket.AF_INET, address
 
 
 def create_tls_context(ca_pem: str | None) -> ssl.SSLContext:

@@ -1,0 +1,121 @@
+"""Which executors get a copy of a call.
+
+One gets the call, and replies to it. Others get a backup of an intent: such an executor holds it briefly, and drops it
+without a reply if a peer has forwarded the intent by then.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from .budget import RetryBudget
+from .call import Call
+from .link import Health, Link
+from .link_table import LinkTable
+
+# How many healthy executors have a copy of each live intent.
+COPY_COUNT = 2
+# The nearest region still gets a backup for this long after it has failed. A step of the delay silences its peers for
+# a while, and it may then be the only ingress whose path fits the window.
+FAILURE_GRACE_MS = 1_000
+MAX_DATAGRAM_BATCH_BYTES = 1_372
+
+
+@dataclass(slots=True)
+class Statistics:
+    """Counts since the client connected."""
+
+    call_count: int = 0
+    """Calls that the application started."""
+    datagram_backup_count: int = 0
+    """Backups sent as datagrams."""
+    stream_backup_count: int = 0
+    """Backups sent on a stream, because datagrams are off or blocked, or the intent does not fit one."""
+    hedge_count: int = 0
+    """Extra copies of calls that were overdue, or that every executor with a copy had rejected."""
+    resend_count: int = 0
+    """Copies sent after a `pending`, or because an executor has failed, is recovering or is stopped."""
+    disconnect_count: int = 0
+    """Streams that ended after they had opened."""
+
+
+class Dispatcher:
+    def __init__(self, table: LinkTable, on_output: Callable[[int], None], on_datagram: Callable[[int], None]) -> None:
+        """The callbacks get the index of an endpoint that has a message for its stream, or a datagram."""
+        self._table, self.on_output, self.on_datagram = table, on_output, on_datagram
+        self.budget = RetryBudget()
+        self.statistics = Statistics()
+
+    def send_call(self, call: Call, now: float) -> bool:
+        """Sends the call to the best executor that does not have it.
+
+        That takes the retry budget while another owes a reply, or if the best has failed: calls would pile up there,
+        and be ahead of the new ones after the outage.
+        """
+        if (link := self._table.select_link(call.tag, self._table.ready & ~call.waiting)) is None:
+            return False
+        if (call.waiting or link.health is Health.FAILED) and not self._try_charge_copy(call, link, now):
+            return False
+        if call.tried or call.backoff_count:
+            self.statistics.resend_count += 1
+        self.queue_call(call, link, now)
+        return True
+
+    def send_backups(self, call: Call, now: float) -> None:
+        """Adds backups of a live intent until `COPY_COUNT` healthy executors and the nearest region have a copy."""
+        if not call.is_live or call.kind != "submit" or not call.tried:
+            return
+        table = self._table
+        for _ in range((call.counted & table.healthy).bit_count(), COPY_COUNT):
+            if (link := table.select_link(call.tag, table.healthy & ~call.counted)) is not None:
+                self._queue_backup(call, link)
+        if call.tried & table.nearest_region or (link := table.select_link(call.tag, table.nearest_region)) is None:
+            return
+        if link.health < Health.FAILED or now < link.changed_at + FAILURE_GRACE_MS:
+            self._queue_backup(call, link)
+
+    def try_send_extra_copy(self, call: Call, now: float) -> bool:
+        """Sends one more copy of a live call, to another region if there is one. It serves faults of two executors."""
+        table, is_intent = self._table, call.kind == "submit"
+        untried = table.healthy & ~call.tried
+        link = table.select_link(call.tag, untried & ~table.list_regions(call.tried) or untried)
+        if link is None or (is_intent and now + link.round_trip_ms >= call.deadline):
+            return False
+        if not call.is_live or call.charged or not self._try_charge_copy(call, link, now):
+            return False
+        if is_intent and call.waiting:
+            self._queue_backup(call, link)
+        else:
+            self.queue_call(call, link, now)
+        self.statistics.hedge_count += 1
+        return True
+
+    def queue_call(self, call: Call, link: Link, now: float) -> None:
+        call.waiting |= link.mask
+        call.tried |= link.mask
+        call.resend_at = None
+        if not link.prefers_datagrams() or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
+            call.counted |= link.mask
+        if call.kind == "submit":
+            link.expect_acknowledgement(now)
+        if not link.outbox:
+            self.on_output(link.index)
+        link.outbox.append(call)
+
+    def _try_charge_copy(self, call: Call, link: Link, now: float) -> bool:
+        if is_allowed := self.budget.try_spend(now):
+            call.charged |= link.mask
+        return is_allowed
+
+    def _queue_backup(self, call: Call, link: Link) -> None:
+        call.backups |= link.mask
+        call.tried |= link.mask
+        call.counted |= link.mask
+        if (path := link.datagrams) is not None and path.is_open and len(call.encoded) <= MAX_DATAGRAM_BATCH_BYTES:
+            outbox, notify = path.outbox, self.on_datagram
+            self.statistics.datagram_backup_count += 1
+        else:
+            outbox, notify = link.backup_outbox, self.on_output
+            self.statistics.stream_backup_count += 1
+        if not outbox:
+            notify(link.index)
+        outbox.append(call)
