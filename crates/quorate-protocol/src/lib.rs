@@ -36,8 +36,8 @@ pub use rules::{
     StoreCoverage, Tally, UnsyncedRecord, Version, Viability, Vote, is_answer_durable, is_intent_unknown,
 };
 pub use shard::{
-    BuildId, BuildResult, BuildResults, Delivery, Event, Host, Landing, LedgerDelay, LogSequence, Lookup,
-    MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, UnfinishedIntent,
+    BuildId, BuildResult, BuildResults, Delivery, Effects, Event, Landing, LedgerDelay, LogSequence, Lookup,
+    MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, SharedQueries, UnfinishedIntent,
 };
 pub use spending::{CapUsage, Counter, Counters, SpendingMeter};
 pub use summary::{RequestSummary, SignatureHead};

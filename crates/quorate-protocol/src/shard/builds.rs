@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::table::IntentIndex;
-use super::{Host, Shard};
+use super::{Shard, SharedQueries};
 use crate::{BuildError, BuiltTransaction, Request};
 
 /// The signer has this many lanes.
@@ -22,7 +22,7 @@ pub struct BuildId {
     number: BuildNumber,
 }
 
-impl<H: Host> Shard<H> {
+impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Passes at most `limit` of the most urgent requests to `on_build`. Each must return through
     /// [`Shard::handle_builds`].
     pub fn take_builds(&mut self, limit: usize, mut on_build: impl FnMut(BuildId, &Request)) {

@@ -4,11 +4,11 @@ use smallvec::SmallVec;
 
 use super::compact::{CompactContent, CompactMessage};
 use super::table::IntentIndex;
-use super::{Host, Shard};
+use super::{Shard, SharedQueries};
 use crate::wire::{KeyHead, Message};
 use crate::{ExecutorIndex, KeyPrefix};
 
-impl<H: Host> Shard<H> {
+impl<W, Q: SharedQueries> Shard<W, Q> {
     /// Handles a message of the current incarnation of `sender`.
     pub fn handle_message(&mut self, sender: ExecutorIndex, message: Message) {
         if !self.shared.is_active {

@@ -5,7 +5,7 @@ use crate::shard::context::Context;
 use crate::shard::retry_budget::Urgency;
 use crate::shard::timer::Timer;
 use crate::shard::voting::Voting;
-use crate::shard::{Delivery, Host, OutcomeSource};
+use crate::shard::{Delivery, OutcomeSource};
 use crate::wire::Message;
 use crate::{
     Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, is_answer_durable, is_intent_unknown,
@@ -21,7 +21,7 @@ struct Progress {
 
 impl<W> Intent<W> {
     /// Takes every step that is possible now. Returns false if the intent must leave memory.
-    pub fn take_steps<H: Host<Waiter = W>>(&mut self, context: &mut Context<H>) -> bool {
+    pub fn take_steps(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
         let mut progress = Progress { answer: None, is_retained: true };
         if context.shared.is_active && self.is_unfinished() {
             progress = self.advance_voting(context).unwrap_or(progress);
@@ -30,7 +30,7 @@ impl<W> Intent<W> {
             progress.is_retained = !context.await_linger() || !finished.is_synced(context);
             progress.answer = self.advance_finished(context);
         }
-        self.answer_clients(context, progress.answer);
+        self.answer_clients(context, progress.answer, answers);
         let is_retained = progress.is_retained || !self.clients.is_empty();
         if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
             voting.release(context);
@@ -39,7 +39,7 @@ impl<W> Intent<W> {
     }
 
     /// Returns `None` if the intent has finished.
-    fn advance_voting<H: Host>(&mut self, context: &mut Context<H>) -> Option<Progress> {
+    fn advance_voting(&mut self, context: &mut Context) -> Option<Progress> {
         let (kind, is_known, has_clients) =
             (context.header.kind, context.header.deadline_ms.is_some(), !self.clients.is_empty());
         let Stage::Voting(voting) = &mut self.stage else { return None };
@@ -86,7 +86,7 @@ impl<W> Intent<W> {
     }
 
     /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
-    fn advance_unknown<H: Host>(&mut self, context: &mut Context<H>) -> Progress {
+    fn advance_unknown(&mut self, context: &mut Context) -> Progress {
         let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         self.record_querying_peers = ExecutorSet::EMPTY;
         for peer in std::mem::take(&mut self.querying_peers).iter() {
@@ -108,7 +108,7 @@ impl<W> Intent<W> {
     }
 
     /// Returns the final answer once it is durable.
-    fn advance_finished<H: Host>(&mut self, context: &mut Context<H>) -> Option<Answer> {
+    fn advance_finished(&mut self, context: &mut Context) -> Option<Answer> {
         let Stage::Finished(finished) = &self.stage else { return None };
         if !finished.is_synced(context) {
             return None;
@@ -153,7 +153,7 @@ impl<W> Intent<W> {
     }
 
     /// Gives `answer` to every client or, without one, `Pending` to those whose wait has ended.
-    fn answer_clients<H: Host<Waiter = W>>(&mut self, context: &mut Context<H>, answer: Option<Answer>) {
+    fn answer_clients(&mut self, context: &mut Context, answer: Option<Answer>, answers: &mut Vec<(W, Answer)>) {
         let mut index = 0;
         while let Some(client) = self.clients.get(index) {
             let answer = match answer {
@@ -169,13 +169,13 @@ impl<W> Intent<W> {
                     continue;
                 }
             };
-            context.host.answer_client(self.clients.swap_remove(index).waiter, answer);
+            answers.push((self.clients.swap_remove(index).waiter, answer));
         }
         let expiry_us = self.clients.iter().map(|client| client.expiry_us).min();
         context.header.timers.set(Timer::ClientWait, expiry_us.unwrap_or(u64::MAX));
     }
 
-    fn get_pending_reason<H: Host>(&self, context: &Context<H>) -> PendingReason {
+    fn get_pending_reason(&self, context: &Context) -> PendingReason {
         let cluster = &context.shared.cluster;
         let awaits_expiry = |voting: &Voting| {
             voting.get_tally().get_closed().len() >= cluster.get_quorum_size()
@@ -191,7 +191,7 @@ impl<W> Intent<W> {
     }
 }
 
-fn create_refusal<H: Host>(context: &Context<H>, voting: &Voting) -> Outcome {
+fn create_refusal(context: &Context, voting: &Voting) -> Outcome {
     let bound_slot = context.header.kind.get_bound_slot();
     let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
     Outcome {

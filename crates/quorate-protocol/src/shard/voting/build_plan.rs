@@ -3,7 +3,6 @@
 
 use super::candidates::{Candidate, Candidates};
 use super::submission::FIRST_MARGIN_US;
-use crate::shard::Host;
 use crate::shard::build_queue::BuildRole;
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
@@ -27,7 +26,7 @@ pub struct BuildPlan {
 
 impl BuildPlan {
     /// Puts the intent in the build queue if a request waits for a build that can still be useful.
-    pub fn queue_builds<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, has_votes: bool) {
+    pub fn queue_builds(&mut self, context: &mut Context, candidates: &Candidates, has_votes: bool) {
         if self.queued_role == Some(BuildRole::Needed) || !candidates.needs_build() {
             return;
         }
@@ -47,14 +46,14 @@ impl BuildPlan {
     }
 
     /// Takes the intent out of the build queue. Returns whether to build now.
-    pub fn leave_queue<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, has_votes: bool) -> bool {
+    pub fn leave_queue(&mut self, context: &mut Context, candidates: &Candidates, has_votes: bool) -> bool {
         let Some(role) = self.queued_role.take() else { return false };
         context.now_us <= compute_last_build_us(context, candidates, has_votes)
             && (role == BuildRole::Needed || !self.defer_build(context, candidates, has_votes))
     }
 
     /// Returns whether a backup build waits, and then sets the timer of its review.
-    fn defer_build<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, has_votes: bool) -> bool {
+    fn defer_build(&mut self, context: &mut Context, candidates: &Candidates, has_votes: bool) -> bool {
         let now_us = context.now_us;
         if self.report_due_us.is_none() && !context.shared.build_queue.is_deferring(now_us) {
             return false;
@@ -76,7 +75,7 @@ impl BuildPlan {
 
 /// Returns the last time at which a build can lead to a landing. With `has_votes` a certificate can form here, so
 /// this executor's vote need not travel.
-fn compute_last_build_us<H: Host>(context: &Context<H>, candidates: &Candidates, has_votes: bool) -> u64 {
+fn compute_last_build_us(context: &Context, candidates: &Candidates, has_votes: bool) -> u64 {
     let cluster = &context.shared.cluster;
     let vote_delay_us = match candidates.as_slice() {
         [candidate] if !has_votes => cluster.get_remaining_delay_us(candidate.sender),
@@ -86,7 +85,7 @@ fn compute_last_build_us<H: Host>(context: &Context<H>, candidates: &Candidates,
 }
 
 /// Returns whether this executor is in the nearest healthy quorum of the ingress, or may have to break a tie.
-fn choose_build_role<H: Host>(context: &Context<H>, candidates: &Candidates) -> BuildRole {
+fn choose_build_role(context: &Context, candidates: &Candidates) -> BuildRole {
     match candidates.as_slice() {
         [candidate] if has_nearer_quorum(context, candidate.sender, ExecutorSet::EMPTY) => BuildRole::Backup,
         _ => BuildRole::Needed,
@@ -94,7 +93,7 @@ fn choose_build_role<H: Host>(context: &Context<H>, candidates: &Candidates) -> 
 }
 
 /// Returns whether a quorum of healthy peers outside `ignored` is nearer to `ingress` than this executor.
-fn has_nearer_quorum<H: Host>(context: &Context<H>, ingress: ExecutorIndex, ignored: ExecutorSet) -> bool {
+fn has_nearer_quorum(context: &Context, ingress: ExecutorIndex, ignored: ExecutorSet) -> bool {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let unavailable = view.suspected | view.lagging | context.get_divergent_peers() | ignored;
     let get_order = |index| (cluster.get_delay_us(ingress, index), context.header.get_tie_order(index));

@@ -2,7 +2,7 @@
 
 use super::candidates::Candidates;
 use crate::shard::context::Context;
-use crate::shard::{Event, Host, LogSequence, UnfinishedIntent};
+use crate::shard::{Event, LogSequence, UnfinishedIntent};
 use crate::wire::{LogRecord, Message};
 use crate::{
     Close, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Record, RefusalReason, Slot, Tally, UnsyncedRecord, Version,
@@ -63,14 +63,14 @@ impl Records {
     }
 
     /// Counts the synced record of `author`.
-    pub fn count_record<H: Host>(&mut self, context: &mut Context<H>, author: ExecutorIndex, record: &Record) {
+    pub fn count_record(&mut self, context: &mut Context, author: ExecutorIndex, record: &Record) {
         self.update_tally(context, author, context.now_us, |tally| tally.merge_record(author, record));
     }
 
     /// Counts a synced ballot of `author`, if it is the next.
-    pub fn count_ballot<H: Host>(
+    pub fn count_ballot(
         &mut self,
-        context: &mut Context<H>,
+        context: &mut Context,
         author: ExecutorIndex,
         round: usize,
         ballot: Option<Vote>,
@@ -79,20 +79,14 @@ impl Records {
         self.update_tally(context, author, arrival_us, |tally| tally.merge_ballot(author, round, ballot));
     }
 
-    pub fn count_close<H: Host>(
-        &mut self,
-        context: &mut Context<H>,
-        author: ExecutorIndex,
-        round_count: usize,
-        close: Close,
-    ) {
+    pub fn count_close(&mut self, context: &mut Context, author: ExecutorIndex, round_count: usize, close: Close) {
         self.update_tally(context, author, context.now_us, |tally| tally.merge_close(author, round_count, close));
     }
 
     /// Applies `merge`, which extends the record of `author`, and reports what it has added.
-    fn update_tally<H: Host>(
+    fn update_tally(
         &mut self,
-        context: &mut Context<H>,
+        context: &mut Context,
         author: ExecutorIndex,
         arrival_us: u64,
         merge: impl FnOnce(&mut Tally),
@@ -133,12 +127,7 @@ impl Records {
         self.unsynced.get_record().cloned().unwrap_or_else(|| self.tally.get_record(own_index))
     }
 
-    fn append_record<H: Host>(
-        &mut self,
-        context: &mut Context<H>,
-        candidates: &Candidates,
-        record: Record,
-    ) -> LogSequence {
+    fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
         self.leave_log_epoch(context);
         self.log_epoch = Some(context.shared.log_epoch);
         context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
@@ -149,38 +138,32 @@ impl Records {
         })
     }
 
-    pub fn leave_log_epoch<H: Host>(&mut self, context: &mut Context<H>) {
+    pub fn leave_log_epoch(&mut self, context: &mut Context) {
         if let Some(epoch) = self.log_epoch.take() {
             context.shared.epoch_intent_counts[epoch as usize % 2] -= 1;
         }
     }
 
     /// Appends this executor's record again if it is from an earlier epoch.
-    pub fn renew_log_record<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates) {
+    pub fn renew_log_record(&mut self, context: &mut Context, candidates: &Candidates) {
         if self.log_epoch.is_some_and(|epoch| epoch < context.shared.log_epoch) {
             self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
         }
     }
 
-    fn write_record<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, record: Record) {
+    fn write_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) {
         self.unsynced = UnsyncedRecord::new(self.append_record(context, candidates, record.clone()), record);
     }
 
     /// # Panics
     /// If the rules do not permit `ballot`.
-    pub fn write_ballot<H: Host>(
-        &mut self,
-        context: &mut Context<H>,
-        candidates: &Candidates,
-        round: usize,
-        ballot: Option<Vote>,
-    ) {
+    pub fn write_ballot(&mut self, context: &mut Context, candidates: &Candidates, round: usize, ballot: Option<Vote>) {
         let cluster = &context.shared.cluster;
         let record = self.tally.add_own_ballot(&cluster.quorums, cluster.get_own_index(), round, ballot);
         self.write_record(context, candidates, record.expect("the policy chooses among the permitted versions"));
     }
 
-    pub fn write_close<H: Host>(&mut self, context: &mut Context<H>, candidates: &Candidates, reason: RefusalReason) {
+    pub fn write_close(&mut self, context: &mut Context, candidates: &Candidates, reason: RefusalReason) {
         self.write_record(
             context,
             candidates,
@@ -189,9 +172,9 @@ impl Records {
     }
 
     /// Closes the intent during recovery, with every earlier vote of this executor unknown.
-    pub fn write_recovery_close<H: Host>(
+    pub fn write_recovery_close(
         &mut self,
-        context: &mut Context<H>,
+        context: &mut Context,
         candidates: &Candidates,
         unfinished: &UnfinishedIntent,
     ) {
@@ -203,7 +186,7 @@ impl Records {
     }
 
     /// Counts this executor's record once it is synced. Returns it, and the number of rounds entered before it.
-    pub fn take_synced_record<H: Host>(&mut self, context: &mut Context<H>) -> Option<(Record, usize)> {
+    pub fn take_synced_record(&mut self, context: &mut Context) -> Option<(Record, usize)> {
         let record = self.unsynced.take_synced_record(context.shared.synced_sequence)?;
         let own_index = context.shared.cluster.get_own_index();
         let previous_round_count = self.tally.get_round_count(own_index);
@@ -219,7 +202,7 @@ impl Records {
     }
 
     /// Sends the records of `authors` in full.
-    pub fn send_records<H: Host>(&self, context: &mut Context<H>, receivers: ExecutorSet, authors: ExecutorSet) {
+    pub fn send_records(&self, context: &mut Context, receivers: ExecutorSet, authors: ExecutorSet) {
         for index in (authors & self.tally.get_authors()).iter() {
             let is_own = index == context.shared.cluster.get_own_index();
             let author = (!is_own).then(|| (index, context.shared.incarnations.0[index]));
@@ -229,7 +212,7 @@ impl Records {
     }
 
     /// Sends this executor's close, if that is synced. Returns whether it is.
-    pub fn send_close<H: Host>(&self, context: &mut Context<H>, receivers: ExecutorSet, needs_reply: bool) -> bool {
+    pub fn send_close(&self, context: &mut Context, receivers: ExecutorSet, needs_reply: bool) -> bool {
         let own_index = context.shared.cluster.get_own_index();
         let Some(close) = self.tally.get_close(own_index) else { return false };
         let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);

@@ -8,7 +8,6 @@
 
 use super::candidates::Candidates;
 use super::records::Records;
-use crate::shard::Host;
 use crate::shard::context::Context;
 use crate::shard::retry_budget::Urgency;
 use crate::shard::timer::Timer;
@@ -51,7 +50,7 @@ impl Settlement {
     }
 
     /// Notes that `peer` settles the intent, and leaves it time for that.
-    pub fn add_initiator<H: Host>(&mut self, context: &mut Context<H>, peer: ExecutorIndex) {
+    pub fn add_initiator(&mut self, context: &mut Context, peer: ExecutorIndex) {
         self.initiators.insert(peer);
         if self.step == Step::Passive {
             let round_trips_us = 2 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
@@ -66,12 +65,12 @@ impl Settlement {
     }
 
     /// Returns whether a landing just before the deadline, or another ingress's refusal, would have been announced.
-    pub fn await_late_outcome<H: Host>(&self, context: &mut Context<H>) -> bool {
+    pub fn await_late_outcome(&self, context: &mut Context) -> bool {
         context.await_timeout(Timer::Settlement, context.compute_reply_timeout_us())
     }
 
     /// Returns whether the others have had their time to settle an intent whose bytes expire in `expiry_slot`.
-    pub fn await_takeover<H: Host>(&mut self, context: &mut Context<H>, expiry_slot: impl FnOnce() -> Slot) -> bool {
+    pub fn await_takeover(&mut self, context: &mut Context, expiry_slot: impl FnOnce() -> Slot) -> bool {
         let slot = *self.takeover_slot.get_or_insert_with(|| {
             let cluster = &context.shared.cluster;
             let own_order = context.header.get_tie_order(cluster.get_own_index());
@@ -82,7 +81,7 @@ impl Settlement {
     }
 
     /// Sends this executor's close to the peers that have asked for it. Returns false if there is none yet.
-    pub fn answer_initiators<H: Host>(&mut self, context: &mut Context<H>, records: &Records) -> bool {
+    pub fn answer_initiators(&mut self, context: &mut Context, records: &Records) -> bool {
         let is_answered = self.initiators.is_empty() || records.send_close(context, self.initiators, false);
         if is_answered {
             self.initiators = ExecutorSet::EMPTY;
@@ -91,9 +90,9 @@ impl Settlement {
     }
 
     /// Takes the initiator's next step. `reason` is for this executor's own close.
-    pub fn collect_closes<H: Host>(
+    pub fn collect_closes(
         &mut self,
-        context: &mut Context<H>,
+        context: &mut Context,
         candidates: &Candidates,
         records: &mut Records,
         reason: RefusalReason,

@@ -11,7 +11,6 @@ use std::cmp::Reverse;
 
 use super::candidates::{Candidate, Candidates};
 use super::records::Records;
-use crate::shard::Host;
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
 use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
@@ -27,9 +26,9 @@ pub struct Policy {
 
 impl Policy {
     /// Returns this executor's next round and its ballot, where `None` is a skip; or nothing while it should wait.
-    pub fn choose_ballot<H: Host>(
+    pub fn choose_ballot(
         &mut self,
-        context: &mut Context<H>,
+        context: &mut Context,
         candidates: &Candidates,
         records: &Records,
     ) -> Option<(usize, Option<Vote>)> {
@@ -71,12 +70,7 @@ impl Policy {
     }
 
     /// Joins the newest round that a peer has entered, or starts the next once a quorum has failed in the last.
-    fn choose_round<H: Host>(
-        &mut self,
-        context: &mut Context<H>,
-        candidates: &Candidates,
-        records: &Records,
-    ) -> Option<usize> {
+    fn choose_round(&mut self, context: &mut Context, candidates: &Candidates, records: &Records) -> Option<usize> {
         let tally = records.get_tally();
         let cluster = &context.shared.cluster;
         let known_round_count = tally.get_max_round_count();
@@ -114,7 +108,7 @@ impl Policy {
 
 /// Returns 0, or 1 for a spare executor that the first votes exclude. Its *standby vote* in that round completes a
 /// certificate if two other executors have just failed. Returns nothing while the first votes are expected.
-fn choose_first_round<H: Host>(context: &mut Context<H>, candidates: &Candidates, tally: &Tally) -> Option<usize> {
+fn choose_first_round(context: &mut Context, candidates: &Candidates, tally: &Tally) -> Option<usize> {
     let (cluster, own_index) = (&context.shared.cluster, context.shared.cluster.get_own_index());
     let is_spare = matches!(candidates.as_slice(), [candidate] if cluster.get_spare_executors(candidate.sender).contains(own_index));
     let is_excluding = |voter| tally.get_vote(voter, 0).is_some_and(|vote| vote.excluded.contains(own_index));
@@ -145,11 +139,7 @@ fn predict_next_vote_us(cluster: &Cluster, records: &Records, entered: ExecutorS
 }
 
 /// Returns the executors that a vote in round 0 excludes.
-fn choose_first_exclusions<H: Host>(
-    context: &Context<H>,
-    ingress: ExecutorIndex,
-    mismatched: ExecutorSet,
-) -> ExecutorSet {
+fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismatched: ExecutorSet) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     // An exclusion serves only a later round, and without time for one any vote is welcome.
     let round_trip_us = 2 * cluster.find_quorum_delay_us(view.inactive).unwrap_or(0);
@@ -165,8 +155,8 @@ fn choose_first_exclusions<H: Host>(
 }
 
 /// Returns the same for a later round of a contested intent.
-fn choose_contested_exclusions<H: Host>(
-    context: &mut Context<H>,
+fn choose_contested_exclusions(
+    context: &mut Context,
     tally: &Tally,
     round: usize,
     version: &Version,
@@ -185,8 +175,8 @@ fn choose_contested_exclusions<H: Host>(
 
 /// Returns the members of the preferred set that are overdue, have skipped, or are excluded by another member's vote;
 /// or nothing while `is_waiting` and their votes are expected.
-fn await_preferred_set<H: Host>(
-    context: &mut Context<H>,
+fn await_preferred_set(
+    context: &mut Context,
     tally: &Tally,
     round: usize,
     version: &Version,

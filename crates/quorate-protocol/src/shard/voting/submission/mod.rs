@@ -11,9 +11,9 @@ pub use self::ledger_link::{FIRST_MARGIN_US, LedgerDelay, LedgerLink};
 use self::order::Turn;
 use super::candidates::Candidate;
 use super::records::Records;
+use crate::shard::Event;
 use crate::shard::context::{Context, compute_backoff_us};
 use crate::shard::timer::Timer;
-use crate::shard::{Event, Host};
 use crate::wire::Message;
 use crate::{Certificate, CertifiedTransaction, ExecutorIndex, ExecutorSet, SendWindow};
 
@@ -52,9 +52,9 @@ impl Submission {
     }
 
     /// Sends the certified bytes of `candidate` if a copy is due. The peers in `mismatched` do not have those bytes.
-    pub fn send_due_copy<H: Host>(
+    pub fn send_due_copy(
         &mut self,
-        context: &mut Context<H>,
+        context: &mut Context,
         certificate: &Certificate,
         candidate: &Candidate,
         records: &Records,
@@ -85,11 +85,11 @@ impl Submission {
         let Some(transaction) = CertifiedTransaction::new(certificate, request, built, window) else {
             return context.header.timers.set(Timer::Send, now_us + HELD_COPY_INTERVAL_US);
         };
-        context.host.submit_transaction(transaction);
+        context.effects.transactions.push(transaction);
         self.record_send(context);
     }
 
-    fn record_send<H: Host>(&mut self, context: &mut Context<H>) {
+    fn record_send(&mut self, context: &mut Context) {
         let own_copy = KnownCopy { sender: context.shared.cluster.get_own_index(), time_us: context.now_us };
         let is_first = self.known_copy.replace(own_copy).is_none();
         self.send_count += 1;
@@ -111,7 +111,7 @@ impl Submission {
     }
 
     /// Returns whether to repeat `copy` now. Otherwise it sets the timer for the next decision.
-    fn poll_repeat<H: Host>(&self, context: &mut Context<H>, copy: KnownCopy) -> bool {
+    fn poll_repeat(&self, context: &mut Context, copy: KnownCopy) -> bool {
         let (now_us, overdue_us) = (context.now_us, self.compute_overdue_us(context, copy));
         if !context.await_time(Timer::Send, overdue_us) {
             return false;
@@ -123,7 +123,7 @@ impl Submission {
     }
 
     /// Returns when the outcome of `copy` is overdue on a link without a queue.
-    fn compute_overdue_us<H: Host>(&self, context: &Context<H>, copy: KnownCopy) -> u64 {
+    fn compute_overdue_us(&self, context: &Context, copy: KnownCopy) -> u64 {
         if self.has_sent() {
             copy.time_us + compute_backoff_us(2 * get_one_way_us(context) + RECEIPT_MARGIN_US, self.send_count - 1)
         } else {
@@ -133,18 +133,18 @@ impl Submission {
 }
 
 /// Returns the delay from this executor to the ledger without a queue.
-fn get_one_way_us<H: Host>(context: &Context<H>) -> u64 {
+fn get_one_way_us(context: &Context) -> u64 {
     let settings = &context.shared.cluster.settings;
     settings.ledger_delays_us[settings.own_index].max(context.shared.ledger_link.delay.round_trip_us / 2)
 }
 
 /// Returns how long before the deadline a copy must leave.
-fn compute_transit_us<H: Host>(context: &Context<H>, kind: CopyKind) -> u64 {
+fn compute_transit_us(context: &Context, kind: CopyKind) -> u64 {
     get_one_way_us(context) + context.shared.ledger_link.compute_margin_us(kind)
 }
 
 /// Returns the time of `turn`, or this executor's last chance if that is earlier.
-fn compute_due_us<H: Host>(context: &Context<H>, turn: Turn, kind: CopyKind) -> u64 {
+fn compute_due_us(context: &Context, turn: Turn, kind: CopyKind) -> u64 {
     // A quorum of earlier senders includes a healthy one, so this executor need not send on speculation.
     if turn.rank >= context.shared.cluster.get_quorum_size() {
         return turn.time_us;

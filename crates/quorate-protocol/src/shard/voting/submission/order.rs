@@ -5,7 +5,6 @@
 use smallvec::SmallVec;
 
 use super::RECEIPT_MARGIN_US;
-use crate::shard::Host;
 use crate::shard::context::Context;
 use crate::shard::voting::records::Records;
 use crate::{Certificate, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
@@ -31,8 +30,8 @@ pub struct Turn {
 
 /// Returns the turn in which this executor, which has just got `certificate` and its bytes, sends the first copy unless
 /// a peer announces one. The peers in `mismatched` do not have those bytes.
-pub fn find_first_turn<H: Host>(
-    context: &Context<H>,
+pub fn find_first_turn(
+    context: &Context,
     records: &Records,
     certificate: &Certificate,
     mismatched: ExecutorSet,
@@ -76,8 +75,8 @@ pub fn find_first_turn<H: Host>(
 }
 
 /// Returns when each executor sent its vote for the certified version, or is expected to if that is not overdue.
-fn list_vote_times_us<H: Host>(
-    context: &Context<H>,
+fn list_vote_times_us(
+    context: &Context,
     records: &Records,
     certificate: &Certificate,
     mismatched: ExecutorSet,
@@ -101,7 +100,7 @@ fn list_vote_times_us<H: Host>(
 
 /// Returns the turn in which this executor repeats the copy that `sender` announced at `notice_us`, if the link has no
 /// queue. The sender is first, and then the executors whose copy would arrive sooner.
-pub fn find_backup_turn<H: Host>(context: &Context<H>, sender: ExecutorIndex, notice_us: u64) -> Turn {
+pub fn find_backup_turn(context: &Context, sender: ExecutorIndex, notice_us: u64) -> Turn {
     let cluster = &context.shared.cluster;
     let ledger_delays_us = &cluster.settings.ledger_delays_us;
     let get_order =

@@ -1,11 +1,11 @@
-//! The interface between a shard and its driver.
+//! What a shard reads from its executor, and the buffer in which it collects what the executor must do.
 
 use serde::{Deserialize, Serialize};
 
 use super::Event;
 use crate::wire::{IntentTerms, LogRecord, Message};
 use crate::{
-    ActionHash, Answer, CertifiedTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, RequestSummary,
+    ActionHash, CertifiedTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, RequestSummary,
     Signature, Slot, SpendingMeter,
 };
 
@@ -61,30 +61,39 @@ impl Delivery {
     pub const REPAIR: Self = Self { priority: Priority::Repair, expires_us: u64::MAX };
 }
 
-/// The effects of a shard. No method may block.
-pub trait Host {
-    /// Identifies a waiting client.
-    type Waiter;
-
-    fn find_outcome(&mut self, key: IntentKey) -> Lookup;
+/// The state that all shards of an executor read. No method may block.
+pub trait SharedQueries {
+    fn find_outcome(&self, key: IntentKey) -> Lookup;
 
     /// Returns the hash of the action in `body`, unless that is the hash of `body` itself.
     fn compute_action_hash(&self, body: &[u8]) -> Option<ActionHash>;
 
     fn get_spending(&self) -> &SpendingMeter;
+}
 
-    /// Reports the values of the cap for which this executor refuses to vote.
-    fn report_exceeded_cap(&mut self, key: IntentKey, detail: String);
+/// The effects of a shard's steps, other than answers. Its worker drains them after each pass.
+pub struct Effects {
+    /// An outcome among them also enters the outcome store, before they can be synced.
+    pub log_records: Vec<LogRecord>,
+    /// The sequence of `log_records`. The worker increments it when it takes them.
+    pub log_sequence: LogSequence,
+    pub messages: Vec<(ExecutorSet, Message, Delivery)>,
+    /// Each goes to the ledger once, unless its last send time has passed by the time of the send.
+    pub transactions: Vec<CertifiedTransaction>,
+    pub events: Vec<(IntentKey, Event)>,
+    /// The values of each cap for which this executor refuses to vote.
+    pub exceeded_caps: Vec<(IntentKey, String)>,
+}
 
-    /// Appends `record` to the log. An outcome also enters the outcome store, before the record can be synced.
-    fn append_log(&mut self, record: LogRecord) -> LogSequence;
-
-    fn send_message(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery);
-
-    /// Sends `transaction` to the ledger once, unless its last send time has passed by the time of the send.
-    fn submit_transaction(&mut self, transaction: CertifiedTransaction);
-
-    fn answer_client(&mut self, waiter: Self::Waiter, answer: Answer);
-
-    fn report_event(&mut self, key: IntentKey, event: Event);
+impl Effects {
+    pub(super) fn new() -> Self {
+        Self {
+            log_records: Vec::new(),
+            log_sequence: 1,
+            messages: Vec::new(),
+            transactions: Vec::new(),
+            events: Vec::new(),
+            exceeded_caps: Vec::new(),
+        }
+    }
 }
