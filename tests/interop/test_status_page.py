@@ -4,11 +4,13 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import pytest
 from conftest import Cluster, get_binary_path
@@ -65,6 +67,12 @@ def run_quorate(cluster: Cluster, subcommand: str, *arguments: str) -> subproces
 def submit_example(cluster: Cluster, intent_id: str, *options: str) -> Any:
     arguments = ["--json", "--example", "liquidation", "--window-ms", "1500", *options, intent_id]
     return json.loads(run_quorate(cluster, "submit", *arguments).stdout)
+
+
+def is_listening(url: str) -> bool:
+    address = urlsplit(url)
+    with socket.socket() as connection:
+        return connection.connect_ex((address.hostname, address.port)) == 0
 
 
 def sign_in(page: Page, token: str) -> None:
@@ -256,6 +264,26 @@ def test_page_reports_divergence_failures_and_the_emergency_stop(page: Page, clu
     run_quorate(cluster, "heal")
     expect(verdict).to_have_text("Serving")
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_page_works_over_tls(browser: Browser, cluster: Cluster) -> None:
+    # `quorate dev` serves plain HTTP, so one executor restarts with its own certificate on the API.
+    executor = cluster.description["executors"][1]
+    config_path = Path(f"{executor['config']}.tls")
+    api_tls = '[api_tls]\ncertificate_file = "certificate.pem"\nkey_file = "certificate-key.pem"\n'
+    config_path.write_text(Path(executor["config"]).read_text() + api_tls)
+    run_quorate(cluster, "fault", "kill", executor["name"])
+    arguments = [get_binary_path(), "executor", "--no-pinning", "--config", config_path]
+    with subprocess.Popen(arguments) as process, browser.new_page(ignore_https_errors=True) as page:
+        try:
+            repeat_until(lambda _: time.sleep(0.1), lambda: is_listening(executor["http_url"]))
+            page.goto(executor["http_url"].replace("http:", "https:"))
+            sign_in(page, cluster.description["api_token"])
+            expect(page.get_by_role("status")).to_have_text("Serving")
+            assert page.evaluate("performance.getEntriesByType('navigation')[0].nextHopProtocol") == "h2"
+        finally:
+            process.terminate()
+    run_quorate(cluster, "heal")
 
 
 def test_page_shows_a_failed_transaction_as_an_error(browser: Browser, failing_cluster: Cluster) -> None:
