@@ -10,6 +10,7 @@ use crate::state::{LookupTable, parse_lookup_table};
 use crate::{Account, SlotState, Strategy, ValidationError};
 
 /// A leader resolves lookup tables in its root block, and silently drops a transaction with entries that are not there.
+/// The entries of a watched table's last extension are therefore left out for this long.
 const MIN_TABLE_AGE_SLOTS: Slot = 64;
 
 /// A hash per class of input that a build has read. Zero means that it read none.
@@ -110,11 +111,9 @@ impl<'a> PinnedState<'a> {
             let detail = format_args!("account {address} is not an active lookup table");
             self.describe_refusal(RefusalReason::InvalidAccount, detail)
         })?;
-        let usable_slot = table.last_extended_slot.saturating_add(MIN_TABLE_AGE_SLOTS);
-        if self.state.get_watched_state().is_some() && self.read_solana_slot()? < usable_slot {
-            let detail =
-                format_args!("lookup table {address} was just extended, and is usable from Solana slot {usable_slot}");
-            return Err(self.describe_refusal(RefusalReason::InvalidAccount, detail));
+        let rooted_slot = table.last_extended_slot.saturating_add(MIN_TABLE_AGE_SLOTS);
+        if self.state.get_watched_state().is_some() && self.read_solana_slot()? < rooted_slot {
+            return Ok(LookupTable { entries: &table.entries[..table.previous_length], ..table });
         }
         Ok(table)
     }

@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use quorate_transaction::builtin::OraclePrice;
+use quorate_transaction::programs::LOOKUP_TABLE_PROGRAM;
 use quorate_transaction::{
     Account, Address, Hash, Limits, RefusalReason, SlotGapError, SlotState, SlotUpdate, SlotWindow, Snapshot,
-    StrategyRegistry, TransactionBuilder, parse_transaction,
+    StrategyRegistry, TransactionBuilder, encode_lookup_table, parse_transaction,
 };
 use quorate_types::{BuildError, IntentKey, Request, Slot};
 
@@ -163,6 +164,19 @@ fn executor_that_missed_a_block_abstains_only_from_builds_that_read_its_accounts
         assert_eq!(build_at(action.clone(), None), Err(BuildError::SlotUnavailable));
         assert!(build_at(action, Some(64)).is_ok());
     }
-    // The table was last extended in slot 0.
-    assert_eq!(build_at(create_action(&[table]), Some(63)), Err(BuildError::Refused(RefusalReason::InvalidAccount)));
+}
+
+#[test]
+fn watched_table_lacks_only_the_entries_of_a_recent_extension() {
+    // The second entry was added in slot 0.
+    let mut data = encode_lookup_table(&RECIPIENTS);
+    data[20] = 1;
+    let snapshot = create_snapshot(&[(LOOKUP_TABLE, Account::from_data(LOOKUP_TABLE_PROGRAM, data))]);
+    let request = create_request(&create_transfers(get_fee_payer_address(0), &[LOOKUP_TABLE]), &Default::default());
+    for (solana_slot, expected_indexes) in [(63, &[0][..]), (64, &[0, 1])] {
+        let window = create_watched_window(&snapshot, Some(solana_slot), &[]);
+        let built = create_builder(Limits::default()).build(&request, &window).unwrap();
+        let lookup = parse_transaction(&built.bytes).unwrap().iter_lookups().next().unwrap();
+        assert_eq!(lookup.writable_indexes, expected_indexes, "solana_slot={solana_slot}");
+    }
 }
