@@ -44,8 +44,10 @@ impl ExecutorEngine {
         if matches!(self.get_store().probe(request.key), Probe::Found(_)) {
             return Some(add_timeout((request, waiter)));
         }
-        if self.health.lock().is_ledger_unavailable() {
-            waiter.send_reply(Reply::Rejected(Rejection::LedgerUnavailable));
+        let is_unavailable = self.health.lock().is_ledger_unavailable();
+        if is_unavailable || self.node.get_driver().ledger.get_connection().is_saturated() {
+            let rejection = if is_unavailable { Rejection::LedgerUnavailable } else { Rejection::Overloaded };
+            waiter.send_reply(Reply::Rejected(rejection));
             return None;
         }
         let simulator =

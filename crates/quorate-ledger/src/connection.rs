@@ -141,6 +141,11 @@ pub trait LedgerConnection: Send + Sync {
     /// before. It never blocks, and sends nothing later. It may omit a copy whose target has a recent one.
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport;
 
+    /// Returns whether transactions are waiting for stream credit or a rate limit, so that a new one would wait too.
+    fn is_saturated(&self) -> bool {
+        false
+    }
+
     /// Returns why an endpoint did not take the transaction of a recent intent.
     fn find_rejection(&self, _key: IntentKey) -> Option<String> {
         None

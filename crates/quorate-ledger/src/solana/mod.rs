@@ -203,6 +203,10 @@ impl LedgerConnection for SolanaConnection {
         self.sender.send_transactions(submissions, clock)
     }
 
+    fn is_saturated(&self) -> bool {
+        self.sender.is_saturated()
+    }
+
     fn find_rejection(&self, key: IntentKey) -> Option<String> {
         self.sender.find_rejection(key)
     }

@@ -25,6 +25,8 @@ const LEADER_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const WIDENING_DELAY: Duration = Duration::from_millis(800);
 /// An endpoint forwards a copy once, to the leaders of that moment.
 const ENDPOINT_REPEAT_INTERVAL: Duration = Duration::from_millis(800);
+/// The targets are saturated for this long after a first copy has found no capacity for this long.
+const SATURATION_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Target {
@@ -51,15 +53,20 @@ pub(super) struct TransactionSender {
     endpoints: Vec<Arc<EndpointSender>>,
     tables: Arc<TableCache>,
     deliveries: Mutex<RecentMap<SharedDelivery>>,
+    saturated_until: Mutex<Instant>,
 }
 
 impl TransactionSender {
     pub fn new(leaders: Option<LeaderSender>, endpoints: Vec<Arc<EndpointSender>>, tables: Arc<TableCache>) -> Self {
-        Self { leaders, endpoints, tables, deliveries: Mutex::default() }
+        Self { leaders, endpoints, tables, deliveries: Mutex::default(), saturated_until: Mutex::new(Instant::now()) }
     }
 
     pub fn has_route(&self) -> bool {
         self.leaders.as_ref().is_some_and(LeaderSender::is_connected) || self.endpoints.iter().any(|each| each.is_up())
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        Instant::now() < *self.saturated_until.lock()
     }
 
     /// Returns the last rejection of the intent's transaction by an endpoint.
@@ -148,6 +155,11 @@ impl TransactionSender {
                 };
                 offer_copy(Target::Endpoint(index), ENDPOINT_REPEAT_INTERVAL, &send_copy);
             }
+        }
+        // The limit of one sending service must not keep other transactions out.
+        let has_waited = delivery.copies.is_empty() && now > delivery.first_offered_at + SATURATION_DELAY;
+        if result == Err(SendFailure::NoCapacity) && has_waited && !is_tipped {
+            *self.saturated_until.lock() = now + SATURATION_DELAY;
         }
         result
     }

@@ -139,7 +139,7 @@ fn tipped_transaction_goes_only_to_its_service_also_through_a_table() {
 }
 
 #[test]
-fn copies_stay_inside_the_rate_limit_of_an_endpoint() {
+fn copies_stay_inside_the_rate_limit_of_an_endpoint_and_a_backlog_is_reported() {
     let runtime = create_runtime();
     let settings = EndpointSettings { max_requests_per_s: Some(4), ..start_endpoint(&runtime).0 };
     let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
@@ -148,5 +148,7 @@ fn copies_stay_inside_the_rate_limit_of_an_endpoint() {
     let started_at = std::time::Instant::now();
     let sent_count = (0..100).filter(|&index| offer_new_copy(index).is_none()).count();
     assert!(sent_count as f64 <= 2.0 + 4.0 * started_at.elapsed().as_secs_f64(), "sent_count={sent_count}");
-    wait_until(|| offer_new_copy(100).is_none());
+    wait_until(|| (100..200).filter_map(offer_new_copy).count() > 0 && fixture.connection.is_saturated());
+    wait_until(|| offer_new_copy(200).is_none());
+    wait_until(|| !fixture.connection.is_saturated());
 }
