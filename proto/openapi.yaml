@@ -392,7 +392,7 @@ components:
           minimum: 0
         compute_unit_limit: { type: integer, minimum: 0 }
         compute_unit_price:
-          description: Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate.
+          description: Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate, or on Solana the market price.
           type: integer
           minimum: 0
         fee_payer: { $ref: "#/components/schemas/Address" }
@@ -485,7 +485,7 @@ components:
         intent_id: { $ref: "#/components/schemas/IntentId" }
         status: { const: refused }
         reason: { type: string }
-        detail: { type: string, description: "Only for a dry run: the values behind the reason, for people." }
+        detail: { type: string, description: "For people: the values behind a dry run's reason, or an endpoint's rejection behind ledger_timeout." }
     Certified:
       description: The answer to a dry run for which a quorum built equal bytes.
       type: object
