@@ -77,13 +77,13 @@ def apply_mainnet_faults(cluster: Cluster) -> None:
     cluster.run_command("fault", "node_errors", *names, "--loss-percent=5")
 
 
-def apply_gap(cluster: Cluster) -> None:
-    """The node is down for 3 s, and returns without the blocks of that time."""
-    name = cluster.list_names()[0]
-    cluster.run_command("fault", "node_errors", name, "--loss-percent=100")
-    time.sleep(3)
-    cluster.run_command("fault", "node_truncate", name)
-    cluster.run_command("fault", "node_errors", name, "--loss-percent=0")
+def apply_gap(cluster: Cluster, node_count: int = 1) -> None:
+    """The first nodes are down for 2 s, and return without the blocks of that time."""
+    names = cluster.list_names()[:node_count]
+    cluster.run_command("fault", "node_errors", *names, "--loss-percent=100")
+    time.sleep(2)
+    cluster.run_command("fault", "node_truncate", *names)
+    cluster.run_command("fault", "node_errors", *names, "--loss-percent=0")
 
 
 def create_node_fault(kind: str, *options: str) -> Callable[[Cluster], None]:

@@ -3,7 +3,7 @@
 import uuid
 
 import pytest
-from run_conditions import run_condition
+from run_conditions import apply_gap, run_condition
 from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
 from swap_load import Market
 
@@ -19,7 +19,7 @@ from swap_load import Market
     ],
 )
 def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expected_problem: str | None) -> None:
-    result = run_condition(market, condition, duration_s=4, rate_per_s=5)
+    result = run_condition(market, condition, duration_s=3, rate_per_s=5)
     assert set(result.outcomes) == {"submitted"}, result
     assert expected_problem in [None, *result.usage.problems], result
 
@@ -46,3 +46,14 @@ def test_id_stays_unused_while_every_node_fails(cluster: Cluster, fault: list[st
     cluster.wait_until_healthy()
     assert cluster.read_outcome(1, request["intent_id"])["status"] == "unknown"
     assert cluster.submit_intent(action)["status"] == "submitted"
+
+
+def test_three_executors_get_past_a_gap_that_two_peers_have_scanned(cluster: Cluster) -> None:
+    try:
+        apply_gap(cluster, node_count=3)
+        height = cluster.node.get_height()
+        for index in range(3):
+            wait_until("it has passed the gap", lambda index=index: cluster.get_status(index)["followed_slot"] > height)
+        cluster.wait_until_healthy()
+    finally:
+        cluster.run_command("heal")

@@ -76,14 +76,14 @@ impl LedgerState {
         if self.identity.is_confirmed() {
             return Ok(());
         }
-        let subscribe = || {
+        let subscribe = |_| {
             let identity = self.connection.subscribe_blocks(followed_slot + 1)?.identity;
             Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(()))) })
         };
         self.run_subscription("block", subscribe, |()| Ok(Some(())))?;
         if let Some((slot, signature)) = self.find_landing_to_verify(store)? {
             let block =
-                self.run_subscription("block", || self.connection.subscribe_blocks(slot), |block| Ok(Some(block)))?;
+                self.run_subscription("block", |_| self.connection.subscribe_blocks(slot), |block| Ok(Some(block)))?;
             if !block.transactions.iter().any(|entry| entry.signature == signature) {
                 return self.reject_ledger(format!(
                     "its block of slot {slot} lacks a transaction that landed there according to data_dir={}; connect \

@@ -57,16 +57,23 @@ impl LedgerState {
     }
 
     /// Passes every final block after `followed_slot` to `handle_block`, until either fails for good. `store` holds the
-    /// outcomes through `followed_slot`.
+    /// outcomes through `followed_slot`. `skip_blocks` gets the slot of a missing block, and returns the last slot that
+    /// needs no block any more.
     pub fn follow_blocks(
         &self,
         followed_slot: Slot,
         store: &OutcomeStore,
+        skip_blocks: impl Fn(Slot) -> Option<Slot>,
         mut handle_block: impl FnMut(Block) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.adopt_identity(followed_slot, store)?;
         let next_slot = std::cell::Cell::new(followed_slot + 1);
-        let subscribe = || self.connection.subscribe_blocks(next_slot.get());
+        let subscribe = |has_gap| {
+            if has_gap && let Some(last_slot) = skip_blocks(next_slot.get()) {
+                next_slot.set(last_slot + 1);
+            }
+            self.connection.subscribe_blocks(next_slot.get())
+        };
         self.run_subscription("block", subscribe, |block| {
             next_slot.set(block.slot + 1);
             handle_block(block).map(|()| None)
@@ -93,16 +100,16 @@ impl LedgerState {
     }
 
     /// Passes each message to `handle_message` until that returns a value. Calls `subscribe` again whenever the
-    /// subscription fails.
+    /// subscription fails, with whether a block was missing.
     fn run_subscription<T, R>(
         &self,
         kind: &'static str,
-        subscribe: impl Fn() -> Result<Subscription<T>, LedgerError>,
+        subscribe: impl Fn(bool) -> Result<Subscription<T>, LedgerError>,
         mut handle_message: impl FnMut(T) -> anyhow::Result<Option<R>>,
     ) -> anyhow::Result<R> {
-        let mut is_failing = false;
+        let (mut is_failing, mut has_gap) = (false, false);
         loop {
-            let error = match subscribe() {
+            let error = match subscribe(has_gap) {
                 Ok(mut subscription) => {
                     self.identity.check(&subscription.identity).or_else(|cause| self.reject_ledger(cause))?;
                     loop {
@@ -129,11 +136,8 @@ impl LedgerState {
                 tracing::warn!("{message}");
             }
             self.report.lock().errors.insert(kind, message);
-            std::thread::sleep(if matches!(error, LedgerError::MissingBlock(_)) {
-                GAP_RETRY_DELAY
-            } else {
-                RESUBSCRIBE_DELAY
-            });
+            has_gap = matches!(error, LedgerError::MissingBlock(_));
+            std::thread::sleep(if has_gap { GAP_RETRY_DELAY } else { RESUBSCRIBE_DELAY });
         }
     }
 

@@ -34,6 +34,6 @@ impl LedgerState {
             handle_input();
             Ok(None)
         };
-        self.run_subscription("state", || self.connection.subscribe_state(), handle_message)
+        self.run_subscription("state", |_| self.connection.subscribe_state(), handle_message)
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::executor::block_on;
 use quorate_protocol::node::{CatchUpStream, CopyCounts};
 use quorate_protocol::wire::CatchUpFrame;
-use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet};
+use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Slot};
 use quorate_scheduling::Placement;
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
@@ -79,6 +79,13 @@ impl Tasks {
                 Err(error) => tracing::info!(peer, "a copy from a peer ended early: {error}"),
             }
         }));
+    }
+
+    /// See [`quorate_protocol::node::Node::skip_blocks`].
+    pub(super) fn skip_blocks(&self, next_slot: Slot) -> Option<Slot> {
+        let last_slot = block_on(self.node.skip_blocks(next_slot, async |peer| self.connect(peer)))?;
+        tracing::warn!(first_slot = next_slot, last_slot, "copied the peers' landings in place of missing blocks");
+        Some(last_slot)
     }
 
     pub(super) fn run_repairs(&self) -> ! {

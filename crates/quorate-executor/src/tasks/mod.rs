@@ -113,7 +113,8 @@ impl Tasks {
         let (driver, node) = (self.node.get_driver(), Arc::clone(&self.node));
         let is_watched = move |fee_payer: &Address| node.get_fee_payers().watched.contains(fee_payer.as_array());
         driver.ledger.get_connection().set_fee_payer_filter(Box::new(is_watched));
-        driver.ledger.follow_blocks(followed_slot, &driver.disk.store, |block| {
+        let skip_blocks = |next_slot| self.skip_blocks(next_slot);
+        driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |block| {
             let builder = driver.builder.load();
             let (own_addresses, entries) = (builder.get_fee_payer_addresses(), block.transactions.iter());
             // The operator may move the funds of a key that is retired, and still watched.

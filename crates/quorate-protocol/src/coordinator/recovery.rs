@@ -21,6 +21,8 @@ pub enum CatchUpScope {
     Keys,
     /// The refusals that an active executor lacks.
     Refusals,
+    /// The outcomes that an executor lacks whose ledger nodes have a gap in their blocks.
+    Gap,
 }
 
 /// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
@@ -272,9 +274,16 @@ impl Coordinator {
     }
 
     pub(super) fn request_copy(&mut self, peer: ExecutorIndex, position: StorePosition, scope: CatchUpScope) {
+        self.effects.push_back(Effect::FetchState { peer, request: self.create_request(position, scope) });
+    }
+
+    pub fn create_gap_request(&self, peer: ExecutorIndex) -> CatchUpRequest {
+        self.create_request(self.progress.copy_positions[peer], CatchUpScope::Gap)
+    }
+
+    fn create_request(&self, position: StorePosition, scope: CatchUpScope) -> CatchUpRequest {
         let Progress { incarnations, followed_slot, retention_floor, .. } = self.progress;
-        let request = CatchUpRequest { incarnations, position, scope, followed_slot, retention_floor };
-        self.effects.push_back(Effect::FetchState { peer, request });
+        CatchUpRequest { incarnations, position, scope, followed_slot, retention_floor }
     }
 
     fn start_block_scan(&mut self, followed_slot: Slot) {

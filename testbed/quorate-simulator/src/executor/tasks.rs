@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::io;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::channel::mpsc::unbounded;
 use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
+use futures::{FutureExt, StreamExt};
 use quorate_protocol::node::{BlockEntry, CopyCounts, Driver, Task};
 use quorate_protocol::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
 
@@ -23,6 +24,15 @@ use crate::transaction::FEE_PAYERS;
 pub(crate) struct RecoverySources {
     pub all: ExecutorSet,
     pub active: ExecutorSet,
+}
+
+async fn connect_to_peer(node: &SimulatedNode, peer: ExecutorIndex) -> io::Result<SimulatedStream> {
+    let (driver, (sender, receiver)) = (node.get_driver(), oneshot::channel());
+    driver.push_output(Output::Connect(peer, sender));
+    // The process answers in the present step, but polls its tasks only with its next input.
+    driver.sleep(1).await;
+    let socket = receiver.await.expect("a request is dropped only with its process");
+    Ok(SimulatedStream(socket.ok_or(io::ErrorKind::HostUnreachable)?, driver.clone()))
 }
 
 impl Process {
@@ -41,18 +51,7 @@ impl Process {
     }
 
     pub(super) fn start_repairs(&self) {
-        self.spawn(async |node| {
-            let driver = node.get_driver();
-            let connect = async |peer| {
-                let (sender, receiver) = oneshot::channel();
-                driver.push_output(Output::Connect(peer, sender));
-                // The process answers in the present step, but polls its tasks only with its next input.
-                driver.sleep(1).await;
-                let socket = receiver.await.expect("a request is dropped only with its process");
-                Ok(SimulatedStream(socket.ok_or(io::ErrorKind::HostUnreachable)?, driver.clone()))
-            };
-            node.run_repairs(connect).await
-        });
+        self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
     }
 
     pub(super) fn open_connection(&self, environment: &mut Environment, peer: ExecutorIndex) -> Option<Socket> {
@@ -98,10 +97,21 @@ impl Process {
     }
 
     fn scan_blocks(&mut self, environment: &mut Environment, followed_slot: Slot) {
-        let (sender, mut blocks) = unbounded();
+        let (sender, blocks) = unbounded();
         self.ledger_link.subscribe_blocks(environment, followed_slot, sender);
         self.spawn(async move |node| {
+            let (mut blocks, mut skipped_slot) = (blocks.peekable(), 0);
             while let Some((slot, entries)) = blocks.next().await {
+                let Some(entries) = entries else {
+                    let connect = async |peer| connect_to_peer(&node, peer).await;
+                    skipped_slot = node.skip_blocks(slot.max(skipped_slot + 1), connect).await.unwrap_or(skipped_slot);
+                    // The reports of the gap that have arrived meanwhile need no attempt of their own.
+                    while Pin::new(&mut blocks).next_if(|block| block.1.is_none()).now_or_never().flatten().is_some() {}
+                    continue;
+                };
+                if slot <= skipped_slot {
+                    continue;
+                }
                 let note_unwatched = |entry: &BlockEntry| {
                     if FEE_PAYERS.contains(&entry.fee_payer)
                         && !node.get_fee_payers().watched.contains(&entry.fee_payer)

@@ -246,7 +246,7 @@ impl Generator {
             let kind = self.draw_fault_kind(kind_number, start_us);
             let targets = match (kind, self.random.random_range(0..20)) {
                 (FaultKind::ClockSkew { .. }, 2..) | (FaultKind::ClockSlew { .. }, _) => skewed,
-                (FaultKind::OmittedLandings, _) => omitting,
+                (FaultKind::OmittedLandings | FaultKind::MissingBlocks, _) => omitting,
                 // In a cold start, only its own blocks tell an executor what a rollback has erased.
                 (FaultKind::Rollback { .. }, 0..9) => self.draw_subset() - omitting,
                 (FaultKind::Rollback { .. }, _) => self.draw_executors(1) - omitting,
@@ -344,7 +344,7 @@ impl Generator {
             28 => FaultKind::ClockSlew { offset_us: choose(&mut self.random, &[-60_000, -10_000, 60_000]) },
             29 => FaultKind::ForeignLedger,
             30 | 31 => FaultKind::CorruptOutcomes { fraction },
-            OMISSION_KIND_NUMBER => FaultKind::OmittedLandings,
+            OMISSION_KIND_NUMBER => choose(&mut self.random, &[FaultKind::OmittedLandings, FaultKind::MissingBlocks]),
             33 | 34 => FaultKind::EmergencyStop,
             35 => FaultKind::FailedSend { fraction: choose(&mut self.random, &[0.3, 1.0]) },
             _ => FaultKind::LedgerDelay { delay_us: self.random.random_range(0..2 * SECOND) },

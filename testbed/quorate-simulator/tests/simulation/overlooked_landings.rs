@@ -100,3 +100,46 @@ fn lost_transaction_is_refused_once_a_quorum_has_followed_its_expiry() {
     assert_eq!(await_outcome(&mut world, call).status, OutcomeStatus::Refused { reason: RefusalReason::LedgerTimeout });
     finish_run(&mut world);
 }
+
+/// Returns a cluster whose intent has landed without a receipt, while the nodes of `targets` lack every block.
+fn land_in_missing_block(targets: &[ExecutorIndex]) -> (World, CallId) {
+    let mut world = start_world(create_settings());
+    world.apply_fault(RECEIPT_LOSS.with_targets(ALL));
+    world.apply_fault(FaultKind::MissingBlocks.with_targets(targets.iter().copied()));
+    let call = world.fire_trigger(&create_trigger(A));
+    (world, call)
+}
+
+#[test]
+fn three_executors_get_past_a_gap_with_the_landings_of_two_peers() {
+    let (mut world, call) = land_in_missing_block(&[A, B, C]);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    // A refusal by expiry needs a quorum that has followed the blocks.
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&Trigger { intent_number: 2, ..create_trigger(A) });
+    assert_eq!(await_outcome(&mut world, call).status, OutcomeStatus::Refused { reason: RefusalReason::LedgerTimeout });
+    finish_run(&mut world);
+}
+
+#[test]
+fn cold_start_gets_past_a_gap_with_the_landings_of_two_peers() {
+    let (mut world, call) = land_in_missing_block(&[A, B, C]);
+    await_outcome(&mut world, call);
+    let kill = world.apply_fault(FaultKind::Kill.with_targets(ALL));
+    world.run_for(5 * SECOND);
+    world.undo_fault(kill);
+    ALL.into_iter().for_each(|index| await_activation(&mut world, index));
+    finish_run(&mut world);
+}
+
+#[test]
+fn one_peer_that_omits_a_landing_takes_nobody_past_a_gap() {
+    let (mut world, call) = land_in_missing_block(&[A, B]);
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([C]));
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::LedgerPartition.with_targets([D, E]));
+    world.run_for(10 * SECOND);
+    assert_eq!((count_landings(&world), world.get_result(call)), (1, None));
+    finish_run(&mut world);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}

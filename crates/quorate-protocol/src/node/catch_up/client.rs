@@ -52,7 +52,7 @@ impl<D: Driver> Node<D> {
             let mut stream = stream?;
             stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
             let result = match request.scope {
-                CatchUpScope::Refusals => self.copy_refusals(peer, &mut stream).await?,
+                CatchUpScope::Refusals => self.copy_missing_outcomes(peer, &mut stream).await?,
                 _ => (copy.receive_state(&mut stream).await?, copy.counts),
             };
             Ok((result, stream))

@@ -1,7 +1,8 @@
 //! The copy of a peer's outcomes and unfinished intents during recovery, and of single outcomes later.
 
 mod client;
-mod refusals;
+mod comparison;
+mod gaps;
 mod repair;
 mod server;
 

@@ -25,12 +25,12 @@ impl<D: Driver> Node<D> {
         };
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
         let mut position = first_position.ok_or_else(create_source_error)?;
-        if request.scope == CatchUpScope::Refusals {
+        if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
             let mut reply = self.create_reply(peer).await?;
             // The refusals that the reply's other positions cover can be anywhere before the present end.
             let end_sequence = self.driver.get_store_status().outcome_count;
             reply.refusal_positions[self.cluster.get_own_index()].outcome_count = end_sequence;
-            self.serve_refusals(stream, position.outcome_count, end_sequence, request.retention_floor).await?;
+            self.serve_comparison(stream, position.outcome_count, end_sequence, &request).await?;
             return stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await;
         }
         self.driver.sync_log().await;

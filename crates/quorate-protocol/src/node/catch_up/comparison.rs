@@ -1,63 +1,65 @@
-//! Both ends of the comparison of two active executors' refusals. The peer lists keys, the requester names those that
-//! it lacks, and the peer sends their outcomes.
+//! Both ends of the comparison of two executors' refusals, or of all their outcomes after a gap in the blocks. The peer
+//! lists keys, the requester names those that it lacks, and the peer sends their outcomes.
 
 use std::io;
 
 use super::{CatchUpStream, CopyCounts};
 use crate::node::{Driver, Node, ShardInput};
 use crate::wire::{CatchUpFrame, Message};
-use crate::{CatchUpReply, ExecutorIndex, Outcome, Slot};
+use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, Outcome};
 
 /// A list of keys is sent after this many pages at the latest, so that the stream does not time out.
 const MAX_PAGE_COUNT: usize = 16;
-/// The shards take copied refusals when their builds leave time. They get this many intervals for each list.
+/// The shards take copied outcomes when their builds leave time. They get this many intervals for each list.
 const STORE_POLL_COUNT: usize = 100;
 const STORE_POLL_INTERVAL_US: u64 = 10_000;
 
 fn create_frame_error() -> io::Error {
-    io::Error::other("unexpected frame in a comparison of refusals")
+    io::Error::other("unexpected frame in a comparison of outcomes")
 }
 
 impl<D: Driver> Node<D> {
-    /// Offers the refusals with the sequence numbers from `sequence` to `end_sequence`.
-    pub(super) async fn serve_refusals(
+    /// Offers what `request` needs of the outcomes with the sequence numbers from `sequence` to `end_sequence`.
+    pub(super) async fn serve_comparison(
         &self,
         stream: &mut impl CatchUpStream,
         mut sequence: u64,
         end_sequence: u64,
-        retention_floor: Slot,
+        request: &CatchUpRequest,
     ) -> io::Result<()> {
-        let is_offered = |outcome: &Outcome| outcome.get_signature().is_none() && outcome.is_retained(retention_floor);
+        let is_offered = |outcome: &Outcome| {
+            (request.scope == CatchUpScope::Gap || outcome.get_signature().is_none()) && request.needs_outcome(outcome)
+        };
         while sequence < end_sequence {
-            let mut refusals = Vec::new();
+            let mut offered = Vec::new();
             for _ in 0..MAX_PAGE_COUNT {
                 let limit =
-                    (CatchUpFrame::MAX_ITEM_COUNT - refusals.len()).min(end_sequence.saturating_sub(sequence) as usize);
+                    (CatchUpFrame::MAX_ITEM_COUNT - offered.len()).min(end_sequence.saturating_sub(sequence) as usize);
                 if limit > 0 {
                     let outcomes;
                     (outcomes, sequence) =
                         self.driver.scan_outcomes(sequence, limit).await.map_err(io::Error::other)?;
-                    refusals.extend(outcomes.into_iter().filter(is_offered));
+                    offered.extend(outcomes.into_iter().filter(is_offered));
                 }
             }
-            stream.send_frame(CatchUpFrame::Keys(refusals.iter().map(|outcome| outcome.key).collect())).await?;
-            if refusals.is_empty() {
+            stream.send_frame(CatchUpFrame::Keys(offered.iter().map(|outcome| outcome.key).collect())).await?;
+            if offered.is_empty() {
                 continue;
             }
             let CatchUpFrame::Keys(mut missing) = stream.receive_frame().await? else {
                 return Err(create_frame_error());
             };
             missing.sort_unstable();
-            refusals.retain(|outcome| missing.binary_search(&outcome.key).is_ok());
+            offered.retain(|outcome| missing.binary_search(&outcome.key).is_ok());
             if !missing.is_empty() {
-                stream.send_frame(CatchUpFrame::Outcomes(refusals)).await?;
+                stream.send_frame(CatchUpFrame::Outcomes(offered)).await?;
             }
         }
         Ok(())
     }
 
-    /// Passes the missing refusals to the shards, which may hold their intents. Returns once all are in the log.
-    pub(super) async fn copy_refusals(
+    /// Passes the missing outcomes to the shards, which may hold their intents. Returns once all are in the log.
+    pub(super) async fn copy_missing_outcomes(
         &self,
         peer: ExecutorIndex,
         stream: &mut impl CatchUpStream,
@@ -71,7 +73,7 @@ impl<D: Driver> Node<D> {
                 }
                 CatchUpFrame::Outcomes(outcomes) => {
                     counts.outcome_count += outcomes.len();
-                    self.store_refusals(peer, outcomes).await?;
+                    self.store_outcomes(peer, outcomes).await?;
                 }
                 CatchUpFrame::Reply(reply) => {
                     self.ask_shards(ShardInput::Flush).await;
@@ -82,7 +84,7 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    async fn store_refusals(&self, sender: ExecutorIndex, outcomes: Vec<Outcome>) -> io::Result<()> {
+    async fn store_outcomes(&self, sender: ExecutorIndex, outcomes: Vec<Outcome>) -> io::Result<()> {
         let (mut keys, mut batches) = (Vec::new(), self.create_shard_batches());
         for outcome in outcomes {
             let message = Message::Outcome { outcome: Box::new(outcome), is_synced: false, is_ingress: false };
@@ -97,6 +99,6 @@ impl<D: Driver> Node<D> {
                 return Ok(());
             }
         }
-        Err(io::Error::other(format!("the shards had no time for missing_count={} refusals", keys.len())))
+        Err(io::Error::other(format!("the shards had no time for missing_count={} outcomes", keys.len())))
     }
 }
