@@ -38,6 +38,7 @@ impl<C> Router<C> {
         if link.take_ping(now_us) {
             calls.insert(0, Call { tag: PING_TAG, ..Call::default() });
         }
+        link.record_send(now_us);
         let has_messages = !calls.is_empty() || !backups.is_empty();
         has_messages.then_some(CallBatch { calls, backups, defers_acknowledgements: true })
     }

@@ -4,6 +4,7 @@ mod cluster;
 mod commands;
 mod damage;
 mod exports;
+mod failover;
 mod fee_payers;
 mod health;
 mod intents;

@@ -39,3 +39,24 @@ impl<W> HeldBackups<W> {
         self.queue.pop_front_if(|(arrived_us, _)| *arrived_us + self.hold_us <= now_us).map(|(_, backup)| backup)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KNOWN_KEY: IntentKey = IntentKey([0; 16]);
+
+    #[test]
+    fn only_an_unknown_unexpired_backup_is_due_and_a_backlog_extends_its_hold_up_to_a_limit() {
+        for (backlog_us, due_us) in [(0, 5_000), (3_000, 8_000), (500_000, 25_000)] {
+            let mut backups = HeldBackups::new();
+            backups.set_backlog(backlog_us);
+            for (waiter, key_byte, deadline_ms) in [("known", 0, 300), ("expired", 1, 100), ("needed", 2, 300)] {
+                backups.push(1_000, Backup { key: IntentKey([key_byte; 16]), token: None, deadline_ms, waiter });
+            }
+            assert_eq!(backups.find_timeout_us(), Some(due_us));
+            let mut pop_due = |now_us| backups.pop_due(now_us, 100, |key| key == KNOWN_KEY).map(|backup| backup.waiter);
+            assert_eq!([due_us - 1, due_us, due_us].map(&mut pop_due), [None, Some("needed"), None]);
+        }
+    }
+}

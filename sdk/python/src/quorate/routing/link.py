@@ -46,8 +46,10 @@ class Link:
         self._ping_due_at = inf
         self._round_trips_ms = deque([round_trip_ms], ROUND_TRIP_SAMPLE_COUNT)
         # When the executor counts as stalled, unless it responds.
-        self.stalls_at = inf
+        self._stalls_at = inf
         self._is_stalled = False
+        # The message that started the stall timer has not been taken yet.
+        self._is_awaited_message_queued = False
 
     def update_health(self, now: float) -> bool:
         """Returns whether the health has changed."""
@@ -69,18 +71,28 @@ class Link:
         return self.round_trip_ms >= MIN_DISTANT_ROUND_TRIP_MS and self.datagrams is not None and self.datagrams.is_open
 
     def expect_acknowledgement(self, now: float) -> None:
-        if self.stalls_at == inf:
-            self.stalls_at = now + 2 * self.round_trip_ms + STALL_TIMEOUT_MS
+        if self._stalls_at == inf:
+            self._is_awaited_message_queued = True
+            self._start_stall_timer(now)
+
+    def record_send(self, now: float) -> None:
+        """Restarts the stall timer when its message leaves: the client's own delay is no stall of the executor."""
+        if self._is_awaited_message_queued and not self._is_stalled:
+            self._start_stall_timer(now)
+        self._is_awaited_message_queued = False
+
+    def _start_stall_timer(self, now: float) -> None:
+        self._stalls_at = now + 2 * self.round_trip_ms + STALL_TIMEOUT_MS
 
     def record_response(self) -> None:
-        self.stalls_at, self._is_stalled = inf, False
+        self._stalls_at, self._is_stalled, self._is_awaited_message_queued = inf, False, False
 
     def get_timer(self) -> float:
-        return self._ping_due_at if self._is_stalled else min(self._ping_due_at, self.stalls_at)
+        return self._ping_due_at if self._is_stalled else min(self._ping_due_at, self._stalls_at)
 
     def handle_timer(self, now: float) -> bool:
         """Returns whether a ping became due."""
-        self._is_stalled = now >= self.stalls_at
+        self._is_stalled = now >= self._stalls_at
         if now < self._ping_due_at:
             return False
         self._ping_due_at, self.is_ping_queued = inf, True

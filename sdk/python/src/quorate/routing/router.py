@@ -61,6 +61,7 @@ class Router:
         """Returns the next message of an endpoint's stream. Call it until the result is empty."""
         if (link := self.table.links.get(index)) is None:
             return b""
+        link.record_send(now)
         parts: list[bytes] = []
         while link.outbox and not parts:
             calls = take_calls(link.outbox, MAX_BATCH_CALL_COUNT, MAX_BATCH_BYTES)

@@ -1,0 +1,66 @@
+//! The Rust SDK while its nearest executor fails.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use quorate_client::{Client, FireOptions, IntentStatus};
+use quorate_cluster::FaultKind;
+
+use crate::cluster::{TestCluster, create_intent, wait_until};
+
+/// The only executor of the third region.
+const REMOTE_INDEX: usize = 4;
+
+/// Fires 50 intents in a quarter of a second, and requires one signature at the ledger for each.
+async fn land_intents(cluster: &TestCluster, client: &Client, prefix: &str, fail_executor: impl FnOnce()) {
+    let (mut answers, mut fail_executor) = (Vec::new(), Some(fail_executor));
+    for index in 0..50 {
+        if let Some(fail_executor) = fail_executor.take_if(|_| index == 10) {
+            fail_executor();
+        }
+        answers.push(client.submit(&create_intent(&format!("{prefix}/{index}"), index)));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    for (index, answer) in join_all(answers).await.into_iter().enumerate() {
+        let intent_id = format!("{prefix}/{index}");
+        assert!(
+            matches!(&answer, Ok(answer) if matches!(answer.status, IntentStatus::Submitted { .. })),
+            "{intent_id}: {answer:?}"
+        );
+        assert_eq!(cluster.list_sent_signatures(&intent_id).len(), 1, "{intent_id}");
+    }
+}
+
+async fn count_promoted_backups(cluster: &TestCluster) -> u64 {
+    let mut count = 0;
+    for executor in 0..REMOTE_INDEX {
+        let (_, metrics) = cluster.get_text(executor, "/metrics").await;
+        let value = metrics.lines().find_map(|line| line.strip_prefix("quorate_api_promoted_backups_total "));
+        count += value.unwrap().parse::<u64>().unwrap();
+    }
+    count
+}
+
+#[tokio::test]
+async fn every_intent_lands_once_when_the_nearest_executor_is_paused_or_killed() {
+    let cluster = TestCluster::start().await;
+    for (kind, prefix) in [(FaultKind::Pause, "paused"), (FaultKind::Kill, "killed")] {
+        let client = cluster.connect(2).await;
+        wait_until(async || {
+            let options = FireOptions { context: 0, first_endpoint: Some(REMOTE_INDEX) };
+            let answer = client.submit_with(&create_intent("warm-up", 99), options).await.unwrap();
+            answer.endpoint_index == REMOTE_INDEX && client.get_statistics().datagram_backup_count > 0
+        })
+        .await;
+        let (promoted_count, mut fault_id) = (count_promoted_backups(&cluster).await, None);
+        land_intents(&cluster, &client, prefix, || {
+            fault_id = Some(cluster.apply_fault(kind.clone(), "ap-northeast-1"))
+        })
+        .await;
+        assert_eq!(client.list_blocked_endpoints(), [0; 0]);
+        if prefix == "paused" {
+            assert!(count_promoted_backups(&cluster).await > promoted_count);
+            cluster.cluster.undo_fault(fault_id.unwrap()).unwrap();
+        }
+    }
+}
