@@ -103,3 +103,21 @@ tests:
           - { labels: '{alertname="QuorateFeePayerBalanceLow",address="draining"}', value: 1 }
           - { labels: '{alertname="QuorateFeePayerBalanceLow",address="empty"}', value: 1 }
           - { labels: '{alertname="QuorateCapNearlySpent",cap="full"}', value: 1 }
+
+  - name: a disk that fills at the peak rate raises its alert most of a day ahead
+    interval: 1m
+    input_series:
+      - { series: 'quorate_disk_total_bytes{job="quorate",instance="a"}', values: 1000000000000x60 }
+      - { series: 'quorate_disk_free_bytes{job="quorate",instance="a"}', values: 480000000000-350000000x60 }
+      - { series: 'quorate_disk_total_bytes{job="quorate",instance="b"}', values: 1000000000000x60 }
+      - { series: 'quorate_disk_free_bytes{job="quorate",instance="b"}', values: 480000000000-1000000x60 }
+      - { series: 'quorate_problem_executors{job="quorate",instance="a",problem="disk_low"}', values: 0x50 1x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="QuorateDiskFilling",instance="a"}', value: 1 }
+      - expr: count(ALERTS{alertstate="firing",alertname="QuorateDiskLow"})
+        eval_time: 55m
+        exp_samples:
+          - { labels: '{}', value: 1 }

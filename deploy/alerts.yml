@@ -208,6 +208,25 @@ groups:
           summary: "Requests are rejected as {{ $labels.code }}."
           description: quorate_api_calls_total gives the rate of each token.
 
+      - alert: QuorateDiskFilling
+        # Below 10%, or full within a day at the rate of the last six hours.
+        expr: >-
+          quorate_disk_free_bytes / quorate_disk_total_bytes < 0.1
+          or predict_linear(quorate_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is filling."
+          description: Every executor stores the same data, so enlarge all disks. docs/operations.md has the procedure.
+
+      - alert: QuorateDiskLow
+        expr: max by (job) (quorate_problem_executors{problem="disk_low"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A disk has under 5% free, or is full within six hours.
+          description: An executor with a full disk exits, and equal disks fill together. Enlarge them now.
+
       - alert: QuorateSlowDisk
         expr: quantile_over_time(0.9, quorate_log_backlog_seconds[2m]) > 0.015
         for: 1m

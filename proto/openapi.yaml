@@ -667,6 +667,9 @@ components:
         - outvoted_count
         - alarm_count
         - log_backlog_ms
+        - disk_free_bytes
+        - disk_total_bytes
+        - damaged_outcome_count
         - peers
         - answer_latency
         - time_ms
@@ -706,6 +709,9 @@ components:
         outvoted_count: { type: integer, minimum: 0 }
         alarm_count: { type: integer, minimum: 0 }
         log_backlog_ms: { type: number }
+        disk_free_bytes: { type: integer, minimum: 0 }
+        disk_total_bytes: { type: integer, minimum: 0 }
+        damaged_outcome_count: { type: integer, minimum: 0 }
         peers: { type: array, items: { $ref: "#/components/schemas/PeerStatus" } }
         answer_latency: { type: array, items: { $ref: "#/components/schemas/LatencyBucket" } }
         time_ms: { type: integer, minimum: 0 }

@@ -3,7 +3,7 @@
     python tests/upgrade/record_fixture.py BINARY tests/upgrade/COMMIT.tar.gz
 
 The cluster answers some intents, and is then killed with others in flight. The archive holds the directory `cluster`,
-with keys that protect nothing, and `expected.json`.
+with keys that protect nothing, and `expected.json`. This script, as of commit b289f67, recorded fdfd5ff.
 """
 
 import hashlib
@@ -18,6 +18,8 @@ import time
 import urllib.request
 from pathlib import Path
 from typing import Any
+
+from solders.pubkey import Pubkey
 
 TOPOLOGY = """
 name = 'pair'
@@ -86,11 +88,11 @@ def run_scenario(binary: str, directory: Path) -> dict[str, object]:
     for executor in cluster["executors"]:
         os.kill(executor["pid"], signal.SIGKILL)
     time.sleep(2 * SLOT_S)
-    landings = call_ledger(cluster, "getSignaturesForAddress", cluster["fee_payer"])
-    os.kill(cluster["ledger"]["pid"], signal.SIGKILL)
     for entry in in_flight:
-        key = hashlib.sha256(entry.pop("answer")["intent_id"].encode()).hexdigest()[:32]
-        entry["signature"] = next((landing["signature"] for landing in landings if key in landing["memo"]), None)
+        key = hashlib.sha256(entry.pop("answer")["intent_id"].encode()).digest()[:16]
+        landings = call_ledger(cluster, "getSignaturesForAddress", str(Pubkey(key + b"quorate.intent.1")))
+        entry["signature"] = landings[0]["signature"] if landings else None
+    os.kill(cluster["ledger"]["pid"], signal.SIGKILL)
     return {"directory": str(directory), "cursor": cursor, "answered": answered, "in_flight": in_flight}
 
 

@@ -30,6 +30,7 @@ impl StatusSources<'_> {
     pub fn collect_status(&self) -> ExecutorStatus {
         let (driver, cluster, view) = (self.node.get_driver(), self.node.get_cluster(), self.node.get_view());
         let counters = driver.sum_counters();
+        let disk_space = *driver.disk.space.lock();
         let log_backlog_us = driver.disk.log.get_backlog_age().as_micros() as u64;
         let own_mismatch = counters.last_mismatches[cluster.get_own_index()];
         ExecutorStatus {
@@ -62,6 +63,9 @@ impl StatusSources<'_> {
             last_mismatch_time_ms: own_mismatch.map(|(time_us, _)| time_us / 1000),
             alarm_count: driver.alarms.get_count(),
             last_alarm: driver.alarms.describe_last_alarm(),
+            disk_free_bytes: disk_space.free_bytes,
+            disk_total_bytes: disk_space.total_bytes,
+            damaged_outcome_count: driver.disk.store.count_damaged_records() as u64,
             log_backlog_ms: to_ms(log_backlog_us as i64),
             peers: cluster.peers.iter().map(|peer| self.collect_peer_status(&counters, peer)).collect(),
             ..ExecutorStatus::default()

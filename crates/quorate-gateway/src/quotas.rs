@@ -27,9 +27,9 @@ pub(crate) enum Resource {
 }
 
 impl Resource {
-    fn get_capacity_and_name(self) -> (usize, &'static str) {
+    fn get_capacity_and_name(self, connection_count: usize) -> (usize, &'static str) {
         match self {
-            Self::Connection => (8_192, "connections"),
+            Self::Connection => (connection_count, "connections"),
             Self::IntentStream => (8_192, "intent streams"),
             Self::LargeInputBuffer => (16, "large input buffers"),
             Self::BodyPage => (32_768, "pages of request bodies"),
@@ -41,27 +41,39 @@ impl Resource {
 
 /// How many of each [`Resource`] are held.
 #[derive(Default)]
-pub(crate) struct HeldCounts([AtomicUsize; 6]);
+struct HeldCounts([AtomicUsize; 6]);
+
+/// What all tokens share.
+pub(crate) struct ResourcePool {
+    held: HeldCounts,
+    connection_capacity: usize,
+}
+
+impl ResourcePool {
+    pub fn new(connection_capacity: usize) -> Arc<Self> {
+        Arc::new(Self { held: HeldCounts::default(), connection_capacity })
+    }
+}
 
 /// One token's account.
 pub(crate) struct Quota {
     own: HeldCounts,
-    total: Arc<HeldCounts>,
+    pool: Arc<ResourcePool>,
 }
 
 /// Releases its resource when it is dropped.
 pub(crate) struct Permit(Arc<Quota>, Resource);
 
 impl Quota {
-    pub fn new(total: Arc<HeldCounts>) -> Arc<Self> {
-        Arc::new(Self { own: HeldCounts::default(), total })
+    pub fn new(pool: Arc<ResourcePool>) -> Arc<Self> {
+        Arc::new(Self { own: HeldCounts::default(), pool })
     }
 
     pub fn acquire_permit(self: &Arc<Self>, resource: Resource, token_name: &str) -> Result<Permit, ApiError> {
         let [own_count, total_count] =
-            [&self.own, &self.total].map(|counts| counts.0[resource as usize].fetch_add(1, Relaxed));
+            [&self.own, &self.pool.held].map(|counts| counts.0[resource as usize].fetch_add(1, Relaxed));
         let permit = Permit(self.clone(), resource);
-        let (capacity, name) = resource.get_capacity_and_name();
+        let (capacity, name) = resource.get_capacity_and_name(self.pool.connection_capacity);
         if own_count >= capacity.saturating_sub(total_count).max(RESERVED_COUNT) {
             return Err(ErrorCode::RateLimited.with_message(format_args!(
                 "token {token_name:?} has {own_count} {name}, its share while all tokens have {total_count} of {capacity}"
@@ -73,7 +85,7 @@ impl Quota {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        for counts in [&self.0.own, &self.0.total] {
+        for counts in [&self.0.own, &self.0.pool.held] {
             counts.0[self.1 as usize].fetch_sub(1, Relaxed);
         }
     }
@@ -85,9 +97,9 @@ mod tests {
 
     #[test]
     fn tokens_that_take_all_they_can_leave_some_to_the_next() {
-        let total = Arc::<HeldCounts>::default();
+        let pool = ResourcePool::new(0);
         let take_all = || {
-            let quota = Quota::new(total.clone());
+            let quota = Quota::new(pool.clone());
             std::iter::from_fn(|| quota.acquire_permit(Resource::OutcomeReader, "a").ok()).collect::<Vec<_>>()
         };
         let permits: Vec<_> = std::iter::repeat_with(take_all).take(10).collect();

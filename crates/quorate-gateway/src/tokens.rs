@@ -16,7 +16,7 @@ use quorate_protocol::{MAX_EXECUTOR_COUNT, TokenId};
 use tokio::signal::unix::Signal;
 use tokio::sync::Semaphore;
 
-use crate::quotas::{HeldCounts, Permit, Quota, Resource};
+use crate::quotas::{Permit, Quota, Resource, ResourcePool};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
@@ -111,13 +111,13 @@ impl Caller {
 /// The tokens in force.
 pub(crate) struct TokenTable {
     path: PathBuf,
-    held_counts: Arc<HeldCounts>,
+    pool: Arc<ResourcePool>,
     callers: ArcSwap<HashMap<TokenHash, Arc<Caller>>>,
 }
 
 impl TokenTable {
-    pub fn load(path: PathBuf) -> Result<Self, ConfigError> {
-        let table = Self { path, held_counts: Arc::default(), callers: ArcSwap::default() };
+    pub fn load(path: PathBuf, connection_capacity: usize) -> Result<Self, ConfigError> {
+        let table = Self { path, pool: ResourcePool::new(connection_capacity), callers: ArcSwap::default() };
         table.reload()?;
         Ok(table)
     }
@@ -143,7 +143,7 @@ impl TokenTable {
                         backup_rate: RateLimiter::new(),
                         call_count,
                         waiting_call_count,
-                        quota: Quota::new(self.held_counts.clone()),
+                        quota: Quota::new(self.pool.clone()),
                         read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
                     })
                 });

@@ -9,10 +9,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-const MAX_COUNT: usize = 4_096;
-
-#[derive(Default)]
 pub(crate) struct UnadmittedConnections {
+    max_count: usize,
     evictions: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
@@ -20,11 +18,15 @@ pub(crate) struct UnadmittedConnections {
 pub(crate) struct UnadmittedEntry(Arc<UnadmittedConnections>, u64);
 
 impl UnadmittedConnections {
+    pub fn new(max_count: usize) -> Arc<Self> {
+        Arc::new(Self { max_count, evictions: Mutex::default() })
+    }
+
     /// The receiver gets a value if the connection must close. `connection_number` ascends.
     pub fn insert(self: &Arc<Self>, connection_number: u64) -> (UnadmittedEntry, oneshot::Receiver<()>) {
         let ((sender, receiver), mut evictions) = (oneshot::channel(), self.evictions.lock());
         evictions.insert(connection_number, sender);
-        if evictions.len() > MAX_COUNT
+        if evictions.len() > self.max_count
             && let Some((_, oldest)) = evictions.pop_first()
         {
             _ = oldest.send(());

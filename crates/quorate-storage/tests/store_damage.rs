@@ -51,7 +51,7 @@ fn check_repair(root: &Path, indexes: Range<u64>) {
     assert!(hashes.iter().all(|&hash| store.read_by_hash(hash).unwrap_err().is_corrupt()));
     assert_eq!(store.import(&damaged).unwrap(), 0);
     store.repair(&damaged, &[]).unwrap();
-    assert_eq!(store.get_statistics().damaged_count, 0);
+    assert_eq!(store.count_damaged_records(), 0);
     check_whole_store(&store);
     drop(store);
     check_whole_store(&open_store(root).unwrap());

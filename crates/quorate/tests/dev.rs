@@ -3,11 +3,13 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use quorate_cluster::ClusterDescription;
+use rustix::process::{Resource, Rlimit, setrlimit};
 use serde_json::{Value, json};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_quorate");
@@ -75,8 +77,12 @@ struct DevCluster {
 
 impl DevCluster {
     fn start(directory: &Path, arguments: &str) -> Self {
+        Self::start_command(directory, create_command(&directory.join("cluster"), arguments))
+    }
+
+    fn start_command(directory: &Path, mut command: Command) -> Self {
         let data_dir = directory.join("cluster");
-        let mut supervisor = create_command(&data_dir, arguments).stdout(Stdio::null()).spawn().unwrap();
+        let mut supervisor = command.stdout(Stdio::null()).spawn().unwrap();
         wait_until("the cluster serves", || {
             assert_eq!(supervisor.try_wait().unwrap(), None);
             // A supervisor that was killed has left its file behind.
@@ -351,12 +357,53 @@ fn feed_that_is_delayed_beyond_its_timeout_goes_on() {
     wait_until("the delayed feed advances", || (get_slot() > slot + 15).then_some(()));
 }
 
-/// `tests/upgrade/record_fixture.py` has recorded the directory, whose transactions have the memo layout.
+#[test]
+fn connections_leave_descriptors_to_the_store_under_a_low_file_limit() {
+    const FILE_LIMIT: u64 = 1_024;
+    let directory = create_directory();
+    drop(DevCluster::create(directory.path()));
+    let mut command = create_command(&directory.path().join("cluster"), "dev");
+    let limit = Rlimit { current: Some(FILE_LIMIT), maximum: Some(FILE_LIMIT) };
+    // SAFETY: the closure makes one system call.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+    let cluster = DevCluster::start_command(directory.path(), command);
+    cluster.wait_until_ready();
+    let description = cluster.get_description();
+    let request =
+        format!("GET /v1/status HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n\r\n", description.api_token);
+    let open_connection = |_| {
+        let mut stream =
+            TcpStream::connect(description.executors[0].http_url.strip_prefix("http://").unwrap()).unwrap();
+        let mut status_line = [0; 12];
+        stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut status_line)).unwrap();
+        (stream, &status_line == b"HTTP/1.1 200")
+    };
+    let connections: Vec<_> = (0..900).map(open_connection).collect();
+    assert_eq!(connections.iter().filter(|(_, is_admitted)| *is_admitted).count(), 171);
+    let descriptor_count = std::fs::read_dir(format!("/proc/{}/fd", cluster.get_pid(0))).unwrap().count();
+    assert!(descriptor_count < 512, "descriptor_count={descriptor_count}");
+    cluster.land_transfer(1, "beside");
+    let status = cluster.send_request(1, "GET /v1/status", "").unwrap().1;
+    let [free_bytes, total_bytes] = ["disk_free_bytes", "disk_total_bytes"].map(|key| status[key].as_u64().unwrap());
+    assert!(0 < free_bytes && free_bytes < total_bytes, "{status}");
+}
+
+/// Its transactions have the memo layout, and its outcomes no token.
 #[test]
 fn cluster_that_commit_fdfd5ff_left_after_a_crash_resumes_with_every_answer() {
+    check_upgrade("fdfd5ff", false);
+}
+
+#[test]
+fn cluster_that_commit_b289f67_left_after_a_crash_resumes_with_every_answer() {
+    check_upgrade("b289f67", true);
+}
+
+/// Resumes the directory that `tests/upgrade/record_fixture.py` has recorded with the binary of `commit`.
+fn check_upgrade(commit: &str, has_tokens: bool) {
     let directory = create_directory();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/upgrade/fdfd5ff.tar.gz");
-    let arguments = ["--extract", "--no-same-owner", "--exclude=cluster.json", "--file", archive];
+    let archive = format!("{}/../../tests/upgrade/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let arguments = ["--extract", "--no-same-owner", "--exclude=cluster.json", "--file", &archive];
     assert!(Command::new("tar").args(arguments).current_dir(&directory).status().unwrap().success());
     let expected: Value =
         serde_json::from_slice(&std::fs::read(directory.path().join("expected.json")).unwrap()).unwrap();
@@ -392,7 +439,11 @@ fn cluster_that_commit_fdfd5ff_left_after_a_crash_resumes_with_every_answer() {
         let export = cluster.run_command("outcomes --executor east-1");
         let rows: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         assert_eq!(rows.len(), answered.len() + in_flight.len() + 1 + start_index, "{export}");
-        assert_eq!([rows[0]["token"].is_null(), rows[rows.len() - 1]["token"].is_null()], [true, false], "{export}");
+        assert_eq!(
+            [rows[0]["token"].is_null(), rows[rows.len() - 1]["token"].is_null()],
+            [!has_tokens, false],
+            "{export}"
+        );
         let target = format!("GET /v1/outcomes?cursor={}", expected["cursor"].as_str().unwrap());
         assert_eq!(cluster.send_request(0, &target, "").unwrap().1["outcomes"], json!(rows[3..]));
     }

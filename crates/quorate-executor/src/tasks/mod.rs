@@ -14,6 +14,7 @@ use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
 
 use self::catch_up::{EarlyConnections, start_early_connections};
+use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
 
@@ -50,6 +51,10 @@ impl Tasks {
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())
         });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
+        tasks.spawn("disk-space", Placement::Any, |tasks| {
+            let disk = &tasks.node.get_driver().disk;
+            watch_disk_space(disk.directory.get_path(), &disk.store, |space| *disk.space.lock() = space)
+        });
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)

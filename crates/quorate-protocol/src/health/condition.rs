@@ -55,6 +55,8 @@ define_conditions! {
     LedgerErrors, None, "ledger_errors", "A subscription to the ledger is down, or more than 2% of the requests to it fail.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";
     Alarm, None, "alarm", "A fee payer's transaction landed that no quorum produced.";
+    DiskLow, None, "disk_low", "The disk has under 5% free, or is full within 6 hours at the rate of the last hour.";
+    DamagedOutcomes, None, "damaged_outcomes", "Stored outcomes are damaged, and no peer has supplied their copies yet.";
 }
 
 /// A set of conditions. It is one byte in a heartbeat while it is empty.

@@ -51,6 +51,8 @@ pub struct HealthInput {
     pub is_ready: bool,
     pub is_stopped: bool,
     pub has_alarm: bool,
+    pub is_disk_low: bool,
+    pub has_damaged_outcomes: bool,
     pub has_ledger_errors: bool,
     pub is_fee_payer_unfunded: bool,
     pub is_fee_payer_pending: bool,
@@ -140,6 +142,8 @@ impl HealthMonitor {
         conditions.insert_if(input.is_ready && is_behind, Condition::BlocksBehind);
         conditions.insert_if(input.has_ledger_errors, Condition::LedgerErrors);
         conditions.insert_if(input.has_alarm, Condition::Alarm);
+        conditions.insert_if(input.is_disk_low, Condition::DiskLow);
+        conditions.insert_if(input.has_damaged_outcomes, Condition::DamagedOutcomes);
 
         let get_mismatch_count = |counts: &IntentCounts, index: ExecutorIndex| {
             if index == own_index { counts.outvoted_count } else { counts.mismatch_counts[index] }

@@ -47,6 +47,10 @@ impl OutcomeStore {
         records.range((hash, 0)..(hash + 1, 0)).next().is_some()
     }
 
+    pub fn count_damaged_records(&self) -> usize {
+        self.shared.quarantine.records.load().len()
+    }
+
     /// Returns the index hashes of up to `limit` damaged records, the oldest first.
     pub fn list_damaged_hashes(&self, limit: usize) -> Vec<u64> {
         let mut records: Vec<_> = self.shared.quarantine.records.load().iter().copied().collect();

@@ -72,6 +72,9 @@ async fn three_flipped_bits_are_repaired_at_a_cold_start_and_while_running() {
     let (status, body) = cluster.post_intent(0, &create_intent("old-5", 5), 100).await;
     assert_eq!((status, body["error"]["code"].as_str()), (503, Some("damaged")), "{body}");
     assert_eq!(cluster.get(0, "/v1/outcomes?cursor=earliest").await.0, 503);
+    wait_until(async || cluster.get(0, "/v1/status").await.1["problems"].to_string().contains("damaged_outcomes"))
+        .await;
+    assert!(cluster.get_text(0, "/metrics").await.1.contains("\nquorate_damaged_outcomes 1\n"));
     assert_eq!(cluster.get(0, "/v1/explanations/old-4").await.1["outcome"]["signature"], answers[4]["signature"]);
     cluster.cluster.undo_fault(partition).unwrap();
     check_outcomes(&cluster, &answers).await;
