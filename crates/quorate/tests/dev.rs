@@ -161,6 +161,10 @@ impl DevCluster {
 impl Drop for DevCluster {
     fn drop(&mut self) {
         self.supervisor.kill().and_then(|()| self.supervisor.wait()).unwrap();
+        // The next start would take this cluster's file for its own while the ledger is alive.
+        if let Ok(description) = ClusterDescription::load(&self.data_dir) {
+            wait_until("the ledger exits", || get_process_state(description.ledger.pid).is_none().then_some(()));
+        }
     }
 }
 
@@ -409,6 +413,14 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
         serde_json::from_slice(&std::fs::read(directory.path().join("expected.json")).unwrap()).unwrap();
     let [answered, in_flight] = ["answered", "in_flight"].map(|key| expected[key].as_array().unwrap());
 
+    // The changelog's step for the configuration.
+    for entry in std::fs::read_dir(directory.path().join("cluster/executors")).unwrap() {
+        let path = entry.unwrap().path().join("executor.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        let kept_lines = text.split_inclusive('\n').filter(|line| !line.starts_with("collision_policy"));
+        std::fs::write(path, kept_lines.collect::<String>()).unwrap();
+    }
+
     // The second start reads what the first has written beside the old files.
     for start_index in 0..2 {
         let cluster = DevCluster::start(directory.path(), "dev");
@@ -436,7 +448,10 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
             }
         }
         cluster.land_transfer(0, &format!("new/{start_index}"));
-        let export = cluster.run_command("outcomes --executor east-1");
+        let output = create_command(&cluster.data_dir, "outcomes --executor east-1").output().unwrap();
+        let export = String::from_utf8(output.stdout.clone()).unwrap();
+        // The earlier releases did not log the tokens of the intents that were in flight.
+        assert_failure(output, "no executor that answered knows the token of 3 landings");
         let rows: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         assert_eq!(rows.len(), answered.len() + in_flight.len() + 1 + start_index, "{export}");
         assert_eq!(
