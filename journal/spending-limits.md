@@ -22,7 +22,8 @@ also make a limit affect the bytes, so changing one on a running cluster would s
 
 **Cost.** About 1% of a build without its signature. Without a cap, no lock, clock or disk is touched.
 
-**Caps per period.** The options were reasoned through, and only the last was built.
+**Caps per period, first design.** `logged-votes.md` has its failures and its replacement. The options were reasoned
+through, and only the last was built.
 
 | option | why not |
 | --- | --- |

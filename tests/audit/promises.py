@@ -259,7 +259,7 @@ def check_spending(history: History) -> Iterator[Violation]:
             if exchange.get_deadline() + CLOCK_TOLERANCE_S < (period + 1) * cap.period_s:
                 totals[period] += lamports_by_key.get(compute_intent_key(exchange.intent_id), 0)
         for period, lamports in totals.items():
-            # A lost disk forgets its counters. A crash does not, because each transfer exceeds 1/16 of its cap.
+            # A lost disk forgets its open reservations, which are at most one cap. A crash forgets nothing.
             loss_count = sum(lost_at // cap.period_s == period for _, lost_at in history.disk_losses)
             if lamports * (executor_count // 2 + 1) > cap.lamports * (executor_count + loss_count):
                 yield Violation("spending_cap", "", f"{cap}: {lamports=} landed in {period=} with {loss_count=}")

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from conftest import Cluster, get_binary_path
-from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 TIMEOUT_S = 30
 MEMO_PROGRAM = "MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr"
@@ -138,6 +138,28 @@ def test_page_shows_regions_rate_latency_and_refusals(page: Page, cluster: Clust
     expect(look_up_intent(page, "old-pin")).to_contain_text(
         re.compile(r"refused.*stale_pin: The pinned slot.*First seen\d{4}-\d\d-\d\d")
     )
+
+
+def test_page_shows_the_limits_and_the_use_of_a_cap(page: Page, cluster: Cluster) -> None:
+    cap = {
+        "name": "limits.max_fee_lamports_per_period",
+        "maximum": 900,
+        "spent": 600,
+        "reserved": 50,
+        "period_end_s": 60,
+    }
+
+    def add_cap(route: Route) -> None:
+        route.fulfill(json={**route.fetch().json(), "caps": [cap]})
+
+    sign_in(page, cluster.description["api_token"])
+    expect(page.locator("#limits")).to_contain_text("No cap per period is configured.")
+    expect(page.locator("#limits tr", has_text="limits.max_fee_lamports")).to_contain_text("1,000,000")
+    page.route("**/v1/status", add_cap)
+    expect(page.locator("#limits tr", has_text="_per_period").locator("td")).to_have_text(
+        [str(cap["name"]), "600", "50", "900"]
+    )
+    page.unroute_all(behavior="wait")
 
 
 def test_last_minute_includes_the_time_before_sign_in(page: Page, cluster: Cluster) -> None:

@@ -50,7 +50,7 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
 }
 
 /// An executor with an intact disk votes for at most one cap of the transactions that land in a period. A landing needs
-/// a quorum of votes, so this implies the cluster's bound.
+/// a quorum of votes, so this implies the cluster's bound. Its final count includes those of the last period.
 pub(crate) fn check_cap_is_kept(history: &History) -> Result<(), String> {
     let Some(cap) = history.cap.filter(|_| history.skewed.len() <= 1) else { return Ok(()) };
     let get_period = |time_us: u64| (EPOCH_US + time_us) / SECOND / cap.period_s;
@@ -68,10 +68,13 @@ pub(crate) fn check_cap_is_kept(history: &History) -> Result<(), String> {
             *sums.entry((voter, period)).or_default() += landing.transaction.get_transfer_amount();
         }
     }
-    match sums.iter().find(|(_, sum)| **sum > cap.maximum) {
-        Some(((voter, period), sum)) => Err(format!("voter={voter} landed sum={sum} in period={period} under {cap:?}")),
-        None => Ok(()),
+    for ((voter, period), sum) in sums {
+        let usage = history.final_usage.get(voter).filter(|usage| usage.period_end_s == (period + 1) * cap.period_s);
+        if sum > cap.maximum || usage.is_some_and(|usage| usage.spent < sum) {
+            return Err(format!("voter={voter} landed sum={sum} in period={period} under {cap:?}, and has {usage:?}"));
+        }
     }
+    Ok(())
 }
 
 /// Once every intent has its outcome, nothing is reserved, and no executor counts more than was transferred. A log

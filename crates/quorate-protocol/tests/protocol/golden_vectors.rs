@@ -107,7 +107,7 @@ pub fn list_frames() -> Vec<Frame> {
     messages.into_iter().map(Frame::Message).chain([Frame::Heartbeat(heartbeat), Frame::FeePayers(report)]).collect()
 }
 
-fn list_log_records() -> [LogRecord; 5] {
+fn list_log_records() -> [LogRecord; 6] {
     let progress = Progress {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -131,6 +131,7 @@ fn list_log_records() -> [LogRecord; 5] {
         LogRecord::Outcome(Outcome { status: OutcomeStatus::Refused { reason: RefusalReason::StalePin }, ..OUTCOME }),
         LogRecord::Progress(Box::new(progress)),
         LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
+        LogRecord::Charge(KEY, [(Budget { token: None, resource: Resource::Fee }, Counter::default())].into()),
     ]
 }
 
