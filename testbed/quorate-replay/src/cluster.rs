@@ -43,14 +43,15 @@ pub struct ReplayCluster {
 
 impl ReplayCluster {
     /// Returns a cluster that has completed its recovery.
-    pub fn start(directory: &Path) -> anyhow::Result<Self> {
+    pub fn start(shard_count: usize, directory: &Path) -> anyhow::Result<Self> {
         let topology = Topology::find_built_in("global").context("the topology `global` is not built in")?;
         let (clock, market) = (Rc::new(Clock::new()), Market::new(1, ACCOUNT_COUNT));
         let fee_payer = SigningKey::from_seed([7; 32]);
         let mut executors = Vec::new();
         for index in 0..EXECUTOR_COUNT {
             let data_directory = directory.join(index.to_string());
-            let driver = ReplayDriver::new(Rc::clone(&clock), &market, fee_payer.clone(), index, &data_directory)?;
+            let driver =
+                ReplayDriver::new(Rc::clone(&clock), &market, fee_payer.clone(), index, shard_count, &data_directory)?;
             executors.push(Executor::new(driver, Settings::default().create_cluster(&topology, index)));
         }
         let mut cluster = Self {
@@ -125,7 +126,7 @@ impl ReplayCluster {
         let executor = &mut self.executors[index];
         executor.complete_operations(now_us, &mut self.ledger.borrow_mut());
         executor.receive_datagrams(now_us);
-        executor.run_shard(now_us, now_us + PASS_US, build_us);
+        executor.run_shards(now_us, now_us + PASS_US, build_us);
         executor.send_datagrams(now_us, |receiver, bytes| {
             self.datagram_buffer.extend_from_slice(bytes);
             self.sent_datagrams.push((receiver, self.datagram_buffer.split().freeze()));

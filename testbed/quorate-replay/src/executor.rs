@@ -1,4 +1,4 @@
-//! One executor with one shard. It takes the steps that the threads of a real one take.
+//! One executor. It takes the steps that the threads of a real one take.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,9 +27,11 @@ pub struct Executor {
     pub control: Control<ReplayDriver, ReplayChannel>,
     /// By sender: the arrival time and the bytes of each datagram in flight.
     pub datagrams: [VecDeque<(u64, Bytes)>; MAX_EXECUTOR_COUNT],
-    worker: ShardWorker<ReplayDriver>,
-    /// The simulated time until which the shard's thread is busy with builds.
+    workers: Vec<ShardWorker<ReplayDriver>>,
+    /// The simulated time until which the executor is busy with builds.
     busy_until_us: u64,
+    /// The shard that comes first in the next round, and so fills its batch.
+    first_shard_index: usize,
     /// The end time and the ticket of the sync in progress.
     sync: Option<(u64, Ticket)>,
     token: TokenId,
@@ -44,19 +46,21 @@ pub struct Executor {
 impl Executor {
     #[expect(clippy::arc_with_non_send_sync, reason = "the core shares its node through an `Arc` with any driver")]
     pub fn new(driver: ReplayDriver, cluster: Cluster) -> Self {
+        let shard_count = driver.shard_queues.len();
         let nonce = cluster.get_own_index() as u64 + 1;
         let fee_payer = driver.builder.load().get_fee_payer_addresses()[0];
         let replay = replay_log(Vec::new(), true, 0);
-        let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(1), &replay));
+        let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(shard_count), &replay));
         let channel = ReplayChannel::new(Arc::clone(&node));
         let mut control = Control::new(Arc::clone(&node), channel, replay, nonce);
         control.set_fee_payers(&[fee_payer.to_bytes()]);
         Self {
-            worker: ShardWorker::new(Arc::clone(&node), 0),
+            workers: (0..shard_count).map(|index| ShardWorker::new(Arc::clone(&node), index)).collect(),
             node,
             control,
             datagrams: Default::default(),
             busy_until_us: 0,
+            first_shard_index: 0,
             sync: None,
             token: TokenId::from_name("bots"),
             waiter: (Arc::from([0]), 0, 0),
@@ -94,7 +98,8 @@ impl Executor {
         let mut submissions = driver.submissions.borrow_mut();
         while let Some((_, key, signature)) = submissions.pop_front_if(|copy| copy.0 + RECEIPT_DELAY_US <= now_us) {
             let slot = ledger.accept_transaction(now_us, key, signature);
-            driver.shard_queue.borrow_mut().push(ShardInput::Receipt { key, slot });
+            let shard_index = key.to_prefix().to_shard_index(self.workers.len());
+            driver.shard_queues[shard_index].borrow_mut().push(ShardInput::Receipt { key, slot });
         }
     }
 
@@ -114,20 +119,25 @@ impl Executor {
         });
     }
 
-    /// Runs the shard until it is idle, or until its builds of `build_us` each have taken it to `end_us`.
-    pub fn run_shard(&mut self, now_us: u64, end_us: u64, build_us: u64) {
+    /// Runs rounds of the shards until they are idle, or until builds of `build_us` each have lasted to `end_us`.
+    pub fn run_shards(&mut self, now_us: u64, end_us: u64, build_us: u64) {
         let driver = self.node.get_driver();
         self.busy_until_us = self.busy_until_us.max(now_us);
         measure_stage(Stage::Shard, || {
-            while self.busy_until_us < end_us {
-                std::mem::swap(&mut self.shard_inputs, &mut driver.shard_queue.borrow_mut());
-                let is_due = self.worker.find_next_timeout_us().is_some_and(|due_us| due_us <= now_us);
-                if self.shard_inputs.is_empty() && !is_due {
-                    break;
+            let mut has_work = true;
+            while has_work && self.busy_until_us < end_us {
+                let (build_count, shard_count) = (driver.build_count.get(), self.workers.len());
+                has_work = false;
+                for index in (0..shard_count).map(|offset| (self.first_shard_index + offset) % shard_count) {
+                    std::mem::swap(&mut self.shard_inputs, &mut driver.shard_queues[index].borrow_mut());
+                    let is_due = self.workers[index].find_next_timeout_us().is_some_and(|due_us| due_us <= now_us);
+                    if is_due || !self.shard_inputs.is_empty() {
+                        self.workers[index].run_pass(&mut self.shard_inputs, &mut self.builds);
+                        has_work = true;
+                    }
                 }
-                let build_count = driver.build_count.get();
-                self.worker.run_pass(&mut self.shard_inputs, &mut self.builds);
                 self.node.run_builds(&mut self.builds);
+                self.first_shard_index = (self.first_shard_index + 1) % shard_count;
                 self.busy_until_us += (driver.build_count.get() - build_count) * build_us;
             }
         });

@@ -1,4 +1,4 @@
-//! The triggers of one shard, and the simulated speed of the executors.
+//! The triggers, and the simulated speed of the executors.
 
 use clap::ValueEnum;
 use quorate_protocol::ExecutorIndex;
