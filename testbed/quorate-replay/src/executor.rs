@@ -8,7 +8,9 @@ use quorate_protocol::node::{
     BuildBatch, Control, ControlInput, Driver, Node, NodeSettings, ShardInput, ShardWorker, Ticket, replay_log,
 };
 use quorate_protocol::wire::Frame;
-use quorate_protocol::{Cluster, ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request, RequestFlags, TokenId};
+use quorate_protocol::{
+    Cluster, ExecutorIndex, IntentKey, MAX_BUILD_BATCH_COUNT, MAX_EXECUTOR_COUNT, Request, RequestFlags, TokenId,
+};
 use quorate_transaction::{Action, TransactionOptions};
 use quorate_transport::Packet;
 
@@ -64,7 +66,7 @@ impl Executor {
             sync: None,
             token: TokenId::from_name("bots"),
             waiter: (Arc::from([0]), 0, 0),
-            builds: BuildBatch::default(),
+            builds: BuildBatch::new(MAX_BUILD_BATCH_COUNT),
             packets: Vec::new(),
             frames: Vec::new(),
             shard_inputs: Vec::new(),

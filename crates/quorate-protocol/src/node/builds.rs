@@ -16,23 +16,23 @@ struct Build {
 /// The requests that are signed together.
 pub struct BuildBatch<W> {
     builds: Vec<Build>,
+    max_count: usize,
     /// Empty between two calls.
     inputs: Vec<ShardInput<W>>,
 }
 
-impl<W> Default for BuildBatch<W> {
-    fn default() -> Self {
-        Self { builds: Vec::new(), inputs: Vec::new() }
-    }
-}
-
 impl<W> BuildBatch<W> {
+    /// `max_count` is at most [`MAX_BUILD_BATCH_COUNT`].
+    pub fn new(max_count: usize) -> Self {
+        Self { builds: Vec::new(), max_count, inputs: Vec::new() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.builds.is_empty()
     }
 
     pub(super) fn count_free_lanes(&self) -> usize {
-        MAX_BUILD_BATCH_COUNT - self.builds.len()
+        self.max_count - self.builds.len()
     }
 
     pub(super) fn push(&mut self, shard_index: usize, id: BuildId, request: Request) {

@@ -54,6 +54,7 @@ pub struct LoadReport {
     pub ledger_copies_per_intent: f64,
     /// With hedges and retries.
     pub calls_per_intent: f64,
+    pub signers_per_intent: f64,
     /// The CPU time of all executors' shards, at full scale.
     pub shard_us_per_landing: f64,
     pub violations: Vec<Violation>,
@@ -89,6 +90,7 @@ impl LoadReport {
             seconds,
             inter_region_bytes_per_intent: history.work.inter_region_bytes / intent_count.max(1),
             calls_per_intent: history.work.call_count as f64 / intent_count as f64,
+            signers_per_intent: history.work.signature_count as f64 / intent_count as f64,
             shard_us_per_landing: history.work.shard_ns as f64 * scale / 1e3 / landed_count as f64,
             ledger_copies_per_intent: copy_count as f64 / intent_count as f64,
             violations: check_history(history),
@@ -131,12 +133,13 @@ impl fmt::Display for LoadReport {
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "{violation}"))?;
         write!(
             formatter,
-            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2}; shard_us_per_landing={:.0} violation_count={}",
+            "{} worst_p99_ms={}\nper intent: inter_region_bytes={} ledger_copies={:.2} calls={:.2} signers={:.2}; shard_us_per_landing={:.0} violation_count={}",
             self.sum_figures(),
             self.find_worst_p99_us() / MS,
             self.inter_region_bytes_per_intent,
             self.ledger_copies_per_intent,
             self.calls_per_intent,
+            self.signers_per_intent,
             self.shard_us_per_landing,
             self.violations.len()
         )

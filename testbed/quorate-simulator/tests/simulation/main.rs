@@ -2,6 +2,7 @@
 
 mod answers;
 mod bookkeeping;
+mod builds;
 mod chain;
 mod checkers;
 mod clocks;

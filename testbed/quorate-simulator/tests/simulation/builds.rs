@@ -1,0 +1,81 @@
+//! Who builds an intent, and builds that run while their shard handles other input.
+
+use std::sync::Arc;
+
+use quorate_protocol::{BuildError, BuildId, MAX_BUILD_BATCH_COUNT, Request, Shard};
+
+use crate::fixture::{D, E, create_settings};
+use crate::load::run_timeline;
+use crate::lost_skip::{EmptyNode, build_transaction, create_request};
+
+/// Every slot begins with a burst above the capacity.
+const BURSTS: &str = "[[phase]]\nrate = 50000\nslot_burst_fraction = 0.6\nslot_burst_ms = 80\n";
+
+#[test]
+fn all_executors_sign_with_spare_cpu_and_again_after_a_backlog() {
+    let report = run_timeline("global", 2, "[[phase]]\nrate = 30000");
+    assert!(report.signers_per_intent > 4.9, "{report}");
+    let report = run_timeline("global", 8, &format!("{BURSTS}[[phase]]\nstart_s = 0.1\nrate = 20000"));
+    assert!(report.signers_per_intent > 4.6, "{report}");
+}
+
+#[test]
+fn backups_stay_deferred_in_bursts_and_in_an_overload() {
+    let report = run_timeline("global", 2, BURSTS);
+    assert!(report.signers_per_intent < 3.5 && report.sum_figures().get_missed_count() == 0, "{report}");
+    let report = run_timeline("global", 3, "[[phase]]\nrate = 150000");
+    let figures = report.sum_figures();
+    let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
+    assert!(report.signers_per_intent / admitted_share < 3.8, "{report}");
+}
+
+#[test]
+fn failure_while_backups_are_deferred_costs_no_trigger() {
+    for (kind, target) in [("kill", "us-east-1"), ("pause", "us-east-2"), ("kill", "eu-central-1")] {
+        let fault = format!("[[fault]]\nat_s = 0.45\nduration_s = 5\nkind = '{kind}'\ntargets = ['{target}']");
+        let report = run_timeline("global", 2, &format!("{BURSTS}{fault}"));
+        assert_eq!(report.sum_figures().get_missed_count(), 0, "{fault}\n{report}");
+    }
+}
+
+fn take_builds(shard: &mut Shard<(), EmptyNode>) -> Vec<(BuildId, Request)> {
+    let mut builds = Vec::new();
+    shard.advance();
+    shard.take_builds(MAX_BUILD_BATCH_COUNT, |id, request| builds.push((id, request.clone())));
+    builds
+}
+
+/// Returns a shard whose only request is being built.
+fn start_build() -> (Shard<(), EmptyNode>, BuildId, Request) {
+    let mut shard = Shard::new(Arc::new(create_settings().create_cluster(D)), Arc::default());
+    shard.activate();
+    shard.handle_message(E, create_request(b"\0x").0);
+    let [(id, request)] = take_builds(&mut shard).try_into().unwrap();
+    (shard, id, request)
+}
+
+#[test]
+fn build_that_lacked_its_slot_is_repeated_once_for_each_new_slot_even_if_that_overtook_the_result() {
+    let (mut shard, id, _) = start_build();
+    shard.handle_new_slot();
+    assert!(take_builds(&mut shard).is_empty(), "the first attempt is still running");
+    shard.handle_builds(vec![(id, Err(BuildError::SlotUnavailable))]);
+    let [(id, _)] = take_builds(&mut shard).try_into().unwrap();
+    shard.handle_builds(vec![(id, Err(BuildError::SlotUnavailable))]);
+    assert!(take_builds(&mut shard).is_empty(), "no slot has arrived since the second attempt");
+    shard.handle_new_slot();
+    assert_eq!(take_builds(&mut shard).len(), 1);
+}
+
+#[test]
+fn only_the_result_of_the_running_attempt_leads_to_a_vote() {
+    let (mut shard, first_id, request) = start_build();
+    shard.handle_builds(vec![(first_id, Err(BuildError::SlotUnavailable))]);
+    shard.handle_new_slot();
+    let [(second_id, _)] = take_builds(&mut shard).try_into().unwrap();
+    for (id, expected_record_count) in [(first_id, 0), (second_id, 1)] {
+        shard.handle_builds(vec![(id, Ok(build_transaction(&request)))]);
+        shard.advance();
+        assert_eq!(shard.effects.log_records.len(), expected_record_count);
+    }
+}
