@@ -78,12 +78,17 @@ impl Pacer {
                 self.plan_call(self.create_call(&trigger, Purpose::Preloaded, 0));
             }
         }
-        // Every thread draws the whole schedule, which is cheap, so that any number of threads get equal shares.
-        let (thread_index, thread_count) = (self.thread_index as u64, self.thread_count as u64);
-        let is_own = move |trigger: &Trigger| trigger.intent_number % thread_count == thread_index;
-        let mut streams: Vec<_> = (0..compute_stream_count(workload, grid.slot_us))
-            .map(|index| Schedule::new(workload, grid, index).filter(is_own).peekable())
-            .collect();
+        // The streams that do not divide evenly among the threads are drawn by all, so that each gets an equal share.
+        let (stream_count, thread_count) = (compute_stream_count(workload, grid.slot_us), self.thread_count);
+        let (thread_index, first_shared_index) = (self.thread_index, stream_count - stream_count % thread_count);
+        let create_stream = |index: usize| {
+            let is_own = move |trigger: &Trigger| {
+                index < first_shared_index || trigger.intent_number as usize % thread_count == thread_index
+            };
+            Schedule::new(workload, grid, index).filter(is_own).peekable()
+        };
+        let indexes = (thread_index..first_shared_index).step_by(thread_count).chain(first_shared_index..stream_count);
+        let mut streams: Vec<_> = indexes.map(create_stream).collect();
         while let Some(due_at_us) = self.fire_due_calls(&mut streams) {
             timer.sleep_until(self.clock.to_instant(due_at_us)).await;
         }
