@@ -107,3 +107,19 @@ wake-up, although no fault and no byte count applies to such a link. Three repla
 On `peak.toml`, with two CPUs for the emulator, the wrapper took its CPU time from 45 to 35 us per intent and the generator's from
 35 to 38. Sleeping threads at that rate are mostly fixed cost, so the gain is larger with many bots: on `bursts.toml` the two
 processes together now take 130 us per intent instead of 210, which includes the gain of the pacing rule.
+
+## Submissions carry their arrival times
+
+At 40,000/s the emulator used 44 us per intent, of which 27 were sends: about 150,000 a second at 7 us with the receivers'
+wake-ups. A quarter of them were submissions, which the ledger then read one by one. Both ends of that link are the testbed,
+so the link need not be reproduced packet by packet. The emulator now hands a link's submissions over every 500 us, in one
+datagram that has the due time of each, and the ledger records that time.
+
+- The last hop has no error, where it was 0.13 ms at p99 on `peak.toml` and 5 to 8 ms in `cascade.toml`.
+- The checker's excuse for a stalled emulator is gone, with the record of stalls that fed it.
+- Two copies from different links can reach the ledger out of order, so it sorts each batch by arrival. Across two batches the
+  later copy can still win, which overstates a latency and never understates one.
+
+Three smaller changes came with it. A busy port is read at half its path's delay and leaves the poller, so an unused port
+costs nothing. Due datagrams are grouped by route, and a shorter one joins the longer one before it in one segmented send.
+A pass starts at most every 100 us; the rule by utilization had held the threads at 88%, with intervals near 170 us.
