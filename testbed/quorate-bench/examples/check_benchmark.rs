@@ -15,22 +15,19 @@ use quorate_bench::load::schedule::{Schedule, SlotGrid, Trigger, compute_stream_
 use quorate_bench::load::workload::Workload;
 use quorate_protocol::{Digest, IntentKey, Request, RequestFlags, Signature, Slot};
 use quorate_simulated_ledger::market::{Market, get_testbed_limits};
-use quorate_transaction::{Address, MessageBuilder, SlotState, StrategyRegistry, TransactionOptions, encode_body};
+use quorate_transaction::{FeePayer, MessageBuilder, SlotState, StrategyRegistry, TransactionOptions, encode_body};
 use rayon::prelude::*;
 
 const ORIGIN_US: i64 = 1_800_000_000_000_000;
 const ORIGIN_SLOT: Slot = 300;
 const GRID: SlotGrid = SlotGrid { slot_us: 400_000, boundary_us: 0 };
-/// The checker does not verify signatures, so one value serves all transactions.
-const SIGNATURE: Signature = Signature([7; 64]);
+const FEE_PAYER_SEED: [u8; 32] = [9; 32];
 
 fn create_attempt(trigger: &Trigger) -> Attempt {
     let pinned_slot = ORIGIN_SLOT + (trigger.time_us / GRID.slot_us) as Slot;
-    let signature = SignaturePrefix::from_signature(&SIGNATURE);
     Attempt {
         content: RequestContent { kind: trigger.kind, account_index: trigger.account_index, pinned_slot },
         deadline_ms: (ORIGIN_US + trigger.time_us) as u64 / 1000 + 300,
-        response: Response::Submitted { signature, slot: pinned_slot + 1, is_conflict: false },
         response_delay_us: 250_000,
         ..Attempt::new(Purpose::Trigger, trigger.intent_number, trigger.region_index, ORIGIN_US + trigger.time_us)
     }
@@ -42,14 +39,14 @@ fn merge_streams(workload: &Workload) -> impl Iterator<Item = Trigger> + Send {
     streams.kmerge_by(|first, second| first.time_us < second.time_us)
 }
 
-/// Writes the history, and returns each intent's key and digest in the order of the schedule.
+/// Writes the history, and returns each intent's key, signature and digest in the order of the schedule.
 fn write_history(
     path: &Path,
     header: &Header,
     market: &Market,
     builder: &MessageBuilder,
-) -> anyhow::Result<Vec<(IntentKey, Digest)>> {
-    let writer = HistoryWriter::create(path, header)?;
+) -> anyhow::Result<Vec<(IntentKey, Signature, Digest)>> {
+    let (writer, fee_payer) = (HistoryWriter::create(path, header)?, FeePayer::from_seed(FEE_PAYER_SEED));
     let mut attempts = merge_streams(&header.workload).map(|trigger| create_attempt(&trigger)).peekable();
     let (mut state, mut digests) = (SlotState::from_snapshot(&market.get_snapshot(ORIGIN_SLOT)), Vec::new());
     while attempts.peek().is_some() {
@@ -62,10 +59,16 @@ fn write_history(
                 .expect("a valid action");
             let request =
                 Request { key, pinned_slot, deadline_ms: 0, flags: RequestFlags::default(), token: None, body };
-            (key, builder.build_message(&request, &state).expect("a valid request").attach_signature(SIGNATURE).digest)
+            let message = builder.build_message(&request, &state).expect("a valid request");
+            let signature = fee_payer.sign_message(message.get_message());
+            (key, signature, message.attach_signature(signature).digest)
         }));
         let history = writer.get_sender();
-        batch.into_iter().for_each(|attempt| history.append(Record::Attempt(attempt)));
+        for (attempt, (_, signature, _)) in batch.iter().zip(&digests[digests.len() - batch.len()..]) {
+            let signature = SignaturePrefix::from_signature(signature);
+            let response = Response::Submitted { signature, slot: pinned_slot + 1, is_conflict: false };
+            history.append(Record::Attempt(Attempt { response, ..*attempt }));
+        }
         state = state.derive_next(&market.get_update(pinned_slot + 1))?;
     }
     writer.finish().map(|()| digests)
@@ -83,19 +86,23 @@ fn main() -> anyhow::Result<()> {
     let workload =
         Workload::parse(&format!("duration_s = {duration_s}\ntopology = 'global'\n[[phase]]"), Path::new("."))?;
     let market = Market::new(1, workload.load.account_count as usize);
-    let builder =
-        MessageBuilder::new(vec![Address::from([9; 32])], 8, 150, get_testbed_limits(), StrategyRegistry::new())?;
+    let builder = MessageBuilder::new(
+        vec![FeePayer::from_seed(FEE_PAYER_SEED).get_address()],
+        8,
+        150,
+        get_testbed_limits(),
+        StrategyRegistry::new(),
+    )?;
     let header = Header { run_id: 1, origin_us: ORIGIN_US, market_seed: 1, workload, region_name: None };
     let history_paths = [directory.path().join("load.history")];
     let digests = write_history(&history_paths[0], &header, &market, &builder)?;
 
     let triggers = merge_streams(&header.workload).zip(&digests).enumerate();
-    let arrivals = triggers.flat_map(|(index, (trigger, &(key, digest)))| {
+    let arrivals = triggers.flat_map(|(index, (trigger, &(key, signature, digest)))| {
         let (attempt, verdicts) = (create_attempt(&trigger), [Verdict::Accepted, Verdict::Declined]);
         let (time_us, slot) = (attempt.scheduled_at_us + 160_000, attempt.content.pinned_slot + 1);
-        let create_arrival = move |verdict| {
-            Ok(Arrival { key, time_us, sender: 0, verdict, slot, size_bytes: 1200, signature: SIGNATURE, digest })
-        };
+        let create_arrival =
+            move |verdict| Ok(Arrival { key, time_us, sender: 0, verdict, slot, size_bytes: 1200, signature, digest });
         verdicts.into_iter().take(1 + index % 2).map(create_arrival)
     });
     let slot_count = ORIGIN_SLOT as i64 + duration_s * 1_000_000 / GRID.slot_us + 2;

@@ -144,11 +144,12 @@ impl Ledger {
             run_body_writer(body_writer, &history, body_receiver)
         })?;
         ledger.spawn_thread("ledger-commit", Placement::LastCpu, move || committer.run(verified_batches))?;
-        let verified_digests = Arc::new(VerifiedDigests::default());
+        let verified_digests = settings.verifies_signatures.then(Arc::<VerifiedDigests>::default);
         for (index, queue) in verifier_queues.into_iter().enumerate() {
             let verified_digests = verified_digests.clone();
-            ledger
-                .spawn_thread("ledger-verify", Placement::Cpu(index), move || run_verifier(queue, &verified_digests))?;
+            ledger.spawn_thread("ledger-verify", Placement::Cpu(index), move || {
+                run_verifier(queue, verified_digests.as_deref())
+            })?;
         }
         let (is_stopping, datagram_batch_sender) = (ledger.is_stopping.clone(), batch_sender.clone());
         ledger.spawn_thread("ledger-receive", Placement::LastCpu, move || {

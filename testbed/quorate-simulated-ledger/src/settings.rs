@@ -37,6 +37,8 @@ pub struct LedgerSettings {
     /// The least time between two syncs of the log. It trades receipt latency against load on the disk.
     pub sync_interval: Duration,
     pub verifier_count: usize,
+    /// A benchmark turns it off, and verifies them after its run: see `journal/ledger-verification.md`.
+    pub verifies_signatures: bool,
 }
 
 /// Returns the number of the process's own CPUs, or else half of the machine's; between 1 and 12.
@@ -62,6 +64,7 @@ impl LedgerSettings {
             body_limit_bytes: DEFAULT_BODY_LIMIT_BYTES,
             sync_interval: Duration::from_micros(DEFAULT_SYNC_INTERVAL_US),
             verifier_count: get_default_verifier_count(),
+            verifies_signatures: true,
         }
     }
 

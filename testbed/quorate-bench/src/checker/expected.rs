@@ -7,9 +7,12 @@ use std::collections::HashSet;
 use std::sync::OnceLock;
 
 use crate::load::history::RequestContent;
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use quorate_protocol::{Request, RequestFlags, Slot};
 use quorate_simulated_ledger::market::{AccountClass, Market, SAMPLE_POSITION_COUNT, corrupt_prices};
-use quorate_transaction::{Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body};
+use quorate_transaction::{
+    Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body, parse_transaction,
+};
 
 use crate::checker::evidence::Arrival;
 
@@ -24,6 +27,13 @@ pub struct ExpectedTransactions {
     slot_end_times_us: Vec<i64>,
     /// By slot, with true and with corrupt prices.
     base_states: Vec<[OnceLock<SlotState>; 2]>,
+}
+
+/// The fee payer is the only signer of a generated action.
+fn has_valid_signature(bytes: &[u8]) -> bool {
+    let transaction = parse_transaction(bytes).expect("the builder's output is well-formed");
+    let key = UnparsedPublicKey::new(&ED25519, transaction.fee_payer.to_bytes());
+    key.verify(transaction.message, &transaction.signature.0).is_ok()
 }
 
 impl ExpectedTransactions {
@@ -62,8 +72,7 @@ impl ExpectedTransactions {
         self.slot_end_times_us.partition_point(|&end_us| end_us <= time_us).saturating_sub(1) as Slot
     }
 
-    /// Returns whether `content` builds to the arrival's bytes. The ledger has verified the arrival's signature, so the
-    /// checker needs no key.
+    /// Returns whether `content` builds to the arrival's bytes, and the arrival's signature of them is valid.
     pub(crate) fn matches(&self, content: &RequestContent, arrival: &Arrival, has_corrupt_prices: bool) -> bool {
         let (action, slot) = (content.to_action(&self.market), content.pinned_slot);
         let Some(base_states) = self.base_states.get(slot as usize).filter(|_| slot > 0) else { return false };
@@ -94,8 +103,9 @@ impl ExpectedTransactions {
             token: None,
             body,
         };
-        let message = self.builder.build_message(&request, &state);
-        message.is_ok_and(|message| message.attach_signature(arrival.signature).digest == arrival.digest)
+        let Ok(message) = self.builder.build_message(&request, &state) else { return false };
+        let built = message.attach_signature(arrival.signature);
+        built.digest == arrival.digest && has_valid_signature(&built.bytes)
     }
 
     /// Returns the shared accounts of `slot`, numbered as the slot before it so that one update completes the state.

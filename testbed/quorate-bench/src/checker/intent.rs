@@ -161,7 +161,7 @@ impl Intent<'_> {
             let Some((source, is_corrupt)) = self.find_source(&copies[0]) else {
                 let pins: Vec<_> = self.get_requests().map(|request| request.attempt.content.pinned_slot).collect();
                 let detail = format!(
-                    "{}; it differs from the bytes of pinned slots {pins:?}",
+                    "{}; it differs from the correctly signed bytes of pinned slots {pins:?}",
                     self.describe_arrival(&copies[0])
                 );
                 self.report(findings, ViolationKind::WrongBytes, detail);

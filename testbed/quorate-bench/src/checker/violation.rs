@@ -9,7 +9,7 @@ pub enum ViolationKind {
     SecondLanding,
     /// Two different transactions for one intent reached the ledger.
     SecondVersion,
-    /// The bytes are not those of any request for the intent at the ledger's true state.
+    /// The bytes are not those of any request for the intent at the ledger's true state, or their signature is invalid.
     WrongBytes,
     /// No client fired the intent.
     UnrequestedSubmission,

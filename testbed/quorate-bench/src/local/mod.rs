@@ -24,7 +24,7 @@ use crate::load::history::Header;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::Workload;
 use anyhow::{Context, ensure};
-use quorate_cluster::{ClusterOptions, LocalCluster};
+use quorate_cluster::{ClusterOptions, CpuPlan, LocalCluster};
 use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
 use quorate_simulated_ledger::LedgerRecords;
 
@@ -33,7 +33,8 @@ use self::run_directory::RunDirectory;
 use crate::support::{RESEND_TIMEOUT, register_cancellation, sleep_until, write_json};
 
 const DROPPED_SUBMISSIONS_FILE_NAME: &str = "dropped-submissions";
-const BODY_LIMIT_OPTION: &str = "--body-limit-bytes";
+/// The checker reads no body, and verifies every signature after the run, when the executors no longer need the CPUs.
+const LEDGER_ARGUMENTS: [&str; 2] = ["--body-limit-bytes=0", "--verify-signatures=false"];
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// After the load, an executor gets one more second to become ready for this many intents that it may have to copy.
 const MIN_REFILL_RATE: f64 = 100_000.0;
@@ -55,7 +56,7 @@ pub struct BenchOptions {
     /// Runs the executors from this binary.
     #[arg(long, value_name = "FILE")]
     pub executor_binary: Option<PathBuf>,
-    /// Passes one more argument to `quorate ledger`, as in --ledger-argument=--verifier-count=8.
+    /// Passes one more argument to `quorate ledger`, as in --ledger-argument=--verify-signatures=true.
     #[arg(long = "ledger-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub ledger_arguments: Vec<String>,
     /// The directory in which the run creates its own. It must be on a disk.
@@ -201,15 +202,12 @@ fn create_cluster_options(
     cluster.preloaded_intent_count = workload.load.preloaded_intent_count;
     cluster.load_shim = workload.faults.iter().any(|scheduled| scheduled.fault.kind.needs_shim());
     cluster.executor_program.clone_from(&options.executor_binary);
-    cluster.ledger_arguments.clone_from(&options.ledger_arguments);
-    if !cluster.ledger_arguments.iter().any(|argument| argument.starts_with(BODY_LIMIT_OPTION)) {
-        // The checker reads the digests of the arrivals, and no body.
-        cluster.ledger_arguments.push(format!("{BODY_LIMIT_OPTION}=0"));
-    }
+    cluster.ledger_arguments = LEDGER_ARGUMENTS.map(str::to_owned).into();
+    cluster.ledger_arguments.extend_from_slice(&options.ledger_arguments);
     if !options.no_pinning {
         cluster.cpu_plan = pinning::choose_cpu_plan(workload, cluster.settings.slot_ms, cpus)?;
     }
-    let planned_shard_count = cluster.cpu_plan.as_ref().map(|plan| plan.shard_count);
+    let planned_shard_count = cluster.cpu_plan.as_ref().map(CpuPlan::get_shard_count);
     cluster.settings.shard_count = options.shard_count.or(planned_shard_count).or(cluster.settings.shard_count);
     Ok(cluster)
 }

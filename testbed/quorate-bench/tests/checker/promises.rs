@@ -54,6 +54,18 @@ fn second_landing_and_second_version_are_reported() {
 }
 
 #[test]
+fn invalid_signature_of_the_right_message_is_reported_even_if_the_ledger_accepted_it() {
+    let (mut scenario, trigger) = (Scenario::new(), create_trigger(0, US_EAST, 1000.0));
+    let mut bytes = scenario.build_transaction(&trigger, false).bytes.to_vec();
+    let mut arrival = scenario.build_arrival(&trigger, EU_CENTRAL_1, 1042.0, false);
+    arrival.signature.0[40] ^= 1;
+    bytes[1..65].copy_from_slice(&arrival.signature.0);
+    arrival.digest = quorate_protocol::Digest::from_transaction(&bytes);
+    scenario.add_arrival(trigger, arrival);
+    scenario.assert_violations(&[WrongBytes]);
+}
+
+#[test]
 fn late_send_is_reported_beyond_the_link_delay_and_the_margin() {
     create_landed_scenario(EU_CENTRAL_1, 1302.9).assert_violations(&[]);
     create_landed_scenario(EU_CENTRAL_1, 1303.1).assert_violations(&[LateSend]);

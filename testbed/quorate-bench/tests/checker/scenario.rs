@@ -12,7 +12,7 @@ use quorate_bench::load::history::{
 };
 use quorate_bench::load::workload::{ActionKind, Workload};
 use quorate_cluster::{DroppedSubmission, Fault, FaultKind};
-use quorate_protocol::{IntentKey, Request, RequestFlags, Slot};
+use quorate_protocol::{BuiltTransaction, IntentKey, Request, RequestFlags, Slot};
 use quorate_simulated_ledger::market::{Market, corrupt_prices, get_testbed_limits};
 use quorate_transaction::{
     FeePayer, SlotWindow, StrategyRegistry, TransactionBuilder, TransactionOptions, encode_body,
@@ -82,7 +82,7 @@ impl Scenario {
     }
 
     /// Builds and signs the request from a full snapshot, as an executor does.
-    pub fn build_arrival(&self, attempt: &Attempt, sender: u8, time_ms: f64, has_corrupt_prices: bool) -> Arrival {
+    pub fn build_transaction(&self, attempt: &Attempt, has_corrupt_prices: bool) -> BuiltTransaction {
         let pinned_slot = attempt.content.pinned_slot;
         let mut snapshot = self.market.get_snapshot(pinned_slot);
         if has_corrupt_prices {
@@ -98,13 +98,17 @@ impl Scenario {
             token: None,
             body,
         };
-        let built = self.builder.build(&request, &SlotWindow::from_snapshot(&snapshot)).unwrap();
+        self.builder.build(&request, &SlotWindow::from_snapshot(&snapshot)).unwrap()
+    }
+
+    pub fn build_arrival(&self, attempt: &Attempt, sender: u8, time_ms: f64, has_corrupt_prices: bool) -> Arrival {
+        let built = self.build_transaction(attempt, has_corrupt_prices);
         Arrival {
-            key,
+            key: IntentKey::from_intent_id(&self.header.to_intent_id(attempt)),
             time_us: to_unix_us(time_ms),
             sender,
             verdict: Verdict::Accepted,
-            slot: pinned_slot + 1,
+            slot: attempt.content.pinned_slot + 1,
             size_bytes: built.bytes.len() as u16,
             signature: built.signature,
             digest: built.digest,

@@ -1,106 +1,86 @@
 //! The division of one machine's CPUs among the processes of a local cluster and its bots.
 //!
-//! Each role has a cost per intent, which `journal/cpu-plan.md` derives. The bots get what the offered load needs, because
-//! a generator that falls behind fires only expired triggers. The rest is divided so that the busiest role is least busy.
+//! Each process has a load, which `journal/cpu-plan.md` derives, and each CPU goes to the process that is busiest without
+//! it. The testbed's loads include a reserve, because a testbed that falls behind hides what the executors can do.
 
+use itertools::Itertools;
+use quorate_config::Topology;
 use quorate_scheduling::CpuList;
 
-/// CPU time in microseconds per intent on a loaded machine.
-const SHARD_US: f64 = 36.0;
-const EXECUTOR_IO_US: f64 = 4.0;
-const LEDGER_US: f64 = 30.0;
+/// CPU time in microseconds per intent, for a process that is busy enough to work in batches.
+const WORKER_US: f64 = 11.0;
+/// What an executor adds for an intent that it builds and signs.
+const BUILD_US: f64 = 22.0;
+/// It includes the background work of all processes.
+const LEDGER_US: f64 = 13.0;
 const EMULATOR_US: f64 = 5.0;
-const BOT_US: f64 = 17.0;
-/// What a trigger adds if it has messages of its own, in its bot and in the executor that receives it.
-const BOT_MESSAGE_US: f64 = 35.0;
-const GATEWAY_MESSAGE_US: f64 = 60.0;
+const BOT_US: f64 = 18.0;
+/// What a trigger adds in its bot if it has messages of its own.
+const BOT_MESSAGE_US: f64 = 40.0;
 /// With this many bots, half of the triggers have messages of their own.
 const HALF_BATCHED_BOT_COUNT: f64 = 300.0;
-/// The share of a CPU that an executor's I/O threads spend on wake-ups at any high rate.
-const EXECUTOR_IO_BASE_LOAD: f64 = 0.55;
-/// The same for the emulator's packets, and what each bot's idle connections to other regions add to it.
-const EMULATOR_BASE_LOAD: f64 = 0.4;
+/// The CPUs that the bots and the emulator spend on partial packets at any high rate.
+const BOT_BASE_LOAD: f64 = 0.4;
+const EMULATOR_BASE_LOAD: f64 = 0.8;
+/// What each bot's connections to other regions add to the emulator's.
 const EMULATOR_LOAD_PER_BOT: f64 = 0.001;
-/// Above this utilization, the ledger's CPUs have too little idle time for the executors' background work.
-const MAX_BACKGROUND_HOST_UTILIZATION: f64 = 0.7;
-/// A role that is less busy than this gains nothing from another CPU.
+/// An executor keeps one CPU for its gateway and its log.
+const EXECUTOR_IO_CPU_COUNT: usize = 1;
+/// A process that is less busy than this gains nothing from another CPU.
 const MIN_UTILIZATION: f64 = 0.25;
-/// The network thread, the gateway and the log can use a CPU each.
-const MAX_IO_CPUS_PER_EXECUTOR: usize = 3;
-/// More threads of one kind only make batches smaller.
-const MAX_ROLE_CPU_COUNT: usize = 8;
+/// The load that every process must be able to carry. Without the CPUs for it, sharing all of them does better.
+const MIN_RATE: f64 = 40_000.0;
 
 /// The load for which a plan is made.
 #[derive(Clone, Copy, Debug)]
-pub struct PlannedLoad {
-    pub executor_count: usize,
+pub struct PlannedLoad<'a> {
+    pub topology: &'a Topology,
+    /// Each region's share of the triggers.
+    pub region_shares: &'a [f64],
     pub bot_count: usize,
-    /// Intents per second.
+    /// Intents per second, over a slot and in its burst.
     pub rate: f64,
+    pub burst_rate: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CpuCounts {
-    /// Per executor.
-    pub shards: usize,
-    /// For the other threads of all executors: a multiple of their number, or fewer CPUs that they share.
-    pub executor_io: usize,
-    pub emulator: usize,
-    pub bots: usize,
-    pub ledger: usize,
-}
-
-impl CpuCounts {
-    /// Returns `None` if `cpu_count` is so small that the executors' I/O threads would crowd on one CPU.
-    pub fn choose(cpu_count: usize, PlannedLoad { executor_count, bot_count, rate }: PlannedLoad) -> Option<Self> {
-        let spare_count = (cpu_count >= 2 * executor_count + 2).then(|| cpu_count - executor_count - 4)?;
-        let to_cpus = |cost_us: f64| rate * cost_us / 1e6;
-        let unbatched_share = bot_count as f64 / (bot_count as f64 + HALF_BATCHED_BOT_COUNT);
-        let bot_load = to_cpus(BOT_US + BOT_MESSAGE_US * unbatched_share);
-        let io_load = executor_count as f64 * (EXECUTOR_IO_BASE_LOAD + to_cpus(EXECUTOR_IO_US))
-            + to_cpus(GATEWAY_MESSAGE_US * unbatched_share);
-        let emulator_load = EMULATOR_BASE_LOAD + to_cpus(EMULATOR_US) + EMULATOR_LOAD_PER_BOT * bot_count as f64;
-        let max_bot_cpus = bot_count.clamp(1, MAX_ROLE_CPU_COUNT);
-        let min_bot_cpus = (to_cpus(BOT_US).ceil() as usize).min(1 + spare_count * 2 / 3).clamp(1, max_bot_cpus);
-
-        let io_counts = (1..executor_count).chain((1..=MAX_IO_CPUS_PER_EXECUTOR).map(|count| count * executor_count));
-        let role_counts = || 1..=MAX_ROLE_CPU_COUNT;
-        let candidates =
-            itertools::iproduct!(role_counts(), io_counts, role_counts(), min_bot_cpus..=max_bot_cpus, role_counts());
-        let candidates = candidates.map(|(shards, executor_io, emulator, bots, ledger)| Self {
-            shards,
-            executor_io,
-            emulator,
-            bots,
-            ledger,
-        });
-        // The utilizations from the highest down, so that CPUs that cannot help the busiest role go to the next.
-        let list_utilizations = |counts: &Self| {
-            let loads = [
-                (to_cpus(SHARD_US), counts.shards),
-                (io_load, counts.executor_io),
-                (emulator_load, counts.emulator),
-                (bot_load, counts.bots),
-                (to_cpus(LEDGER_US), counts.ledger),
-            ];
-            let mut utilizations =
-                loads.map(|(load, count)| ((load / count as f64).max(MIN_UTILIZATION) * 1000.0) as u64);
-            utilizations.sort_by(|first, second| second.cmp(first));
-            (utilizations, counts.sum(executor_count))
+impl PlannedLoad<'_> {
+    /// Returns the share of the intents for which `executor` is in the nearest quorum. Under a backlog it builds only those.
+    fn compute_build_share(self, executor: usize) -> f64 {
+        let topology = self.topology;
+        let compute_share = |(region_index, region_share): (usize, &f64)| {
+            let get_delay_ms = |index| topology.get_client_delay_ms(region_index, index);
+            let delays_ms = || (0..topology.get_executor_count()).map(get_delay_ms);
+            let nearer_count = delays_ms().filter(|delay_ms| *delay_ms < get_delay_ms(executor)).count();
+            let tied_count = delays_ms().filter(|delay_ms| *delay_ms == get_delay_ms(executor)).count();
+            let open_count = topology.get_quorum_size().saturating_sub(nearer_count).min(tied_count);
+            region_share * open_count as f64 / tied_count as f64
         };
-        candidates.filter(|counts| counts.sum(executor_count) <= cpu_count).min_by_key(list_utilizations)
+        self.region_shares.iter().enumerate().map(compute_share).sum()
     }
 
-    fn sum(&self, executor_count: usize) -> usize {
-        self.shards * executor_count + self.executor_io + self.emulator + self.bots + self.ledger
+    /// Returns the CPUs that each executor's workers, the emulator, the bots and the ledger would keep busy.
+    fn list_loads(self) -> Vec<f64> {
+        let (bot_count, burst_rate) = (self.bot_count as f64, self.burst_rate.max(MIN_RATE));
+        // Queues absorb a part of a burst. The bots and the emulator must keep up with all of it.
+        let queued_rate = burst_rate.midpoint(self.rate.max(MIN_RATE));
+        let bot_us = BOT_US + BOT_MESSAGE_US * bot_count / (bot_count + HALF_BATCHED_BOT_COUNT);
+        let compute_worker_load = |executor| {
+            let build_rate = (queued_rate * self.compute_build_share(executor)).max(MIN_RATE);
+            (queued_rate * WORKER_US + build_rate * BUILD_US) / 1e6
+        };
+        let mut loads = (0..self.topology.get_executor_count()).map(compute_worker_load).collect_vec();
+        loads.extend([
+            EMULATOR_BASE_LOAD + EMULATOR_LOAD_PER_BOT * bot_count + burst_rate * EMULATOR_US / 1e6,
+            BOT_BASE_LOAD + burst_rate * bot_us / 1e6,
+            queued_rate * LEDGER_US / 1e6,
+        ]);
+        loads
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CpuPlan {
-    /// Each list starts with the CPUs of the shards.
     pub executors: Vec<CpuList>,
-    pub shard_count: usize,
     pub emulator: CpuList,
     pub bots: CpuList,
     /// The ledger's delays do not count toward the latency, so it gets the last CPU, which takes the disk's interrupts.
@@ -110,36 +90,37 @@ pub struct CpuPlan {
 }
 
 impl CpuPlan {
-    pub fn from_counts(
-        cpus: &CpuList,
-        PlannedLoad { executor_count, rate, .. }: PlannedLoad,
-        counts: CpuCounts,
-    ) -> Self {
+    /// Returns `None` if `cpus` are too few.
+    pub fn choose(cpus: &CpuList, load: PlannedLoad) -> Option<Self> {
+        let executor_count = load.topology.get_executor_count();
+        let min_loads = PlannedLoad { rate: MIN_RATE, burst_rate: MIN_RATE, ..load }.list_loads();
+        let (loads, mut counts) = (load.list_loads(), min_loads.iter().map(|load| load.ceil() as usize).collect_vec());
+        let required_count = counts.iter().sum::<usize>() + executor_count * EXECUTOR_IO_CPU_COUNT;
+        for _ in 0..cpus.0.len().checked_sub(required_count)? {
+            let utilizations = loads.iter().zip(&counts).map(|(load, count)| load / *count as f64).enumerate();
+            let (index, utilization) = utilizations.min_by(|first, second| second.1.total_cmp(&first.1))?;
+            counts[index] += usize::from(utilization > MIN_UTILIZATION);
+        }
+        counts[..executor_count].iter_mut().for_each(|count| *count += EXECUTOR_IO_CPU_COUNT);
         let mut remaining = cpus.0.iter().copied();
-        let mut take_cpus = |count| CpuList(remaining.by_ref().take(count).collect());
-        let mut executors: Vec<_> = (0..executor_count).map(|_| take_cpus(counts.shards)).collect();
-        let io_cpus = take_cpus(counts.executor_io).0;
-        for index in 0..io_cpus.len().max(executor_count) {
-            executors[index % executor_count].0.push(io_cpus[index % io_cpus.len()]);
-        }
-        let [emulator, bots, ledger] = [counts.emulator, counts.bots, counts.ledger].map(take_cpus);
-        let mut background = ledger.clone();
-        if rate * LEDGER_US / 1e6 > MAX_BACKGROUND_HOST_UTILIZATION * counts.ledger as f64 {
-            background.0.extend(&bots.0);
-        }
-        Self { executors, shard_count: counts.shards, emulator, bots, ledger, background }
+        let mut executors = counts.iter().map(|&count| CpuList(remaining.by_ref().take(count).collect())).collect_vec();
+        let (emulator, bots, ledger) = executors.drain(executor_count..).collect_tuple()?;
+        let background = ledger.clone();
+        Some(Self { executors, emulator, bots, ledger, background })
+    }
+
+    /// Returns the shard count at which the largest executor has a worker on each of its CPUs but the last. One of the
+    /// workers is for the network.
+    pub fn get_shard_count(&self) -> usize {
+        self.executors.iter().map(|cpus| cpus.0.len() - EXECUTOR_IO_CPU_COUNT - 1).fold(1, usize::max)
     }
 }
 
 impl std::fmt::Display for CpuPlan {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [executor, emulator, bots, ledger] =
-            [&self.executors[0], &self.emulator, &self.bots, &self.ledger].map(|cpus| cpus.0.len());
-        write!(
-            formatter,
-            "{executor} per executor ({} shards), emulator {emulator}, bots {bots}, ledger {ledger}",
-            self.shard_count
-        )
+        let executors = self.executors.iter().map(|cpus| cpus.0.len()).join("+");
+        let [emulator, bots, ledger] = [&self.emulator, &self.bots, &self.ledger].map(|cpus| cpus.0.len());
+        write!(formatter, "executors {executors}, emulator {emulator}, bots {bots}, ledger {ledger}")
     }
 }
 
@@ -147,32 +128,27 @@ impl std::fmt::Display for CpuPlan {
 mod tests {
     use super::*;
 
-    fn choose_counts(cpu_count: usize, bot_count: usize, rate: f64) -> Option<[usize; 5]> {
-        let counts = CpuCounts::choose(cpu_count, PlannedLoad { executor_count: 5, bot_count, rate })?;
-        Some([counts.shards, counts.executor_io, counts.emulator, counts.bots, counts.ledger])
+    fn choose_plan(cpu_count: usize, bot_count: usize, rate: f64) -> Option<CpuPlan> {
+        let topology = &Topology::resolve("global", std::path::Path::new(".")).unwrap();
+        let load = PlannedLoad { topology, region_shares: &[0.5, 0.3, 0.2], bot_count, rate, burst_rate: rate };
+        CpuPlan::choose(&CpuList((100..100 + cpu_count).collect()), load)
     }
 
     #[test]
-    fn shards_gain_cpus_with_the_rate_and_bots_with_their_number() {
-        let [peak, capacity, many_bots] = [(12, 40_000.0), (12, 120_000.0), (900, 70_000.0)]
-            .map(|(bot_count, rate)| choose_counts(32, bot_count, rate).unwrap());
-        assert!(capacity[0] > peak[0] && many_bots[3] > peak[3], "counts={:?}", [peak, capacity, many_bots]);
-        assert_eq!([11, 12].map(|cpu_count| choose_counts(cpu_count, 12, 120_000.0)), [None, Some([1, 2, 1, 3, 1])]);
+    fn bots_gain_cpus_with_their_number_and_a_small_machine_has_no_plan() {
+        let [few_bots, many_bots] = [12, 900].map(|bot_count| choose_plan(32, bot_count, 70_000.0).unwrap());
+        assert!(many_bots.bots.0.len() > few_bots.bots.0.len(), "few_bots={few_bots}, many_bots={many_bots}");
+        assert_eq!(choose_plan(16, 12, 40_000.0), None);
     }
 
     #[test]
-    fn every_role_gets_a_cpu_and_only_executor_io_shares_one() {
-        for (cpu_count, executor_count) in itertools::iproduct!([16, 17, 24, 32, 48, 64], [3, 5, 7]) {
-            let cpus = CpuList((100..100 + cpu_count).collect());
-            let load = PlannedLoad { executor_count, bot_count: 12, rate: 120_000.0 };
-            let plan = CpuPlan::from_counts(&cpus, load, CpuCounts::choose(cpu_count, load).unwrap());
-            let (shard_cpus, io_cpus): (Vec<_>, Vec<_>) =
-                plan.executors.iter().map(|list| list.0.split_at(plan.shard_count)).unzip();
-            let lists = [shard_cpus, vec![&plan.emulator.0, &plan.bots.0, &plan.ledger.0]].concat();
-            assert!(lists.iter().chain(&io_cpus).all(|list| !list.is_empty()), "plan={plan:?}");
-            let exclusive = lists.concat();
-            assert!(itertools::Itertools::all_unique(&mut exclusive.iter()), "plan={plan:?}");
-            assert!(io_cpus.concat().iter().all(|cpu| !exclusive.contains(cpu)), "plan={plan:?}");
+    fn overload_uses_every_cpu_once_and_favors_the_nearest_quorums() {
+        for cpu_count in [28, 32, 48, 64] {
+            let plan = choose_plan(cpu_count, 12, 200_000.0).unwrap();
+            let lists = plan.executors.iter().chain([&plan.emulator, &plan.bots, &plan.ledger]);
+            let cpus = lists.flat_map(|list| &list.0).collect_vec();
+            assert!(cpus.len() == cpu_count && cpus.iter().all_unique(), "plan={plan:?}");
+            assert!(plan.executors[0].0.len() > plan.executors[4].0.len(), "plan={plan}");
         }
     }
 }

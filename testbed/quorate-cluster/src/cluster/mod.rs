@@ -26,7 +26,7 @@ use quorate_config::{ClientConfig, ExecutorConfig, Topology};
 use quorate_protocol::{ExecutorIndex, ExecutorSet};
 use quorate_shim::ignore_missing;
 
-pub use cpu_plan::{CpuCounts, CpuPlan, PlannedLoad};
+pub use cpu_plan::{CpuPlan, PlannedLoad};
 pub use description::{ClusterDescription, ExecutorDescription, LedgerDescription};
 pub(crate) use directory::ClusterDirectory;
 pub use options::ClusterOptions;

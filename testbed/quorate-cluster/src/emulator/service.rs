@@ -36,10 +36,10 @@ pub struct Emulator {
     threads: Vec<JoinHandle<()>>,
 }
 
-/// Returns one per CPU of the process, or else a sixteenth of the machine's CPUs. Fewer threads wake less often in total;
+/// Returns one per CPU of the process, or else a twelfth of the machine's CPUs. Fewer threads wake less often in total;
 /// more work off the backlog after a stall sooner.
 fn get_worker_count() -> usize {
-    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from) / 16;
+    let get_machine_share = || std::thread::available_parallelism().map_or(1, usize::from).div_ceil(12);
     get_process_cpu_count().unwrap_or_else(get_machine_share).clamp(1, 8)
 }
 

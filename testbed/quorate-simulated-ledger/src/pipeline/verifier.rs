@@ -48,7 +48,8 @@ impl VerifiedDigests {
     }
 }
 
-pub fn run_verifier(queue: VerifierQueue, verified_digests: &VerifiedDigests) -> Result<()> {
+/// Without `verified_digests`, every signature counts as valid.
+pub fn run_verifier(queue: VerifierQueue, verified_digests: Option<&VerifiedDigests>) -> Result<()> {
     for (batch, result_sender) in queue.jobs {
         let (submissions, _) = check_batch(&batch, verified_digests);
         queue.pending_count.fetch_sub(1, Ordering::Relaxed);
@@ -58,7 +59,7 @@ pub fn run_verifier(queue: VerifierQueue, verified_digests: &VerifiedDigests) ->
 }
 
 /// Returns one result per entry of `batch`, and the number of signatures that had to be verified.
-fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<CheckedSubmission>, usize) {
+fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Vec<CheckedSubmission>, usize) {
     let mut submissions = Vec::with_capacity(batch.entries.len());
     let mut items: Vec<(Digest, Item)> = Vec::with_capacity(batch.entries.len());
     let mut queued_digests = HashSet::with_capacity(batch.entries.len());
@@ -89,7 +90,9 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
                 arrival.fee_lamports = transaction.compute_fee_lamports().ok();
                 if arrival.fee_lamports.is_none() {
                     arrival.verdict = Verdict::Rejected(RejectionCause::Malformed);
-                } else if verified_digests.contains(digest) || queued_digests.contains(&digest) {
+                } else if verified_digests.is_none_or(|verified| verified.contains(digest))
+                    || queued_digests.contains(&digest)
+                {
                     blockhash = Some(transaction.blockhash);
                 } else if has_strong_keys(&transaction, &mut strong_keys) {
                     blockhash = Some(transaction.blockhash);
@@ -106,7 +109,7 @@ fn check_batch(batch: &Batch, verified_digests: &VerifiedDigests) -> (Vec<Checke
         submission.blockhash = None;
     }
     for (digest, _) in items.iter().filter(|item| !invalid_digests.contains(&item.0)) {
-        verified_digests.insert(*digest);
+        verified_digests.inspect(|verified| verified.insert(*digest));
     }
     (submissions, items.len())
 }
@@ -171,7 +174,7 @@ mod tests {
         for bytes in transactions {
             batch.push_submission(bytes, 0, 0, ReplyTarget::Rpc(tokio::sync::oneshot::channel().0));
         }
-        let (submissions, verified_count) = check_batch(&batch, cache);
+        let (submissions, verified_count) = check_batch(&batch, Some(cache));
         (submissions.iter().map(|submission| submission.blockhash.is_some()).collect(), verified_count)
     }
 

@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = settings::DEFAULT_SLOT_MS)]
     slot_ms: u64,
     /// The disk space for the newest transaction bodies. 0 keeps none.
-    #[arg(long, default_value_t = settings::DEFAULT_BODY_LIMIT_BYTES)]
+    #[arg(long, default_value_t = settings::DEFAULT_BODY_LIMIT_BYTES, overrides_with = "body_limit_bytes")]
     body_limit_bytes: u64,
     /// The least time between two syncs. More delays receipts and loads the disk less.
     #[arg(long, default_value_t = settings::DEFAULT_SYNC_INTERVAL_US)]
@@ -42,6 +42,9 @@ pub struct Arguments {
     /// The number of signature verification threads [default: one per CPU of --cpus, or half of the cores; at most 12]
     #[arg(long, overrides_with = "verifier_count")]
     verifier_count: Option<usize>,
+    /// With `false`, any signature is accepted, and only `quorate check` finds a wrong one.
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set, overrides_with = "verify_signatures")]
+    verify_signatures: bool,
     #[command(flatten, next_help_heading = "Behavior of a real chain, fixed at creation")]
     chain: ChainOptions,
 }
@@ -60,6 +63,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         body_limit_bytes: arguments.body_limit_bytes,
         sync_interval: Duration::from_micros(arguments.sync_interval_us),
         verifier_count: arguments.verifier_count.unwrap_or_else(settings::get_default_verifier_count),
+        verifies_signatures: arguments.verify_signatures,
     };
     Ledger::start(&settings)?.run_until_signal()?;
     Ok(ExitCode::SUCCESS)
