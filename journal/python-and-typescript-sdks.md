@@ -78,3 +78,30 @@ needs a native extension.
 
 The Rust SDK takes 8.7 to 8.9 µs per intent at 40,000/s from one client. With 300 clients at 33/s each it takes 76 to 86 µs, because
 every intent has a write and two reads of its own. That profile is flat too: 40% kernel, 12% router, 11% HTTP/2 and 8% tokio.
+
+## Backups in TypeScript
+
+The port of the router with backups keeps sets of endpoints as bit masks, and caches the best executors per set until a
+health or a round trip changes. It passed the shared scenarios unchanged.
+
+CPU per intent in µs, as the median and the range of three alternating runs of 3 s on an idle 32-core machine. Both SDKs ran
+against the same executors, and every intent landed.
+
+| load | hedges | backups |
+| --- | --- | --- |
+| 2,000 liquidations/s | 267 (265 to 283) | 239 (236 to 258) |
+| 15,000 liquidations/s | 58 (58 to 59) | 57 (52 to 59) |
+| 10,000 `instructions`/s, 24 accounts each | 91 (91 to 95) | **103** (96 to 104) |
+
+**Large intents cost 13% more.** One fills a datagram, so nothing is shared: sealing takes 10 µs, of which creating the
+cipher is 1.6 µs, and the send about 15 µs in a profile under load. The deferred acknowledgements and the simpler router
+return about half of that; their gains were not measured apart. Three attempts to return the rest failed:
+
+| attempt | result |
+| --- | --- |
+| Write the accounts' bytes directly instead of through the Protobuf writer. | 13 to 11.7 µs per encoding, which is not worth the code. |
+| Take the cipher's output as text, to avoid its buffer. | 16 µs per datagram instead of 10. |
+| Pass the key as bytes. | 12.5 µs. |
+
+The stall timer first started when a call was queued, as in Rust. A batch leaves only when the application's callback returns,
+so a long callback looked like a silent executor. The timer now restarts when the first batch after a response is taken.
