@@ -8,7 +8,7 @@ groups:
         expr: max_over_time(quorate_alarms[2m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} saw a fee payer's transaction that no quorum produced."
+          summary: "{{ $labels.instance }} saw a use of the cluster's keys that no quorum voted for."
           description: Another holder may be using the key. quorate status names the transaction, and quorate clear-alarms ends this alert.
 
       - alert: QuorateExecutorOutvoted

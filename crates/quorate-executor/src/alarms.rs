@@ -1,4 +1,5 @@
-//! Evidence that a fee payer's key was used outside the protocol. It stays until an operator clears it.
+//! Evidence that the key of a fee payer or an authority was used outside the protocol. It stays until an operator
+//! clears it.
 
 use parking_lot::Mutex;
 use quorate_api::format_signature;
@@ -40,7 +41,9 @@ impl Alarms {
         (count > 0).then(|| match cause {
             cause if cause == AlarmCause::NoIntentKey as u64 => {
                 let signature = format_signature(&Signature(subject));
-                format!("transaction {signature} of a fee payer landed in slot {highest_slot} without an intent key")
+                format!(
+                    "a key of the cluster signed transaction {signature} in slot {highest_slot}, which is no intent"
+                )
             }
             cause if cause == AlarmCause::NoVotes as u64 => {
                 format!("a transaction with intent key {key} landed, and no quorum voted for it")
@@ -59,8 +62,8 @@ impl Alarms {
         record.subject[..key.0.len()].copy_from_slice(&key.0);
     }
 
-    /// Raises an alarm for each of `signatures`: the fee payers' transactions without an intent key in block `slot`.
-    /// A block that is scanned again after a restart raises none.
+    /// Raises an alarm for each of `signatures`: the transactions of block `slot` that are no intents, and that one
+    /// of the cluster's keys has signed. A block that is scanned again after a restart raises none.
     pub fn raise_for_block(&self, slot: Slot, signatures: &[Signature]) {
         let mut record = self.record.lock();
         let Some(signature) = signatures.last().filter(|_| slot > record.highest_slot) else { return };

@@ -202,7 +202,7 @@ fn add_health_metrics(scrape: &Scrape, status: &ExecutorStatus) {
     scrape.add_series("quorate_problem_executors", "Executors that have the problem.", ["problem"], problems);
     scrape.add_value("quorate_serving", "1 while a new intent would land.", f64::from(status.verdict != "not_serving"));
     scrape.add_value("quorate_quorum_margin", "How many more executors may fail.", f64::from(status.quorum_margin));
-    scrape.add_value("quorate_alarms", "Fee payers' transactions that no quorum produced, until cleared.", status.alarm_count as f64);
+    scrape.add_value("quorate_alarms", "Uses of the cluster's keys that no quorum voted for, until cleared.", status.alarm_count as f64);
     let has_reload_error = status.configuration.as_ref().is_some_and(|configuration| configuration.reload_error.is_some());
     scrape.add_value("quorate_reload_failed", "1 while the configuration file is not in force.", f64::from(has_reload_error));
 }

@@ -103,6 +103,24 @@ pub struct LinkStatus {
 pub struct Block {
     pub slot: Slot,
     pub transactions: Vec<BlockEntry>,
+    /// Each signer other than a fee payer, with the index of its transaction. The simulated ledger reports none.
+    pub cosigners: Vec<(usize, Address)>,
+}
+
+impl Block {
+    pub fn new(slot: Slot, transactions: Vec<BlockEntry>) -> Self {
+        Self { slot, transactions, cosigners: Vec::new() }
+    }
+
+    /// Returns the transactions that have a signer for which `is_match` holds.
+    pub fn find_signed(&self, is_match: impl Fn(&Address) -> bool) -> impl Iterator<Item = &BlockEntry> {
+        let cosigned: Vec<_> =
+            self.cosigners.iter().filter(|(_, signer)| is_match(signer)).map(|&(index, _)| index).collect();
+        let entries = self.transactions.iter().enumerate();
+        entries
+            .filter(move |(index, entry)| is_match(&entry.fee_payer) || cosigned.binary_search(index).is_ok())
+            .map(|(_, entry)| entry)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

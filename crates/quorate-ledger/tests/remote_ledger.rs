@@ -93,7 +93,7 @@ fn serve_blocks(listener: TcpListener, slots: &'static [u64], delay: Duration) {
         stream.write_all(&FeedFrame::Hello(hello).encode()).unwrap();
         for &slot in slots {
             std::thread::sleep(delay);
-            stream.write_all(&FeedFrame::Block(Block { slot, transactions: Vec::new() }).encode()).unwrap();
+            stream.write_all(&FeedFrame::Block(Block::new(slot, Vec::new())).encode()).unwrap();
         }
     });
 }

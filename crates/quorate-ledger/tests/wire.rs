@@ -77,7 +77,7 @@ fn frames_match_golden_vectors() {
             format!("83000000010407000000000000000800000000000000{blockhash_hex}{accounts_hex}"),
         ),
         (
-            FeedFrame::Block(Block { slot: 7, transactions: vec![entry, BlockEntry { intent_key: None, ..entry }] }),
+            FeedFrame::Block(Block::new(7, vec![entry, BlockEntry { intent_key: None, ..entry }])),
             format!(
                 "c0000000010507000000000000000200000003{signature}{}{}00{signature}",
                 repeat_hex(5, 32),
@@ -115,7 +115,7 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> FeedFrame {
                 fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
                 intent_key: rng.random_bool(0.7).then(|| IntentKey(rng.random())),
             });
-            FeedFrame::Block(Block { slot, transactions: transactions.collect() })
+            FeedFrame::Block(Block::new(slot, transactions.collect()))
         }
     }
 }

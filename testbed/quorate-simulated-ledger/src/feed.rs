@@ -126,7 +126,7 @@ impl FeedServer {
 
 fn load_block_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
     let transactions = view.history.read_block(slot)?.iter().map(|landed| landed.arrival.to_block_entry()).collect();
-    Ok(encode_block(&view.genesis.chain, Block { slot, transactions }))
+    Ok(encode_block(&view.genesis.chain, Block::new(slot, transactions)))
 }
 
 async fn read_request(stream: &mut TcpStream) -> Result<FeedFrame> {

@@ -121,13 +121,15 @@ impl Tasks {
         let skip_blocks = |next_slot| self.skip_blocks(next_slot);
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |block| {
             let builder = driver.builder.load();
-            let (own_addresses, entries) = (builder.get_fee_payer_addresses(), block.transactions.iter());
-            // The operator may move the funds of a key that is retired, and still watched.
-            let keyless =
-                entries.clone().filter(|entry| entry.intent_key.is_none() && own_addresses.contains(&entry.fee_payer));
-            driver.alarms.raise_for_block(block.slot, &keyless.map(|entry| entry.signature).collect::<Vec<_>>());
+            // `scan_block` checks the votes for the intents of watched fee payers. A retired key is watched but no
+            // longer in `builder`, so the operator may move its funds.
+            let watched = &self.node.get_fee_payers().watched;
+            let foreign = block
+                .find_signed(|signer| builder.has_key(signer))
+                .filter(|entry| entry.intent_key.is_none() || !watched.contains(entry.fee_payer.as_array()));
+            driver.alarms.raise_for_block(block.slot, &foreign.map(|entry| entry.signature).collect::<Vec<_>>());
             driver.alarms.sync()?;
-            let entries = entries.filter_map(|entry| {
+            let entries = block.transactions.iter().filter_map(|entry| {
                 Some(BlockEntry {
                     key: entry.intent_key?,
                     signature: entry.signature,

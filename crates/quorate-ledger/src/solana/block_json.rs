@@ -16,6 +16,7 @@ pub(super) struct ParsedBlock {
     pub parent_slot: Slot,
     pub previous_blockhash: Hash,
     pub transactions: Vec<BlockEntry>,
+    pub cosigners: Vec<(usize, Address)>,
     /// The fee payers of the transactions that could not be parsed.
     pub unparsed_fee_payers: Vec<Address>,
 }
@@ -72,9 +73,10 @@ impl BlockJson<'_> {
         if has_transactions && self.transactions.is_none() {
             return Err(create_error("has no list of transactions"));
         }
-        let (mut transactions, mut unparsed_fee_payers) = (Vec::new(), Vec::new());
+        let (mut transactions, mut cosigners, mut unparsed_fee_payers) = (Vec::new(), Vec::new(), Vec::new());
         for text in self.transactions.into_iter().flatten().map(RawValue::get) {
-            if let Some(entry) = parse_entry(text, solana_slot) {
+            if let Some((entry, signers)) = parse_entry(text, solana_slot) {
+                cosigners.extend(signers.into_iter().map(|signer| (transactions.len(), signer)));
                 transactions.push(entry);
                 continue;
             }
@@ -94,21 +96,25 @@ impl BlockJson<'_> {
             parent_slot: self.parent_slot,
             previous_blockhash: self.previous_blockhash.0,
             transactions,
+            cosigners,
             unparsed_fee_payers,
         })
     }
 }
 
-fn parse_entry(text: &str, solana_slot: Slot) -> Option<BlockEntry> {
+/// Also returns the signers after the fee payer.
+fn parse_entry(text: &str, solana_slot: Slot) -> Option<(BlockEntry, Vec<Address>)> {
     let EntryJson { transaction, meta } = serde_json::from_str(text).ok()?;
     let last_static_key = transaction.account_keys.iter().rfind(|key| key.source == KeySource::Transaction)?;
     let mut signature = [0; 64];
     five8::decode_64(transaction.signatures.first()?, &mut signature).ok()?;
     let error = (!meta.err.is_null()).then(|| ExecutionError::from_json(&meta.err));
-    Some(BlockEntry {
+    let cosigners = transaction.account_keys.iter().take(transaction.signatures.len()).skip(1);
+    let entry = BlockEntry {
         signature: Signature(signature),
         fee_payer: transaction.account_keys.first()?.pubkey.parse().ok()?,
         intent_key: decode_intent_address(&last_static_key.pubkey.parse().ok()?),
         execution: Execution { error, fee_lamports: Some(meta.fee), solana_slot: Some(solana_slot) },
-    })
+    };
+    Some((entry, cosigners.filter_map(|key| key.pubkey.parse().ok()).collect()))
 }

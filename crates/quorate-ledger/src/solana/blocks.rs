@@ -114,7 +114,7 @@ impl BlockReader {
                 "the block of height {height} has an invalid transaction of {fee_payer}"
             )));
         }
-        Ok(Block { slot: height, transactions: block.transactions })
+        Ok(Block { slot: height, transactions: block.transactions, cosigners: block.cosigners })
     }
 }
 
@@ -145,7 +145,7 @@ impl BlockSource {
                 self.check_parent(&fetched, parent, parent_hash)?;
                 (parent, parent_hash) = (fetched.block.position, fetched.block.blockhash);
                 let entries = fetched.block.transactions.iter().filter(|entry| entry.intent_key.is_some());
-                let block = Block { slot: parent.height, transactions: entries.copied().collect() };
+                let block = Block::new(parent.height, entries.copied().collect());
                 self.sender.record_confirmed_block(&block);
                 let _ = self.confirmed_blocks.send(block);
                 if output.send(fetched).await.is_err() {

@@ -266,7 +266,7 @@ impl LedgerConnection for SolanaConnection {
             return Err(create_error(message));
         }
         let Subscription { identity, messages } = self.follow_blocks(first_height);
-        let skipped = Block { slot: first_height - 1, transactions: Vec::new() };
+        let skipped = Block::new(first_height - 1, Vec::new());
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
     }
 

@@ -158,6 +158,28 @@ fn intent_key_is_read_from_the_last_static_key_only() {
 }
 
 #[test]
+fn transaction_is_found_by_each_signer_and_by_no_other_account() {
+    let (fixture, stranger) = (Fixture::start(), Address::default());
+    let create_entry = |(index, (keys, signer_count)): (usize, ([Address; 3], usize))| {
+        let keys = keys.map(|address| json!({"pubkey": address.to_string(), "source": "transaction"}));
+        let signatures = vec![bs58::encode([index as u8; 64]).into_string(); signer_count];
+        json!({"transaction": {"signatures": signatures, "accountKeys": keys}, "meta": {"err": null, "fee": 5000}})
+    };
+    let transactions = [
+        ([stranger, WATCHED, stranger], 1),
+        ([WATCHED, stranger, stranger], 1),
+        ([stranger, stranger, WATCHED], 2),
+        ([stranger, stranger, WATCHED], 3),
+    ];
+    let unparsed = json!({"transaction": ["AQID", "base64"], "version": 2});
+    let entries = std::iter::once(unparsed).chain(transactions.into_iter().enumerate().map(create_entry));
+    fixture.chain.lock().transactions.insert(100, entries.collect());
+    let block = fixture.connection.subscribe_blocks(100).unwrap().messages.next().unwrap().unwrap();
+    let indexes: Vec<_> = block.find_signed(|signer| *signer == WATCHED).map(|entry| entry.signature.0[0]).collect();
+    assert_eq!(indexes, [1, 3]);
+}
+
+#[test]
 fn node_of_another_cluster_gives_no_block_and_is_unusable() {
     let fixture = Fixture::start();
     assert_eq!(fixture.read_heights(100, 1).0, [100]);

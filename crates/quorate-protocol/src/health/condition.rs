@@ -54,7 +54,7 @@ define_conditions! {
     BlocksBehind, None, "blocks_behind", "The scanned blocks are over 25 behind the final one, or 150 behind the newest, so answers are late.";
     LedgerErrors, None, "ledger_errors", "A subscription to the ledger is down, or more than 2% of the requests to it fail.";
     Slow, NoMargin, "slow", "Its queues, disk or link exceed the suspicion timeout, or its feed is 3 slots behind.";
-    Alarm, None, "alarm", "A fee payer's transaction landed that no quorum produced.";
+    Alarm, None, "alarm", "A key of the cluster signed a transaction that no quorum produced.";
     DiskLow, None, "disk_low", "The disk has under 5% free, or is full within 6 hours at the rate of the last hour.";
     DamagedOutcomes, None, "damaged_outcomes", "Stored outcomes are damaged, and no peer has supplied their copies yet.";
 }

@@ -182,7 +182,7 @@ impl Committer {
 
         if let Some(ended_at_ns) = commit.frame.slot_ended_at_ns {
             let next_block = Vec::with_capacity(self.open_block.len() * 9 / 8);
-            let block = Block { slot, transactions: std::mem::replace(&mut self.open_block, next_block) };
+            let block = Block::new(slot, std::mem::replace(&mut self.open_block, next_block));
             self.ended_slots.send(EndedSlot { block, log_offset, ended_at_ns }).context("the publisher stopped")?;
         }
         let verdicts = commit.frame.arrivals.drain(..).map(|arrival| arrival.verdict);

@@ -216,5 +216,5 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
         let fee_lamports = (flags & FEE_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?;
         Ok(BlockEntry { signature, fee_payer, intent_key, execution: Execution { error, fee_lamports, solana_slot } })
     })?;
-    Ok(Block { slot, transactions })
+    Ok(Block::new(slot, transactions))
 }
