@@ -27,7 +27,7 @@ impl<W> Intent<W> {
             progress = self.advance_voting(context).unwrap_or(progress);
         }
         if let Stage::Finished(finished) = &self.stage {
-            progress.is_retained = !context.await_linger() || !finished.is_synced(context);
+            progress.is_retained = !context.poll_linger() || !finished.is_synced(context);
             progress.answer = self.advance_finished(context);
         }
         self.answer_clients(context, progress.answer, answers);
@@ -96,7 +96,7 @@ impl<W> Intent<W> {
         }
         if !self.clients.is_empty() {
             let receivers = context.get_reachable_peers() - self.peers_without_record;
-            let is_retry_due = context.await_retry() && context.try_take_tokens(receivers.len(), Urgency::Low);
+            let is_retry_due = context.poll_retry() && context.try_take_tokens(receivers.len(), Urgency::Low);
             if !std::mem::replace(&mut self.is_announced, true) {
                 context.broadcast_message(voting.create_query(context, true));
             } else if is_retry_due {
@@ -137,7 +137,7 @@ impl<W> Intent<W> {
         let awaits_action = finished.outcome.get_signature().is_some()
             && finished.outcome.action_hash.is_none()
             && !(shared.cluster.peers - shared.view.inactive - self.synced_peers).is_empty();
-        let is_overdue = (!is_durable || awaits_action) && context.await_retry();
+        let is_overdue = (!is_durable || awaits_action) && context.poll_retry();
         if is_durable && (!awaits_action || is_overdue) {
             context.header.restart_backoff();
             return Some(Answer::Final { outcome: finished.outcome, is_conflict: false });

@@ -69,7 +69,7 @@ impl BuildPlan {
         let report_due_us = *self.report_due_us.get_or_insert(now_us + report_delay_us + REVIEW_INTERVAL_US);
         let last_chance_us = compute_last_build_us(context, candidates, has_votes).saturating_sub(2 * BACKUP_MARGIN_US);
         let due_us = (report_due_us + context.compute_queue_margin_us()).min(last_chance_us);
-        !context.await_time(Timer::BackupBuild, due_us.min(now_us + REVIEW_INTERVAL_US))
+        !context.poll_time(Timer::BackupBuild, due_us.min(now_us + REVIEW_INTERVAL_US))
     }
 }
 

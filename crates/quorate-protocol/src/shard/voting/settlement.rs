@@ -65,19 +65,19 @@ impl Settlement {
     }
 
     /// Returns whether a landing just before the deadline, or another ingress's refusal, would have been announced.
-    pub fn await_late_outcome(&self, context: &mut Context) -> bool {
-        context.await_timeout(Timer::Settlement, context.compute_reply_timeout_us())
+    pub fn poll_late_outcome(&self, context: &mut Context) -> bool {
+        context.poll_timeout(Timer::Settlement, context.compute_reply_timeout_us())
     }
 
     /// Returns whether the others have had their time to settle an intent whose bytes expire in `expiry_slot`.
-    pub fn await_takeover(&mut self, context: &mut Context, expiry_slot: impl FnOnce() -> Slot) -> bool {
+    pub fn poll_takeover(&mut self, context: &mut Context, expiry_slot: impl FnOnce() -> Slot) -> bool {
         let slot = *self.takeover_slot.get_or_insert_with(|| {
             let cluster = &context.shared.cluster;
             let own_order = context.header.get_tie_order(cluster.get_own_index());
             let earlier = cluster.peers.filter(|peer| context.header.get_tie_order(peer) < own_order);
             expiry_slot().max(context.shared.coverage.followed_slot) + TAKEOVER_SLOTS + earlier.len() as Slot
         });
-        context.await_block(slot)
+        context.poll_block(slot)
     }
 
     /// Sends this executor's close to the peers that have asked for it. Returns false if there is none yet.
@@ -104,8 +104,8 @@ impl Settlement {
         match self.step {
             Step::Queued => {}
             // The proof needs only the blocks through the expiry from here on.
-            _ if expiry_slot.is_some_and(|slot| !context.await_block(slot)) => {}
-            Step::AwaitingCloses if !context.await_retry() || receivers.is_empty() => {}
+            _ if expiry_slot.is_some_and(|slot| !context.poll_block(slot)) => {}
+            Step::AwaitingCloses if !context.poll_retry() || receivers.is_empty() => {}
             Step::Passive | Step::AwaitingCloses => {
                 self.step = Step::Queued;
                 context.shared.settlement_queue.push_back(context.index);
@@ -122,7 +122,7 @@ impl Settlement {
                 }
                 (self.step, self.asked) = (Step::AwaitingCloses, self.asked | receivers);
                 self.asked_slot = context.shared.coverage.followed_slot;
-                context.await_retry();
+                context.poll_retry();
             }
             Step::Closing => {}
         }

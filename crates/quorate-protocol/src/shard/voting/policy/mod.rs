@@ -102,7 +102,7 @@ impl Policy {
         let timeout_us = first_vote_us.saturating_sub(context.now_us)
             + context.compute_queue_margin_us()
             + cluster.settings.vote_timeout_us;
-        (is_decided || context.await_timeout(Timer::NextRound, timeout_us)).then_some(round)
+        (is_decided || context.poll_timeout(Timer::NextRound, timeout_us)).then_some(round)
     }
 }
 
@@ -123,7 +123,7 @@ fn choose_first_round(context: &mut Context, candidates: &Candidates, tally: &Ta
     if own_version.is_some_and(|version| tally.find_voters(0, &version).len() + 1 >= cluster.get_quorum_size()) {
         return Some(1);
     }
-    context.await_timeout(Timer::FirstVotes, context.shared.get_request_grace_us()).then_some(0)
+    context.poll_timeout(Timer::FirstVotes, context.shared.get_request_grace_us()).then_some(0)
 }
 
 /// Returns the earliest time at which a vote of one of `awaited` can arrive. A request travels with the first votes.
@@ -167,7 +167,7 @@ fn choose_contested_exclusions(
     // If only a quorum is left, its members have all seen the same ballots, and choose the same version.
     let has_slack = (cluster.members - suspected).len() != cluster.get_quorum_size();
     if has_slack && !cluster.preferred_set.contains(cluster.get_own_index()) {
-        suspected |= await_preferred_set(context, tally, round, version, suspected, true)?;
+        suspected |= poll_preferred_set(context, tally, round, version, suspected, true)?;
     }
     let cluster = &context.shared.cluster;
     Some(if (suspected & cluster.peers).is_empty() { get_preferred_exclusions(cluster) } else { suspected })
@@ -175,7 +175,7 @@ fn choose_contested_exclusions(
 
 /// Returns the members of the preferred set that are overdue, have skipped, or are excluded by another member's vote;
 /// or nothing while `is_waiting` and their votes are expected.
-fn await_preferred_set(
+fn poll_preferred_set(
     context: &mut Context,
     tally: &Tally,
     round: usize,
@@ -194,12 +194,12 @@ fn await_preferred_set(
     let expected = preferred - suspected - excluded;
     let missing = expected - decided;
     if round > 0 && !missing.is_empty() && missing == expected {
-        context.await_time(Timer::Suspicion, context.now_us + SUSPICION_POLL_US);
+        context.poll_time(Timer::Suspicion, context.now_us + SUSPICION_POLL_US);
         return None;
     }
     let skipped = decided.filter(|member| tally.get_vote(member, round).is_none());
     let timeout_us = context.shared.cluster.settings.vote_timeout_us;
-    (missing.is_empty() || context.await_timeout(Timer::PreferredVote, timeout_us))
+    (missing.is_empty() || context.poll_timeout(Timer::PreferredVote, timeout_us))
         .then_some(excluded | missing | skipped)
 }
 

@@ -72,7 +72,7 @@ impl Submission {
             None => {
                 let find_turn = || order::find_first_turn(context, records, certificate, mismatched);
                 let due_us = compute_due_us(context, *self.first_turn.get_or_insert_with(find_turn), CopyKind::First);
-                context.await_time(Timer::Send, due_us).then_some(CopyKind::First)
+                context.poll_time(Timer::Send, due_us).then_some(CopyKind::First)
             }
         };
         let Some(kind) = due_kind else { return };
@@ -113,7 +113,7 @@ impl Submission {
     /// Returns whether to repeat `copy` now. Otherwise it sets the timer for the next decision.
     fn poll_repeat(&self, context: &mut Context, copy: KnownCopy) -> bool {
         let (now_us, overdue_us) = (context.now_us, self.compute_overdue_us(context, copy));
-        if !context.await_time(Timer::Send, overdue_us) {
+        if !context.poll_time(Timer::Send, overdue_us) {
             return false;
         }
         let interval_us = ((now_us - copy.time_us) / 2).max(HELD_COPY_INTERVAL_US);
