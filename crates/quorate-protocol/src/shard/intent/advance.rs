@@ -78,7 +78,7 @@ impl<W> Intent<W> {
                 is_retained,
             });
         }
-        // After the deadline the settlement asks the peers.
+        // After the deadline the termination asks the peers.
         if has_clients && context.is_open() && !std::mem::replace(&mut self.is_announced, true) {
             context.broadcast_message(voting.create_query(context, false));
         }

@@ -4,7 +4,7 @@
 //! initiator, closes the intent, asks the others for their closes, and announces the refusal that those prove. That is
 //! the ingress or, some slots after the bytes have expired, any executor with a record. A close names the slot that its
 //! sender has followed, so if bytes may have a certificate, the initiator asks after their expiry. Initiators take turns
-//! from the shard's settlement queue, which yields to the builds.
+//! from the shard's termination queue, which yields to the builds.
 
 use super::candidates::Candidates;
 use super::records::Records;
@@ -13,7 +13,7 @@ use crate::shard::retry_budget::Urgency;
 use crate::shard::timer::Timer;
 use crate::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 
-/// The slots after the expiry that the ingress has for its settlement, before the next executor starts one.
+/// The slots after the expiry that the ingress has for its termination, before the next executor starts one.
 const TAKEOVER_SLOTS: Slot = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,7 +27,7 @@ enum Step {
 }
 
 #[derive(Default)]
-pub struct Settlement {
+pub struct Termination {
     step: Step,
     /// The followed slot at which this executor stops waiting for others.
     takeover_slot: Option<Slot>,
@@ -39,7 +39,7 @@ pub struct Settlement {
     asked_slot: Slot,
 }
 
-impl Settlement {
+impl Termination {
     pub fn has_started(&self) -> bool {
         self.step != Step::Passive
     }
@@ -49,12 +49,12 @@ impl Settlement {
         !self.asked.is_empty()
     }
 
-    /// Notes that `peer` settles the intent, and leaves it time for that.
+    /// Notes that `peer` terminates the intent, and leaves it time for that.
     pub fn add_initiator(&mut self, context: &mut Context, peer: ExecutorIndex) {
         self.initiators.insert(peer);
         if self.step == Step::Passive {
             let round_trips_us = 2 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
-            context.header.timers.set(Timer::Settlement, context.now_us + round_trips_us);
+            context.header.timers.set(Timer::Termination, context.now_us + round_trips_us);
         }
     }
 
@@ -66,10 +66,10 @@ impl Settlement {
 
     /// Returns whether a landing just before the deadline, or another ingress's refusal, would have been announced.
     pub fn poll_late_outcome(&self, context: &mut Context) -> bool {
-        context.poll_timeout(Timer::Settlement, context.compute_reply_timeout_us())
+        context.poll_timeout(Timer::Termination, context.compute_reply_timeout_us())
     }
 
-    /// Returns whether the others have had their time to settle an intent whose bytes expire in `expiry_slot`.
+    /// Returns whether the others have had their time to terminate an intent whose bytes expire in `expiry_slot`.
     pub fn poll_takeover(&mut self, context: &mut Context, expiry_slot: impl FnOnce() -> Slot) -> bool {
         let slot = *self.takeover_slot.get_or_insert_with(|| {
             let cluster = &context.shared.cluster;
@@ -108,7 +108,7 @@ impl Settlement {
             Step::AwaitingCloses if !context.poll_retry() || receivers.is_empty() => {}
             Step::Passive | Step::AwaitingCloses => {
                 self.step = Step::Queued;
-                context.shared.settlement_queue.push_back(context.index);
+                context.shared.termination_queue.push_back(context.index);
             }
             Step::Closing if records.can_write(context.shared.cluster.get_own_index()) => {
                 records.write_close(context, candidates, reason)
