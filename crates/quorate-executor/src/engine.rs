@@ -13,14 +13,14 @@ use quorate_storage::{OutcomeStore, Probe};
 use tokio::sync::watch;
 
 use crate::driver::ProcessNode;
+use crate::dry_run_pool::DryRunPool;
 use crate::explain::explain_intent;
 use crate::pinning::pin_request;
-use crate::simulation::Simulator;
 
 pub struct ExecutorEngine {
     pub node: Arc<ProcessNode>,
     /// Started by the first dry run that needs it.
-    pub simulator: OnceLock<Simulator>,
+    pub dry_run_pool: OnceLock<DryRunPool>,
     pub config: Arc<ExecutorConfig>,
     pub state_sender: watch::Sender<NodeState>,
     pub health: Arc<Mutex<Judgement>>,
@@ -50,13 +50,13 @@ impl ExecutorEngine {
             waiter.send_reply(Reply::Rejected(rejection));
             return None;
         }
-        let simulator =
-            request.flags.is_dry_run.then(|| self.simulator.get_or_init(|| Simulator::start(&self.node)).clone());
-        if simulator.is_none() {
+        let dry_run_pool =
+            request.flags.is_dry_run.then(|| self.dry_run_pool.get_or_init(|| DryRunPool::start(&self.node)).clone());
+        if dry_run_pool.is_none() {
             self.subscribe_to_provisional(request.key, &waiter);
         }
         pin_request(&self.node, (request, waiter), move |request, waiter| {
-            let waiter = simulator.map_or(waiter.clone(), |simulator| simulator.wrap_waiter(&request, waiter));
+            let waiter = dry_run_pool.map_or(waiter.clone(), |dry_run_pool| dry_run_pool.wrap_waiter(&request, waiter));
             add_timeout((request, waiter))
         })
     }

@@ -22,9 +22,9 @@ struct Job {
 }
 
 #[derive(Clone)]
-pub struct Simulator(Sender<Job>);
+pub struct DryRunPool(Sender<Job>);
 
-impl Simulator {
+impl DryRunPool {
     pub fn start(node: &Arc<ProcessNode>) -> Self {
         let (sender, receiver) = crossbeam_channel::bounded::<Job>(MAX_QUEUE_LENGTH);
         for _ in 0..THREAD_COUNT {
