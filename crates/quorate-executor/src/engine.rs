@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_protocol::node::{Backup, NodeState};
-use quorate_protocol::{IntentKey, Judgement, Outcome, Request, Slot};
+use quorate_protocol::{HealthStatus, IntentKey, Outcome, Request, Slot};
 use quorate_storage::{OutcomeStore, Probe};
 use tokio::sync::watch;
 
@@ -23,7 +23,7 @@ pub struct ExecutorEngine {
     pub dry_run_pool: OnceLock<DryRunPool>,
     pub config: Arc<ExecutorConfig>,
     pub state_sender: watch::Sender<NodeState>,
-    pub health: Arc<Mutex<Judgement>>,
+    pub health: Arc<Mutex<HealthStatus>>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
 }
 
@@ -105,7 +105,7 @@ impl Engine for ExecutorEngine {
         self.state_sender.subscribe()
     }
 
-    fn get_health(&self) -> Judgement {
+    fn get_health(&self) -> HealthStatus {
         *self.health.lock()
     }
 

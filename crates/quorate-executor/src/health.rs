@@ -1,4 +1,4 @@
-//! Feeds the protocol's health monitor, and publishes and logs its judgement.
+//! Feeds the protocol's health monitor, and publishes and logs its health status.
 
 use std::sync::Arc;
 
@@ -7,30 +7,30 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
 use quorate_protocol::{
-    Condition, FeePayerId, HealthInput, HealthMonitor, IntentCounts, Judgement, RefusalReason, Slot,
+    Condition, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts, RefusalReason, Slot,
 };
 
 use crate::driver::{ProcessDriver, ProcessNode};
 
 /// Each update takes the lock of every shard's counters.
 const UPDATE_INTERVAL_US: u64 = 20_000;
-/// A judgement is logged at most this often.
+/// A health status is logged at most this often.
 const LOG_INTERVAL_US: u64 = 1_000_000;
 
 pub struct HealthPublisher {
     node: Arc<ProcessNode>,
     config: Arc<ExecutorConfig>,
     monitor: HealthMonitor,
-    published: Arc<Mutex<Judgement>>,
-    logged: Judgement,
+    published: Arc<Mutex<HealthStatus>>,
+    logged: HealthStatus,
     next_update_us: u64,
     next_log_us: u64,
 }
 
 impl HealthPublisher {
-    pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>, published: Arc<Mutex<Judgement>>) -> Self {
+    pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>, published: Arc<Mutex<HealthStatus>>) -> Self {
         let monitor = HealthMonitor::new(node.get_driver().slot_us);
-        Self { node, config, monitor, published, logged: Judgement::default(), next_update_us: 0, next_log_us: 0 }
+        Self { node, config, monitor, published, logged: HealthStatus::default(), next_update_us: 0, next_log_us: 0 }
     }
 
     pub fn is_due(&self, now_us: u64) -> bool {
@@ -43,11 +43,11 @@ impl HealthPublisher {
     {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
         let input = self.collect_input(control.get_followed_slot());
-        let judgement = control.update_health(now_us, &mut self.monitor, &input);
-        *self.published.lock() = judgement;
-        if judgement != self.logged && now_us >= self.next_log_us {
-            (self.logged, self.next_log_us) = (judgement, now_us + LOG_INTERVAL_US);
-            self.log_judgement(&judgement);
+        let health = control.update_health(now_us, &mut self.monitor, &input);
+        *self.published.lock() = health;
+        if health != self.logged && now_us >= self.next_log_us {
+            (self.logged, self.next_log_us) = (health, now_us + LOG_INTERVAL_US);
+            self.log_health(&health);
         }
     }
 
@@ -89,12 +89,12 @@ impl HealthPublisher {
         }
     }
 
-    fn log_judgement(&self, judgement: &Judgement) {
-        let problems = list_problems(judgement, &self.config).into_iter();
+    fn log_health(&self, health: &HealthStatus) {
+        let problems = list_problems(health, &self.config).into_iter();
         let problems: Vec<_> =
             problems.map(|problem| format!("{}: {}", problem.code, problem.executors.join(", "))).collect();
-        let (verdict, margin, problems) = (judgement.to_verdict(), judgement.margin, problems.join("; "));
-        if judgement.is_serving || judgement.conditions[self.config.get_own_index()].contains(Condition::Recovering) {
+        let (verdict, margin, problems) = (health.to_verdict(), health.margin, problems.join("; "));
+        if health.is_serving || health.conditions[self.config.get_own_index()].contains(Condition::Recovering) {
             tracing::info!(verdict, margin, problems, "the cluster's health changed");
         } else {
             tracing::warn!(verdict, margin, problems, "the cluster's health changed");
@@ -102,9 +102,9 @@ impl HealthPublisher {
     }
 }
 
-pub fn list_problems(judgement: &Judgement, config: &ExecutorConfig) -> Vec<Problem> {
+pub fn list_problems(health: &HealthStatus, config: &ExecutorConfig) -> Vec<Problem> {
     let names = config.topology.get_executor_names();
-    let problems = judgement.iter_problems().map(|(condition, executors)| Problem {
+    let problems = health.iter_problems().map(|(condition, executors)| Problem {
         code: condition.to_code().to_owned(),
         description: condition.to_description().to_owned(),
         executors: executors.iter().map(|index| names[index].clone()).collect(),

@@ -7,7 +7,7 @@ use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
 use quorate_protocol::node::NodeState;
-use quorate_protocol::{CapUsage, Coordinator, ExecutorIndex, FeePayerId, Judgement, Slot};
+use quorate_protocol::{CapUsage, Coordinator, ExecutorIndex, FeePayerId, HealthStatus, Slot};
 use quorate_transport::PeerLinks;
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
@@ -23,7 +23,7 @@ pub struct StatusSources<'a> {
     pub links: &'a PeerLinks,
     pub state: NodeState,
     pub followed_slot: Slot,
-    pub judgement: Judgement,
+    pub health: HealthStatus,
 }
 
 impl StatusSources<'_> {
@@ -34,10 +34,10 @@ impl StatusSources<'_> {
         let log_backlog_us = driver.disk.log.get_backlog_age().as_micros() as u64;
         let own_mismatch = counters.last_mismatches[cluster.get_own_index()];
         ExecutorStatus {
-            state: self.judgement.conditions[cluster.get_own_index()].to_state().to_owned(),
-            verdict: self.judgement.to_verdict().to_owned(),
-            problems: list_problems(&self.judgement, self.config),
-            quorum_margin: self.judgement.margin,
+            state: self.health.conditions[cluster.get_own_index()].to_state().to_owned(),
+            verdict: self.health.to_verdict().to_owned(),
+            problems: list_problems(&self.health, self.config),
+            quorum_margin: self.health.margin,
             ledger: Some(self.collect_ledger_status()),
             caps: self.node.get_spending().list_usage().into_iter().map(to_cap_status).collect(),
             configuration: Some(self.collect_configuration()),
@@ -138,7 +138,7 @@ impl StatusSources<'_> {
         PeerStatus {
             name: self.config.topology.get_executor_names()[peer].clone(),
             region: self.config.get_region_name(peer).to_owned(),
-            health: self.judgement.conditions[peer].to_state().to_owned(),
+            health: self.health.conditions[peer].to_state().to_owned(),
             configuration_hash: (!self.coordinator.get_view().inactive.contains(peer))
                 .then(|| hex::encode(status.heartbeat.health.configuration_hash)),
             slot_lag: (!status.is_silent).then(|| newest_slot.saturating_sub(status.heartbeat.newest_slot)),

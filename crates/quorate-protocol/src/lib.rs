@@ -25,8 +25,8 @@ pub use coordinator::{
     LogPosition, PeerStatus, Phase, Progress, StorePosition, View,
 };
 pub use health::{
-    Condition, Conditions, HealthInput, HealthMonitor, HealthReport, IntentCounts, Judgement, MAX_FEED_LAG_SLOTS,
-    MemberHealth, judge_health,
+    Condition, Conditions, HealthInput, HealthMonitor, HealthReport, HealthStatus, IntentCounts, MAX_FEED_LAG_SLOTS,
+    MemberHealth, evaluate_health,
 };
 pub use incarnation::{Incarnation, Incarnations};
 pub use quorate_types::*;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Condition, Conditions, Judgement, MemberHealth, judge_health};
+use super::{Condition, Conditions, HealthStatus, MemberHealth, evaluate_health};
 use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, MAX_PIN_AGE_SLOTS, Phase, Slot};
 
 /// A pin from a feed that lags further can become stale before the intent is built.
@@ -107,7 +107,7 @@ impl HealthMonitor {
         cluster: &Cluster,
         coordinator: &mut Coordinator,
         input: &HealthInput,
-    ) -> Judgement {
+    ) -> HealthStatus {
         let (own_index, view) = (cluster.get_own_index(), coordinator.get_view());
         let mut members = [MemberHealth::default(); MAX_EXECUTOR_COUNT];
         let mut ledger_slot = input.ledger_slot;
@@ -123,7 +123,7 @@ impl HealthMonitor {
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
         coordinator.set_health_report(report);
         members[own_index] = MemberHealth { report, silent: view.inactive };
-        judge_health(cluster, &members)
+        evaluate_health(cluster, &members)
     }
 
     /// Returns the conditions that follow from `input` and the earlier inputs.

@@ -1,9 +1,9 @@
-//! The conditions that an executor reports, and the judgement that follows from all executors' reports.
+//! The conditions that an executor reports, and the health status that follows from all executors' reports.
 
 use quorate_protocol::Condition::*;
 use quorate_protocol::{
-    Condition, ExecutorSet, HealthInput, HealthMonitor, IntentCounts, Judgement, MAX_EXECUTOR_COUNT, MemberHealth,
-    judge_health,
+    Condition, ExecutorSet, HealthInput, HealthMonitor, HealthStatus, IntentCounts, MAX_EXECUTOR_COUNT, MemberHealth,
+    evaluate_health,
 };
 
 use crate::coordinators::create_cluster;
@@ -12,23 +12,23 @@ const SLOT_US: u64 = 400_000;
 
 type Members = [MemberHealth; MAX_EXECUTOR_COUNT];
 
-fn judge(change: impl FnOnce(&mut Members)) -> Judgement {
+fn evaluate_members(change: impl FnOnce(&mut Members)) -> HealthStatus {
     let mut members = Members::default();
     change(&mut members);
-    judge_health(&create_cluster(5), &members)
+    evaluate_health(&create_cluster(5), &members)
 }
 
 fn set_condition(members: &mut [MemberHealth], condition: Condition) {
     members.iter_mut().for_each(|member| member.report.conditions.insert_if(true, condition));
 }
 
-fn summarize(judgement: &Judgement) -> (&'static str, i32, bool) {
-    (judgement.to_verdict(), judgement.margin, judgement.is_ready)
+fn summarize(health: &HealthStatus) -> (&'static str, i32, bool) {
+    (health.to_verdict(), health.margin, health.is_ready)
 }
 
 #[test]
 fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
-    assert_eq!(judge(|_| ()), Judgement::HEALTHY);
+    assert_eq!(evaluate_members(|_| ()), HealthStatus::HEALTHY);
     let cases = [
         (Unreachable, 3..5, ("degraded", 0, true)),
         (Unreachable, 2..5, ("not_serving", -1, false)),
@@ -46,9 +46,9 @@ fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
         (Alarm, 4..5, ("degraded", 2, true)),
     ];
     for (condition, indexes, expected) in cases {
-        let judgement = judge(|members| set_condition(&mut members[indexes.clone()], condition));
-        assert_eq!(summarize(&judgement), expected, "condition={condition:?}, indexes={indexes:?}");
-        assert_eq!(judgement.iter_problems().collect::<Vec<_>>(), [(condition, indexes.collect())]);
+        let health = evaluate_members(|members| set_condition(&mut members[indexes.clone()], condition));
+        assert_eq!(summarize(&health), expected, "condition={condition:?}, indexes={indexes:?}");
+        assert_eq!(health.iter_problems().collect::<Vec<_>>(), [(condition, indexes.collect())]);
     }
 }
 
@@ -56,37 +56,37 @@ fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
 fn only_executors_with_one_configuration_form_a_quorum() {
     let change_configuration =
         |members: &mut Members| (3..5).for_each(|index| members[index].report.configuration_hash = [1; 4]);
-    let judgement = judge(change_configuration);
-    assert_eq!(summarize(&judgement), ("degraded", 0, true));
-    assert_eq!(judgement.iter_problems().collect::<Vec<_>>(), [(ConfigurationDiffers, ExecutorSet(0b11000))]);
-    let judgement = judge(|members| {
+    let health = evaluate_members(change_configuration);
+    assert_eq!(summarize(&health), ("degraded", 0, true));
+    assert_eq!(health.iter_problems().collect::<Vec<_>>(), [(ConfigurationDiffers, ExecutorSet(0b11000))]);
+    let health = evaluate_members(|members| {
         change_configuration(members);
         set_condition(&mut members[2..3], Unreachable);
     });
-    assert_eq!(summarize(&judgement), ("not_serving", -1, true));
+    assert_eq!(summarize(&health), ("not_serving", -1, true));
 }
 
 #[test]
 fn executors_that_build_different_bytes_form_no_quorum() {
     let report_mismatch =
         |members: &mut Members| (0..2).for_each(|index| members[index].report.mismatched = ExecutorSet(0b11000));
-    let judgement = judge(report_mismatch);
-    assert_eq!(judgement.margin, 0);
-    let judgement = judge(|members| {
+    let health = evaluate_members(report_mismatch);
+    assert_eq!(health.margin, 0);
+    let health = evaluate_members(|members| {
         report_mismatch(members);
         set_condition(&mut members[2..3], Unreachable);
     });
-    assert_eq!(summarize(&judgement), ("not_serving", -1, true));
+    assert_eq!(summarize(&health), ("not_serving", -1, true));
 }
 
 #[test]
 fn only_a_quorum_names_a_divergent_executor() {
     let list_problems = |unreachable_count: usize, corrupt: ExecutorSet| {
-        let judgement = judge(|members| {
+        let health = evaluate_members(|members| {
             set_condition(&mut members[..unreachable_count], Unreachable);
             corrupt.iter().for_each(|index| members[index].report.mismatched = ExecutorSet(0b11111) - corrupt);
         });
-        judgement.iter_problems().filter(|problem| problem.0 != Unreachable).collect::<Vec<_>>()
+        health.iter_problems().filter(|problem| problem.0 != Unreachable).collect::<Vec<_>>()
     };
     for corrupt in [ExecutorSet(0b00110), ExecutorSet(0b11000)] {
         assert_eq!(list_problems(0, corrupt), [(Divergent, corrupt)]);
@@ -97,22 +97,22 @@ fn only_a_quorum_names_a_divergent_executor() {
 
 #[test]
 fn tie_names_both_sides() {
-    let judgement = judge(|members| members[1].report.mismatched = ExecutorSet(0b00100));
-    assert_eq!(judgement.iter_problems().collect::<Vec<_>>(), [(BuildsDiffer, ExecutorSet(0b00110))]);
-    let judgement = judge(|members| {
+    let health = evaluate_members(|members| members[1].report.mismatched = ExecutorSet(0b00100));
+    assert_eq!(health.iter_problems().collect::<Vec<_>>(), [(BuildsDiffer, ExecutorSet(0b00110))]);
+    let health = evaluate_members(|members| {
         (3..5).for_each(|index| members[index].report.configuration_hash = [1; 4]);
         set_condition(&mut members[..1], Unreachable);
     });
-    assert_eq!(judgement.iter_problems().last(), Some((ConfigurationDiffers, ExecutorSet(0b11110))));
+    assert_eq!(health.iter_problems().last(), Some((ConfigurationDiffers, ExecutorSet(0b11110))));
 }
 
 #[test]
 fn a_sender_must_hear_the_quorum() {
-    let judgement = judge(|members| {
+    let health = evaluate_members(|members| {
         set_condition(&mut members[..4], LedgerUnreachable);
         members[4].silent = ExecutorSet(0b01110);
     });
-    assert_eq!(summarize(&judgement), ("not_serving", -2, false));
+    assert_eq!(summarize(&health), ("not_serving", -2, false));
 }
 
 /// A monitor of a healthy executor whose ledger produces a slot every `SLOT_US`.

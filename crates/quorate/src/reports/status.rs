@@ -10,14 +10,14 @@ use serde::Serialize;
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
 use quorate_client::ExecutorClient;
 
-/// The time in which a change at one executor reaches its peers' judgements.
+/// The time in which a change at one executor reaches its peers' health statuses.
 const PROPAGATION_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ClusterStatus {
     /// At least one executor judges that a new intent would land.
     pub is_serving: bool,
-    /// How many more executors may fail. This and `problems` are the judgement of the best-connected executor.
+    /// How many more executors may fail. This and `problems` are the health status of the best-connected executor.
     pub quorum_margin: Option<i32>,
     pub problems: Vec<Problem>,
     pub executors: Vec<ExecutorStatus>,
@@ -47,7 +47,7 @@ impl ClusterStatus {
         }
     }
 
-    /// Returns whether the judgement predates a stop or a resume, as it does directly after those commands.
+    /// Returns whether the health status predates a stop or a resume, as it does directly after those commands.
     fn has_outdated_stop(&self) -> bool {
         let stopped = self.problems.iter().find(|problem| problem.code == "stopped");
         let is_listed = |name: &String| stopped.is_some_and(|problem| problem.executors.contains(name));

@@ -1,4 +1,4 @@
-//! `status`, `/readyz` and the metrics give one judgement, and it matches what happens to a new intent.
+//! `status`, `/readyz` and the metrics give one health status, and it matches what happens to a new intent.
 
 use std::fs;
 

@@ -5,7 +5,7 @@ use super::{Condition, Conditions, HealthReport};
 use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// Conditions that an operator or a single bot can cause. Another executor would do no better under them, so they do
-/// not affect [`Judgement::is_ready`].
+/// not affect [`HealthStatus::is_ready`].
 const IGNORED_FOR_READINESS: [Condition; 3] = [Condition::Stopped, Condition::Divergent, Condition::NotLanding];
 
 const LEDGER_FAILURES: [Condition; 4] =
@@ -22,7 +22,7 @@ type Members = [MemberHealth; MAX_EXECUTOR_COUNT];
 
 /// The health of the cluster, as one executor sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Judgement {
+pub struct HealthStatus {
     /// A new intent that is sent to this executor would land.
     pub is_serving: bool,
     /// `is_serving`, apart from the emergency stop and from differences between the executors' builds.
@@ -33,7 +33,7 @@ pub struct Judgement {
     pub conditions: [Conditions; MAX_EXECUTOR_COUNT],
 }
 
-impl Judgement {
+impl HealthStatus {
     pub const HEALTHY: Self =
         Self { is_serving: true, is_ready: true, margin: 2, conditions: [Conditions::EMPTY; MAX_EXECUTOR_COUNT] };
 
@@ -61,7 +61,7 @@ impl Judgement {
 }
 
 /// Judges `members`, which are indexed by executor and include this one.
-pub fn judge_health(cluster: &Cluster, members: &Members) -> Judgement {
+pub fn evaluate_health(cluster: &Cluster, members: &Members) -> HealthStatus {
     let (margin, best_sets) = find_margin(cluster, members);
     let mut conditions = members.map(|member| member.report.conditions);
     let get_hash = |index: ExecutorIndex| members[index].report.configuration_hash;
@@ -91,7 +91,7 @@ pub fn judge_health(cluster: &Cluster, members: &Members) -> Judgement {
     });
     let own_conditions = conditions[cluster.get_own_index()];
     let is_started = !own_conditions.contains(Condition::Recovering);
-    Judgement {
+    HealthStatus {
         is_serving: is_started && !own_conditions.contains(Condition::Stopped) && margin >= 0,
         is_ready: is_started && find_margin(cluster, &lenient_members).0 >= 0,
         margin,
