@@ -40,14 +40,14 @@ impl Monitor {
         }
     }
 
-    pub fn observe(&mut self, coordinator: &Coordinator, now_us: u64, lost_datagram_count: u64) {
+    pub fn record_sample(&mut self, coordinator: &Coordinator, now_us: u64, lost_datagram_count: u64) {
         let (names, wall_offset_us) = (self.config.topology.get_executor_names(), measure_wall_offset_us());
         let (view, cluster) = (coordinator.get_view(), self.node.get_cluster());
         let was_paused = now_us - std::mem::replace(&mut self.observed_us, now_us) > MAX_GAP_US;
         let has_quorum =
             coordinator.get_phase() == Phase::Active && cluster.find_quorum_delay_us(view.inactive).is_some();
         let is_interrupted = was_paused || !has_quorum || view.inactive != self.inactive;
-        self.stable_period.observe(
+        self.stable_period.record_sample(
             now_us,
             self.node.get_driver().ledger.get_ledger_slot(),
             is_interrupted,

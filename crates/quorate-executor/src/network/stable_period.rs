@@ -22,7 +22,7 @@ pub struct StablePeriod {
 
 impl StablePeriod {
     /// `lost_datagram_count` is the total over all peer links.
-    pub fn observe(&mut self, now_us: u64, ledger_slot: Slot, is_interrupted: bool, lost_datagram_count: u64) {
+    pub fn record_sample(&mut self, now_us: u64, ledger_slot: Slot, is_interrupted: bool, lost_datagram_count: u64) {
         if is_interrupted || lost_datagram_count >= self.initial_lost_count + MAX_LOST_DATAGRAM_COUNT {
             (self.start_slot, self.interrupted_at_us) = (None, now_us);
         } else if now_us >= self.interrupted_at_us + SLOT_REFRESH_US {
@@ -46,7 +46,7 @@ mod tests {
 
     fn create_period(start_slot: Slot) -> StablePeriod {
         let mut period = StablePeriod::default();
-        period.observe(SLOT_REFRESH_US, start_slot, false, 0);
+        period.record_sample(SLOT_REFRESH_US, start_slot, false, 0);
         period
     }
 
@@ -55,9 +55,9 @@ mod tests {
         let mut period = create_period(100);
         assert!(period.covers_landing(150, LIFETIME_SLOTS));
         // The pause lasts from slot 140 to slot 160, and the first observation after it still has slot 140.
-        period.observe(25_000_000, 140, true, 0);
+        period.record_sample(25_000_000, 140, true, 0);
         assert!(!period.covers_landing(159, LIFETIME_SLOTS));
-        period.observe(26_000_000, 162, false, 0);
+        period.record_sample(26_000_000, 162, false, 0);
         assert!(!period.covers_landing(159, LIFETIME_SLOTS));
         assert!(period.covers_landing(173, LIFETIME_SLOTS));
     }
@@ -66,10 +66,10 @@ mod tests {
     fn only_heavy_loss_ends_the_period() {
         let mut period = create_period(100);
         for second in 2..50 {
-            period.observe(second * 1_000_000, 100 + second, false, second * 5);
+            period.record_sample(second * 1_000_000, 100 + second, false, second * 5);
         }
         assert!(period.covers_landing(150, LIFETIME_SLOTS));
-        period.observe(49_100_000, 150, false, 1000);
+        period.record_sample(49_100_000, 150, false, 1000);
         assert!(!period.covers_landing(150, LIFETIME_SLOTS));
     }
 }

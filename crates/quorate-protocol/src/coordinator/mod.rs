@@ -1,6 +1,6 @@
 //! The executor-wide state machine: heartbeats, suspicion, cluster time, durable progress and recovery.
 //!
-//! The driver passes input to the `handle_*` methods, calls [`Coordinator::advance`] by
+//! The driver passes input to the `handle_*` methods, calls [`Coordinator::take_steps`] by
 //! [`Coordinator::get_next_timeout_us`], and after each call carries out the effects, in order.
 
 mod clock;
@@ -270,7 +270,7 @@ impl Coordinator {
     }
 
     /// Updates the view and the recovery, and sends heartbeats if they are due.
-    pub fn advance(&mut self, now_us: u64, local: &LocalStatus) {
+    pub fn take_steps(&mut self, now_us: u64, local: &LocalStatus) {
         self.local = *local;
         self.raise_outcome_count(local.outcome_count);
         // The block scanner passes over a landing that is in the store, where an import may have put it without a sync.

@@ -26,7 +26,7 @@ pub struct StorePosition {
 pub struct Progress {
     /// The disk has completed `init` or a recovery, and no peer has proven it old.
     pub is_complete: bool,
-    /// Recovery met a landing that the replying peers did not know either, which suggests an old disk.
+    /// Recovery met a landing that the replying peers did not know either, which suggests a stale disk.
     pub has_unknown_landing: bool,
     pub incarnations: Incarnations,
     /// The position of this record, or of the last one written after a recovery.

@@ -29,7 +29,7 @@ pub fn assess_disk_damage(
     let before_gap = gap_index.and_then(|index| find_newest_progress(&records[..index]));
     let (damage, progress) = match (newest, before_gap) {
         (Some(newest), Some(before_gap)) if is_store_whole => {
-            // The lost records may be outcomes, on which the later positions rely, or votes, as on an old disk.
+            // The lost records may be outcomes, on which the later positions rely, or votes, as on a stale disk.
             let (followed_slot, copy_positions) = (before_gap.followed_slot, before_gap.copy_positions);
             (
                 DiskDamage::LogGap,

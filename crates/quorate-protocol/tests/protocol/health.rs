@@ -128,7 +128,7 @@ impl Observer {
     }
 
     /// Observes for `duration_ms` with `change` applied to the input, and returns the last conditions.
-    fn observe(&mut self, duration_ms: u64, change: impl Fn(&mut HealthInput)) -> Vec<Condition> {
+    fn collect_conditions(&mut self, duration_ms: u64, change: impl Fn(&mut HealthInput)) -> Vec<Condition> {
         let reports = (0..duration_ms / 20).map(|_| {
             self.now_us += 20_000;
             let mut input = HealthInput {
@@ -168,8 +168,8 @@ fn ledger_conditions_ignore_short_interruptions_and_end_with_their_cause() {
     ];
     let mut observer = Observer::new();
     for (index, (duration_ms, change, expected)) in cases.into_iter().enumerate() {
-        assert_eq!(observer.observe(20, |_| ()), [], "index={index}");
-        assert_eq!(observer.observe(duration_ms, change), expected, "index={index}");
+        assert_eq!(observer.collect_conditions(20, |_| ()), [], "index={index}");
+        assert_eq!(observer.collect_conditions(duration_ms, change), expected, "index={index}");
     }
 }
 
@@ -178,23 +178,23 @@ fn only_expired_sends_without_a_landing_mean_that_nothing_lands() {
     let mut observer = Observer::new();
     // A real ledger gives no receipt, and finalizes 13 s later.
     observer.counts.send_count += 1_000;
-    assert_eq!(observer.observe(13_000, |_| ()), []);
+    assert_eq!(observer.collect_conditions(13_000, |_| ()), []);
     observer.counts.ledger_timeout_count += 1_000;
-    assert_eq!(observer.observe(1_000, |_| ()), [NotLanding]);
+    assert_eq!(observer.collect_conditions(1_000, |_| ()), [NotLanding]);
     observer.counts.submitted_count += 1;
-    assert_eq!(observer.observe(20, |_| ()), []);
+    assert_eq!(observer.collect_conditions(20, |_| ()), []);
 
     // The refusals of an outage arrive after its end.
     observer.counts.send_count += 1_000;
-    assert_eq!(observer.observe(1_000, |input| input.accepts_submissions = false), [SubmissionsLost]);
+    assert_eq!(observer.collect_conditions(1_000, |input| input.accepts_submissions = false), [SubmissionsLost]);
     observer.counts.ledger_timeout_count += 1_000;
-    assert_eq!(observer.observe(1_000, |_| ()), []);
+    assert_eq!(observer.collect_conditions(1_000, |_| ()), []);
 }
 
 #[test]
 fn outvoted_executor_is_divergent_until_the_hold_ends() {
     let mut observer = Observer::new();
     observer.counts.outvoted_count += 1;
-    assert_eq!(observer.observe(14_000, |_| ()), [Divergent]);
-    assert_eq!(observer.observe(2_000, |_| ()), []);
+    assert_eq!(observer.collect_conditions(14_000, |_| ()), [Divergent]);
+    assert_eq!(observer.collect_conditions(2_000, |_| ()), []);
 }

@@ -20,7 +20,7 @@ fn slot_that_a_peer_reported_before_a_partition_does_not_lower_the_pin() {
     let steps = [(1_000, 101, Some(100), 100), (5_000_000, 113, None, 113), (5_005_000, 113, Some(112), 112)];
     for (now_us, own_slot, peer_slot, expected_slot) in steps {
         receive_packet(&mut coordinator, now_us, peer_slot);
-        coordinator.advance(now_us, &LocalStatus { newest_slot: Some(own_slot), ..LocalStatus::default() });
+        coordinator.take_steps(now_us, &LocalStatus { newest_slot: Some(own_slot), ..LocalStatus::default() });
         assert_eq!(coordinator.choose_pin_slot(), expected_slot, "now_us={now_us}");
     }
 }
@@ -37,7 +37,7 @@ fn pin_is_the_newest_recent_slot_whose_accounts_a_quorum_has() {
         heartbeat.clock.sent_us = 1_000;
         coordinator.handle_heartbeat(1_000, 1, &heartbeat);
         let local = LocalStatus { newest_slot: Some(100), incomplete_slots: own_mask, ..LocalStatus::default() };
-        coordinator.advance(1_000, &local);
+        coordinator.take_steps(1_000, &local);
         assert_eq!(coordinator.choose_pin_slot(), expected_slot, "own_mask={own_mask:b}, peer_mask={peer_mask:b}");
     }
 }

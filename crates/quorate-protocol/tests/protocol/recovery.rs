@@ -34,7 +34,7 @@ impl Fixture {
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
                 self.coordinator.handle_fee_payer_report(peer, &FeePayerReport::default());
             }
-            self.coordinator.advance(self.now_us, &local);
+            self.coordinator.take_steps(self.now_us, &local);
             while let Some(effect) = self.coordinator.poll_effect() {
                 if let Effect::AppendProgress { sequence, .. } = effect {
                     self.coordinator.handle_synced(sequence);

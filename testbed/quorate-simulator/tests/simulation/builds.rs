@@ -40,7 +40,7 @@ fn failure_while_backups_are_deferred_costs_no_trigger() {
 
 fn take_builds(shard: &mut Shard<(), EmptyNode>) -> Vec<(BuildId, Request)> {
     let mut builds = Vec::new();
-    shard.advance();
+    shard.take_steps();
     shard.take_builds(MAX_BUILD_BATCH_COUNT, |id, request| builds.push((id, request.clone())));
     builds
 }
@@ -75,7 +75,7 @@ fn only_the_result_of_the_running_attempt_leads_to_a_vote() {
     let [(second_id, _)] = take_builds(&mut shard).try_into().unwrap();
     for (id, expected_record_count) in [(first_id, 0), (second_id, 1)] {
         shard.handle_builds(vec![(id, Ok(build_transaction(&request)))]);
-        shard.advance();
+        shard.take_steps();
         assert_eq!(shard.effects.log_records.len(), expected_record_count);
     }
 }

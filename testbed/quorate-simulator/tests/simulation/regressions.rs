@@ -170,7 +170,7 @@ fn nothing_is_sent_from_state_that_the_ledger_has_left_behind() {
 }
 
 #[test]
-fn settlement_that_found_no_peer_is_repeated_while_a_client_waits() {
+fn termination_that_found_no_peer_is_repeated_while_a_client_waits() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets(ALL));

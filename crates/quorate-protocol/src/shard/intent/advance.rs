@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The result of an unfinished intent's steps.
-struct Progress {
+struct StepResult {
     /// An answer that needs no stored outcome.
     answer: Option<Answer>,
     /// Whether the intent must stay in memory even without a waiting client.
@@ -22,24 +22,24 @@ struct Progress {
 impl<W> Intent<W> {
     /// Takes every step that is possible now. Returns false if the intent must leave memory.
     pub fn take_steps(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
-        let mut progress = Progress { answer: None, is_retained: true };
+        let mut result = StepResult { answer: None, is_retained: true };
         if context.shared.is_active && self.is_unfinished() {
-            progress = self.advance_voting(context).unwrap_or(progress);
+            result = self.advance_voting(context).unwrap_or(result);
         }
         if let Stage::Finished(finished) = &self.stage {
-            progress.is_retained = !context.poll_linger() || !finished.is_synced(context);
-            progress.answer = self.advance_finished(context);
+            result.is_retained = !context.poll_linger() || !finished.is_synced(context);
+            result.answer = self.advance_finished(context);
         }
-        self.answer_clients(context, progress.answer, answers);
-        let is_retained = progress.is_retained || !self.clients.is_empty();
+        self.answer_clients(context, result.answer, answers);
+        let is_retained = result.is_retained || !self.clients.is_empty();
         if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
-            voting.release(context);
+            voting.release_resources(context);
         }
         is_retained
     }
 
     /// Returns `None` if the intent has finished.
-    fn advance_voting(&mut self, context: &mut Context) -> Option<Progress> {
+    fn advance_voting(&mut self, context: &mut Context) -> Option<StepResult> {
         let (kind, is_known, has_clients) =
             (context.header.kind, context.header.deadline_ms.is_some(), !self.clients.is_empty());
         let Stage::Voting(voting) = &mut self.stage else { return None };
@@ -48,7 +48,7 @@ impl<W> Intent<W> {
             return None;
         }
         if context.shared.coverage.is_outside_retention(kind) {
-            return Some(Progress { answer: Some(Answer::OutsideRetention), is_retained: false });
+            return Some(StepResult { answer: Some(Answer::OutsideRetention), is_retained: false });
         }
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
@@ -73,7 +73,7 @@ impl<W> Intent<W> {
             // A dry run never lands, so its refusal needs neither a proof nor a disk.
             let is_over = is_refused || !context.is_open();
             let create_answer = || Answer::Final { outcome: create_refusal(context, voting), is_conflict: false };
-            return Some(Progress {
+            return Some(StepResult {
                 answer: voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)),
                 is_retained,
             });
@@ -82,11 +82,11 @@ impl<W> Intent<W> {
         if has_clients && context.is_open() && !std::mem::replace(&mut self.is_announced, true) {
             context.broadcast_message(voting.create_query(context, false));
         }
-        Some(Progress { answer: None, is_retained })
+        Some(StepResult { answer: None, is_retained })
     }
 
     /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
-    fn advance_unknown(&mut self, context: &mut Context) -> Progress {
+    fn advance_unknown(&mut self, context: &mut Context) -> StepResult {
         let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         self.record_querying_peers = ExecutorSet::EMPTY;
         for peer in std::mem::take(&mut self.querying_peers).iter() {
@@ -104,7 +104,7 @@ impl<W> Intent<W> {
             }
         }
         let is_unknown = is_intent_unknown(self.peers_without_record, &context.shared.cluster.quorums);
-        Progress { answer: is_unknown.then_some(Answer::Unknown), is_retained: false }
+        StepResult { answer: is_unknown.then_some(Answer::Unknown), is_retained: false }
     }
 
     /// Returns the final answer once it is durable.

@@ -10,7 +10,7 @@ use crate::{ExecutorIndex, ExecutorSet};
 
 /// A build with a distant deadline is due after this long, because its pin would become stale.
 const MAX_BUILD_SLACK_US: u64 = 500_000;
-/// The time beyond the longest crossing by which a backup build is due later than a needed one.
+/// The time beyond the longest one-way delay by which a backup build is due later than a needed one.
 const BACKUP_MARGIN_US: u64 = 20_000;
 /// A deferred build reads the failure detector at this interval. It is also what syncs and the ledger may add to the
 /// delay of a landing's report.
