@@ -51,7 +51,7 @@ fn errors_name_the_key_and_the_value() {
         ("[load]; window_ms = 0; [[phase]]", "load.window_ms = 0"),
         ("[load]; retry_fraction = 1.5; [[phase]]", "load.retry_fraction = 1.5"),
         ("[load]; zipf_exponent = nan; [[phase]]", "load.zipf_exponent = NaN"),
-        ("[load]; account_count = -4; [[phase]]", "account_count = -4"),
+        ("[load]; account_count = -4; [[phase]]", "load.account_count: invalid value: integer `-4`"),
         ("[load]; regions = { mars = 1 }; [[phase]]", "load.regions.mars"),
         ("[load]; regions = { us-east = 0.5 }; [[phase]]", "load.regions: the shares sum to 0.5"),
         ("[load]; kinds = { swap = 1 }; [[phase]]", "swap"),
