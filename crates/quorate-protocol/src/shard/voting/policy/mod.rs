@@ -1,22 +1,15 @@
 //! The collision policy: when to vote, for which request, and whom to exclude. Nothing here affects safety.
-//!
-//! Two requests can split a round two against two, and a fifth executor that is silent keeps both viable. Exclusions
-//! prevent that: if all votes exclude the same executor, any two quorums of the other four share two members, so one
-//! more silent executor leaves one version viable. A first vote excludes the suspected peers or else the most remote
-//! executor, but never its request's ingress or a peer whose matching vote has arrived.
-//! In a later round of a contested intent the preferred set votes first, so
-//! that the regions cannot keep outbidding each other.
+
+mod exclusions;
 
 use std::cmp::Reverse;
 
+use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
 use super::candidates::{Candidate, Candidates};
 use super::records::Records;
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
-use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
-
-/// How often an executor that waits for the preferred set reads the failure detector.
-const SUSPICION_POLL_US: u64 = 5_000;
+use crate::{Cluster, ExecutorSet, MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
 
 #[derive(Default)]
 pub struct Policy {
@@ -40,8 +33,17 @@ impl Policy {
         let cluster = &context.shared.cluster;
         let viability = tally.compute_earlier_viability(&cluster.quorums, cluster.get_own_index(), round);
         let built = candidates.as_slice().iter().filter_map(|candidate| Some((candidate, candidate.get_version()?)));
+        // A quorum of equal votes ends the contest, also if their exclusions prevented a certificate.
+        let has_won = |version: &Version| {
+            (0..round).any(|earlier| tally.find_voters(earlier, version).len() >= cluster.get_quorum_size())
+        };
         let chosen = built.filter(|(_, version)| viability.permits(version)).min_by_key(|(candidate, version)| {
-            (Reverse(tally.find_voters(round, version).len()), candidate.request.pinned_slot, version.request_hash)
+            (
+                !has_won(version),
+                Reverse(tally.find_voters(round, version).len()),
+                candidate.request.pinned_slot,
+                version.request_hash,
+            )
         });
         let Some((candidate, version)) = chosen else {
             // A skip tells the others at once that a lagging executor will not break their tie.
@@ -57,7 +59,9 @@ impl Policy {
         let mismatched = records.find_mismatched_voters(candidates);
         let excluded = match round {
             0 => choose_first_exclusions(context, candidate.sender, mismatched) - tally.find_voters(0, &version),
-            _ if candidates.is_contested() => choose_contested_exclusions(context, tally, round, &version, mismatched)?,
+            _ if candidates.is_contested() && !has_won(&version) => {
+                choose_contested_exclusions(context, tally, round, &version, mismatched)?
+            }
             // Without a rival there is no tie to break, and any vote may be needed.
             _ => mismatched,
         };
@@ -136,83 +140,4 @@ fn predict_next_vote_us(cluster: &Cluster, records: &Records, entered: ExecutorS
             .map(move |voter| sent_us + cluster.get_delay_us(author, voter) + cluster.get_delay_us(voter, own_index))
     });
     arrival_times_us.min().unwrap_or(0)
-}
-
-/// Returns the executors that a vote in round 0 excludes.
-fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismatched: ExecutorSet) -> ExecutorSet {
-    let (cluster, view) = (&context.shared.cluster, &context.shared.view);
-    // An exclusion serves only a later round, and without time for one any vote is welcome.
-    let round_trip_us = 2 * cluster.find_quorum_delay_us(view.inactive).unwrap_or(0);
-    if context.now_us + round_trip_us > context.get_deadline_us() {
-        return ExecutorSet::EMPTY;
-    }
-    let spare = cluster.get_spare_executors(ingress);
-    // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.
-    let suspected = (view.suspected - ExecutorSet::from_index(ingress)) | mismatched;
-    // A certificate without a lagging or divergent executor may need the spare one.
-    let unreliable = (view.lagging | context.get_divergent_peers()) - spare;
-    if (suspected | unreliable).is_empty() { spare } else { suspected }
-}
-
-/// Returns the same for a later round of a contested intent.
-fn choose_contested_exclusions(
-    context: &mut Context,
-    tally: &Tally,
-    round: usize,
-    version: &Version,
-    mismatched: ExecutorSet,
-) -> Option<ExecutorSet> {
-    let mut suspected = context.shared.view.suspected | mismatched;
-    let cluster = &context.shared.cluster;
-    // If only a quorum is left, its members have all seen the same ballots, and choose the same version.
-    let has_slack = (cluster.members - suspected).len() != cluster.get_quorum_size();
-    if has_slack && !cluster.preferred_set.contains(cluster.get_own_index()) {
-        suspected |= poll_preferred_set(context, tally, round, version, suspected, true)?;
-    }
-    let cluster = &context.shared.cluster;
-    Some(if (suspected & cluster.peers).is_empty() { get_preferred_exclusions(cluster) } else { suspected })
-}
-
-/// Returns the members of the preferred set that are overdue, have skipped, or are excluded by another member's vote;
-/// or nothing while `is_waiting` and their votes are expected.
-fn poll_preferred_set(
-    context: &mut Context,
-    tally: &Tally,
-    round: usize,
-    version: &Version,
-    suspected: ExecutorSet,
-    is_waiting: bool,
-) -> Option<ExecutorSet> {
-    let preferred = context.shared.cluster.preferred_set;
-    let agreeing = tally.find_voters(round, version) & preferred;
-    let votes = agreeing.iter().filter_map(|member| tally.get_vote(member, round));
-    let excluded = votes.fold(ExecutorSet::EMPTY, |excluded, vote| excluded | vote.excluded) & preferred;
-    if !is_waiting {
-        return Some(excluded);
-    }
-    let decided = preferred.filter(|member| tally.get_round_count(member) > round) | preferred & tally.get_closed();
-    let expected = preferred - suspected - excluded;
-    let missing = expected - decided;
-    if round > 0 && !missing.is_empty() && missing == expected {
-        context.poll_time(Timer::Suspicion, context.now_us + SUSPICION_POLL_US);
-        return None;
-    }
-    let skipped = decided.filter(|member| tally.get_vote(member, round).is_none());
-    let timeout_us = context.shared.cluster.settings.vote_timeout_us;
-    (missing.is_empty() || context.poll_timeout(Timer::PreferredVote, timeout_us))
-        .then_some(excluded | missing | skipped)
-}
-
-/// Returns the exclusions under which every certificate contains the preferred set.
-fn get_preferred_exclusions(cluster: &Cluster) -> ExecutorSet {
-    let own_index = cluster.get_own_index();
-    if cluster.preferred_set.contains(own_index) {
-        ExecutorSet::EMPTY
-    } else if cluster.preferred_set.len() == cluster.get_quorum_size() {
-        cluster.peers
-    } else if own_index == cluster.remote_index {
-        ExecutorSet::EMPTY
-    } else {
-        cluster.peers - cluster.preferred_set
-    }
 }
