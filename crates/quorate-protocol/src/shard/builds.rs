@@ -81,4 +81,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     pub fn get_build_delay_us(&self) -> u64 {
         self.shared.build_queue.get_delay_us(self.now_us)
     }
+
+    /// Returns the same, unless the queue is so short that only a stall explains it.
+    pub fn get_backlog_us(&self) -> u64 {
+        self.shared.build_queue.get_backlog_us(self.now_us)
+    }
 }

@@ -47,6 +47,7 @@ fn bursts_above_the_capacity_all_land() {
 fn slow_executors_cause_no_miss() {
     for fault in [
         "kind = 'bandwidth'\nmbit_s = 15\ntargets = ['us-east-1']",
+        "kind = 'delay'\ndelay_ms = 190\njitter_ms = 0\ntargets = ['ap-northeast-1']",
         "kind = 'delay'\ndelay_ms = 190\njitter_ms = 0\ntargets = ['eu-central-1']",
         "kind = 'delay'\ndelay_ms = 60\njitter_ms = 0\ntargets = ['ap-northeast-1']",
         "kind = 'feed_lag'\ndelay_ms = 900\ntargets = ['ap-northeast-1']",
@@ -86,4 +87,10 @@ fn run_is_deterministic_and_near_the_floor() {
     let [first, second] = [(); 2].map(|()| run_timeline("global", 1, "[[phase]]\nrate = 40000"));
     assert_eq!(first.to_string(), second.to_string());
     assert!((76 * MS..100 * MS).contains(&first.find_worst_p99_us()), "{first}");
+}
+
+#[test]
+fn bots_leave_a_region_whose_uplinks_are_all_capped() {
+    let report = run_fault("global", "kind = 'bandwidth'\nmbit_s = 15\ntargets = ['us-east']");
+    assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
 }
