@@ -10,6 +10,7 @@ mod damage;
 mod emergency_stop;
 mod fixture;
 mod load;
+mod long_windows;
 mod lost_skip;
 mod operator_failures;
 mod overlooked_landings;

@@ -69,13 +69,14 @@ impl Termination {
         context.poll_timeout(Timer::Termination, context.compute_reply_timeout_us())
     }
 
-    /// Returns whether the others have had their time to terminate an intent whose bytes expire in `expiry_slot`.
-    pub fn poll_takeover(&mut self, context: &mut Context, expiry_slot: impl FnOnce() -> Slot) -> bool {
+    /// Returns whether the others have had their time to terminate the intent.
+    pub fn poll_takeover(&mut self, context: &mut Context, candidates: &Candidates, records: &Records) -> bool {
         let slot = *self.takeover_slot.get_or_insert_with(|| {
             let cluster = &context.shared.cluster;
             let own_order = context.header.get_tie_order(cluster.get_own_index());
             let earlier = cluster.peers.filter(|peer| context.header.get_tie_order(peer) < own_order);
-            expiry_slot().max(context.shared.coverage.followed_slot) + TAKEOVER_SLOTS + earlier.len() as Slot
+            let last_slot = find_last_slot(context, candidates, records);
+            last_slot.max(context.shared.coverage.followed_slot) + TAKEOVER_SLOTS + earlier.len() as Slot
         });
         context.poll_block(slot)
     }
@@ -127,4 +128,12 @@ impl Termination {
             Step::Closing => {}
         }
     }
+}
+
+/// Returns the last slot in which the bytes of a known request or vote can land.
+pub fn find_last_slot(context: &Context, candidates: &Candidates, records: &Records) -> Slot {
+    let cluster = &context.shared.cluster;
+    let pins = candidates.as_slice().iter().map(|candidate| candidate.request.pinned_slot);
+    let expiry_slots = pins.map(|slot| slot + cluster.settings.lifetime_slots);
+    expiry_slots.chain(records.find_max_expiry_slot(cluster.get_own_index())).max().unwrap_or(0)
 }
