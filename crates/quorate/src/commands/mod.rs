@@ -17,8 +17,6 @@ mod status;
 mod stop;
 mod submit;
 mod temporary_signer;
-#[cfg(feature = "testbed")]
-mod testbed;
 mod token;
 
 use std::process::ExitCode;
@@ -29,7 +27,7 @@ use quorate_transaction::StrategyRegistry;
 pub enum Command {
     #[cfg(feature = "testbed")]
     #[command(flatten)]
-    Testbed(testbed::Command),
+    Testbed(quorate_testbed::Command),
     /// Fires an intent and waits for its outcome. Exits with 3 if it is refused, 4 if it is pending, 5 if another
     /// action ran under its id, and 6 if the transaction landed and failed.
     Submit(submit::Arguments),
@@ -68,7 +66,12 @@ impl Command {
     pub fn run(self, strategies: StrategyRegistry) -> anyhow::Result<ExitCode> {
         match self {
             #[cfg(feature = "testbed")]
-            Self::Testbed(command) => command.run(),
+            Self::Testbed(command) => {
+                if command.is_under_load() {
+                    reserve_resources()?;
+                }
+                command.run()
+            }
             Self::Submit(arguments) => submit::run(arguments),
             Self::Settle(arguments) => settle::run(arguments),
             Self::Status(arguments) => status::run(arguments),

@@ -24,7 +24,7 @@ pub struct Arguments {
     /// An action on an account of the simulated ledger.
     #[cfg(feature = "testbed")]
     #[arg(long, value_name = "KIND", group = "source")]
-    example: Option<super::testbed::ExampleKind>,
+    example: Option<quorate_testbed::ExampleKind>,
     /// A whole body of POST /v1/intents; /dev/stdin reads standard input.
     #[arg(long, group = "source", conflicts_with_all = ["intent_id", "window_ms", "pinned_slot"])]
     file: Option<PathBuf>,

@@ -1,7 +1,6 @@
 //! The subcommands of the `testbed` feature: the local cluster, the simulated ledger and the benchmark.
 
 mod bench;
-mod check;
 mod demo;
 mod dev;
 mod emulator;
@@ -10,7 +9,6 @@ mod fault;
 mod heal;
 mod launch;
 mod ledger;
-mod load;
 mod random_workload;
 
 use std::process::ExitCode;
@@ -24,9 +22,9 @@ pub enum Command {
     /// Runs a workload on a fresh local cluster, and checks every intent.
     Bench(bench::Arguments),
     /// Fires one region's share of a workload at a running cluster, and writes a history file.
-    Load(load::Arguments),
+    Load(quorate_bench::LoadArguments),
     /// Checks history files against the ledger's records.
-    Check(check::Arguments),
+    Check(quorate_bench::CheckArguments),
     /// Prints a workload with seeded, random, overlapping faults.
     RandomWorkload(random_workload::Arguments),
     /// Runs a local cluster behind a network emulator, until SIGINT or SIGTERM.
@@ -44,15 +42,17 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns whether the process carries load, and so should reserve its memory and file descriptors.
+    pub fn is_under_load(&self) -> bool {
+        matches!(self, Self::Ledger(_) | Self::Emulator | Self::Bench(_) | Self::Demo(_) | Self::Load(_))
+    }
+
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        if matches!(self, Self::Ledger(_) | Self::Emulator | Self::Bench(_) | Self::Demo(_) | Self::Load(_)) {
-            super::reserve_resources()?;
-        }
         match self {
             Self::Demo(arguments) => demo::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
-            Self::Load(arguments) => load::run(arguments),
-            Self::Check(arguments) => check::run(arguments),
+            Self::Load(arguments) => quorate_bench::run_load(&arguments).map(|()| ExitCode::SUCCESS),
+            Self::Check(arguments) => quorate_bench::run_check(&arguments),
             Self::RandomWorkload(arguments) => random_workload::run(arguments),
             Self::Dev(arguments) => dev::run(arguments),
             Self::Fault(arguments) => fault::run(arguments),
