@@ -49,6 +49,7 @@ impl Fixture {
             phase: Phase::Recovering,
             seen_position: LogPosition::default(),
             followed_slot: 0,
+            lacks_next_block: false,
             retention_floor: 0,
             refusal_positions: Default::default(),
         };

@@ -143,3 +143,15 @@ fn one_peer_that_omits_a_landing_takes_nobody_past_a_gap() {
     finish_run(&mut world);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
 }
+
+#[test]
+fn two_peers_that_omit_a_landing_take_nobody_past_a_gap_while_other_nodes_are_unreachable() {
+    let (mut world, call) = land_in_missing_block(&[A]);
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([B, C]));
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::LedgerPartition.with_targets([D, E]));
+    world.run_for(10 * SECOND);
+    assert_eq!((count_landings(&world), world.get_result(call)), (1, None));
+    finish_run(&mut world);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}
