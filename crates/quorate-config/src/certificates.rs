@@ -11,8 +11,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, WithPath};
-use crate::executor_config::ClusterId;
 use crate::files::{read_secret_text, read_text};
 
 /// The SHA-256 of a DER certificate.

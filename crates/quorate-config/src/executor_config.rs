@@ -1,17 +1,17 @@
 //! The configuration of one executor.
 
-use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use quorate_protocol::ExecutorIndex;
-use quorate_transaction::{FeePayer, Limits, StrategyRegistry, TransactionBuilder};
+use quorate_transaction::{Limits, SignerSecret, SigningKey, StrategyRegistry, TransactionBuilder};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{CertificateHash, TlsIdentity, load_certificates};
 use crate::client_config::parse_api_host;
-use crate::error::{ConfigError, WithPath, check_unique, check_value};
+use crate::cluster_id::ClusterId;
+use crate::error::{ConfigError, WithPath, check_destination, check_range, check_unique, check_value};
 use crate::fee_payers::{FeePayerEntry, validate_fee_payers};
 use crate::files::{check_version, get_directory, parse_toml, read_text, write_toml};
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey};
@@ -21,15 +21,7 @@ use crate::signers::KeyEntry;
 use crate::tokens::TokenSet;
 use crate::topology::Topology;
 
-/// The random id under which all data directories were formatted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
-
-impl fmt::Display for ClusterId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(self.0))
-    }
-}
+const MAX_AUTHORITY_COUNT: usize = 64;
 
 /// The three ports of an executor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,7 +131,10 @@ impl ExecutorConfig {
         self.settings.validate()?;
         self.ledger.validate(&self.settings)?;
         validate_fee_payers(&self.fee_payers)?;
-        self.validate_signers()?;
+        check_range("number of authority entries", self.authorities.len(), 0..=MAX_AUTHORITY_COUNT)?;
+        let signers = self.authorities.iter().chain(&self.signer_secret).map(|entry| entry.address);
+        let fee_payers = self.fee_payers.iter().map(|entry| entry.address);
+        check_unique("the address of a fee_payer, an authority or signer_secret", fee_payers.chain(signers))?;
         self.validate_members()
     }
 
@@ -203,12 +198,16 @@ impl ExecutorConfig {
 
     /// Reads the signing keys, and returns the builder for this executor's settings and limits.
     pub fn create_transaction_builder(&self, registry: StrategyRegistry) -> Result<TransactionBuilder, ConfigError> {
-        let load_key =
-            |entry: &FeePayerEntry| Ok(FeePayer::from_seed(*entry.load_keypair(&self.base_directory)?.expose_secret()));
-        let fee_payers = self.fee_payers.iter().map(load_key).collect::<Result<_, ConfigError>>()?;
+        let directory = &self.base_directory;
+        let convert_key = |keypair: Keypair| SigningKey::from_seed(*keypair.expose_secret());
+        let fee_payers = self.fee_payers.iter().map(|entry| entry.load_keypair(directory).map(convert_key));
+        let authorities =
+            self.authorities.iter().map(|entry| entry.load_keypair("authority", directory).map(convert_key));
+        let (fee_payers, authorities) = (fee_payers.collect::<Result<_, _>>()?, authorities.collect::<Result<_, _>>()?);
+        let secret = self.signer_secret.as_ref().map(|entry| entry.load_keypair("signer_secret", directory));
+        let signer_secret = secret.transpose()?.map(|keypair| SignerSecret::from_bytes(keypair.expose_secret()));
         let schedule =
             self.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
-        let (authorities, signer_secret) = (self.load_authorities()?, self.load_signer_secret()?);
         let Settings { lifetime_slots, max_blockhash_age, .. } = self.settings;
         TransactionBuilder::new(fee_payers, lifetime_slots, max_blockhash_age, self.limits.clone(), registry)
             .and_then(|builder| builder.with_default_schedule(schedule.collect()))
@@ -243,9 +242,4 @@ impl ExecutorConfig {
     fn load_identity(&self, certificate_file: &Path, key_file: &Path) -> Result<TlsIdentity, ConfigError> {
         TlsIdentity::load(&self.base_directory.join(certificate_file), &self.base_directory.join(key_file))
     }
-}
-
-pub(crate) fn check_destination(key: impl fmt::Display, address: SocketAddr) -> Result<(), ConfigError> {
-    let is_reachable = !address.ip().is_unspecified() && address.port() != 0;
-    check_value(is_reachable, key, address, "expected a specific IP address and port")
 }

@@ -7,8 +7,9 @@ use quorate_transaction::Limits;
 
 use crate::certificates::{CertificateAuthority, IssuedCertificate};
 use crate::client_config::{ClientConfig, Endpoint, parse_api_host};
+use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, check_value};
-use crate::executor_config::{ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, Member};
+use crate::executor_config::{ExecutorAddresses, ExecutorConfig, IdentityFiles, Member};
 use crate::fee_payers::FeePayerEntry;
 use crate::files::{FORMAT_VERSION, get_directory, write_text, write_toml};
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey, generate_secret_bytes};

@@ -10,8 +10,7 @@ use quorate_transaction::{Address, Limits};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::error::{ConfigError, HIDDEN_URL, check_range, check_unique, check_value};
-use crate::executor_config::check_destination;
+use crate::error::{ConfigError, HIDDEN_URL, check_destination, check_range, check_unique, check_value};
 use crate::keys::PublicKey;
 use crate::settings::Settings;
 

@@ -5,6 +5,7 @@
 mod administration;
 mod certificates;
 mod cluster_file;
+mod cluster_id;
 mod executor_config;
 mod fee_payers;
 mod files;
@@ -23,8 +24,9 @@ pub use administration::ClusterDirectory;
 pub use certificates::{CertificateHash, TlsIdentity};
 pub use client_config::{ClientConfig, Endpoint};
 pub use cluster_file::Machine;
+pub use cluster_id::ClusterId;
 pub use error::{ConfigError, check_range};
-pub use executor_config::{ClusterId, ExecutorAddresses, ExecutorConfig, IdentityFiles, Member, TlsFiles};
+pub use executor_config::{ExecutorAddresses, ExecutorConfig, IdentityFiles, Member, TlsFiles};
 pub use fee_payers::FeePayerEntry;
 pub use files::{parse_toml, read_secret_text, read_text, write_toml};
 pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_cluster};

@@ -1,10 +1,10 @@
 //! Changes the values of a TOML file, and keeps the comments and the layout that an operator gave it.
 
+use quorate_api::config::files::parse_toml;
 use toml::Value;
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table};
 
 use crate::error::ConfigError;
-use crate::files::parse_toml;
 
 /// Returns `old_text` with the values of `new_text`.
 pub(crate) fn update_document(old_text: &str, new_text: &str) -> Result<String, ConfigError> {

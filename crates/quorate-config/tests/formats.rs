@@ -162,9 +162,16 @@ proptest! {
     }
 
     #[test]
-    fn key_and_token_parsers_accept_only_their_own_format(text in "\\PC{0,300}", secret in any::<[u8; 32]>()) {
+    fn token_is_one_word_of_printable_ascii(word in "[!-~]{1,60}", padding in "[ \t\r\n]{0,3}", other in "[^!-~]") {
+        let token = Token::parse(&format!("{padding}{word}{padding}")).unwrap();
+        prop_assert_eq!(token.expose_secret(), &word);
+        let invalid_text = format!("{word}{other}{word}");
+        prop_assert!(Token::parse(&invalid_text).is_err() && Token::parse(&padding).is_err());
+    }
+
+    #[test]
+    fn key_parser_accepts_only_its_own_format(text in "\\PC{0,300}", secret in any::<[u8; 32]>()) {
         prop_assert!(Keypair::parse(KeyAlgorithm::Ed25519, &text).is_err());
-        prop_assert!(Token::parse(&text).is_err() || text.trim().is_ascii());
         let bytes = Keypair::from_secret(KeyAlgorithm::X25519, secret).to_secret_bytes();
         prop_assert_eq!(Keypair::parse(KeyAlgorithm::X25519, &format!("{bytes:?}\n")).unwrap().to_secret_bytes(), bytes);
     }

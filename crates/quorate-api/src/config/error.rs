@@ -1,6 +1,7 @@
 //! Errors that name the file, the key and the value.
 
 use std::fmt::{Arguments, Debug, Display};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -89,4 +90,9 @@ pub fn check_unique<T: PartialEq + Debug>(key: &str, values: impl IntoIterator<I
         earlier_values.push(value);
     }
     Ok(())
+}
+
+pub fn check_destination(key: impl Display, address: SocketAddr) -> Result<(), ConfigError> {
+    let is_reachable = !address.ip().is_unspecified() && address.port() != 0;
+    check_value(is_reachable, key, address, "expected a specific IP address and port")
 }
