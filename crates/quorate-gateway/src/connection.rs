@@ -22,15 +22,13 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service as _;
 
+use crate::datagrams::DatagramSessions;
 use crate::input_meter::{InputMeter, MeteredBody, MeteredSocket};
 use crate::quotas::{Permit, Resource};
 use crate::request_body::{BodyCharge, GRPC_PREFIX_BYTES, MessageStreamBody, PAGE_BYTES, discard_body, read_body};
 use crate::service::Service;
-use crate::tokens::Caller;
+use crate::tokens::{Authentication, Caller};
 use crate::unadmitted::UnadmittedEntry;
-
-/// The extension that every request gets before it is routed.
-pub(crate) type Authentication = Result<Arc<Caller>, ApiError>;
 
 /// A connection ends this long after it opened, unless a valid token's quota covers it.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -141,7 +139,7 @@ pub(crate) struct ConnectionHandler {
 }
 
 impl ConnectionHandler {
-    pub fn new(service: Arc<Service>, tls_acceptor: Option<TlsAcceptor>) -> Self {
+    pub fn new(service: Arc<Service>, sessions: DatagramSessions, tls_acceptor: Option<TlsAcceptor>) -> Self {
         let mut builder = Builder::new(TokioExecutor::new());
         builder
             .http1()
@@ -159,7 +157,7 @@ impl ConnectionHandler {
             .keep_alive_interval(IDLE_TIMEOUT)
             .keep_alive_timeout(IDLE_TIMEOUT);
         let router = crate::http::create_router(service.clone())
-            .merge(crate::grpc::create_router(service.clone()))
+            .merge(crate::grpc::create_router(service.clone(), sessions))
             .merge(crate::grpc_health::create_router(service.clone()));
         Self { service, router, builder, tls_acceptor }
     }

@@ -23,8 +23,8 @@ const MAX_BATCH_DATAGRAM_COUNT: usize = 64;
 const REPLAY_WINDOW_LENGTH: usize = 256;
 
 /// The keys of the open streams, by session id.
-#[derive(Default)]
-pub(crate) struct DatagramSessions(Mutex<HashMap<u32, Session>>);
+#[derive(Clone, Default)]
+pub(crate) struct DatagramSessions(Arc<Mutex<HashMap<u32, Session>>>);
 
 struct Session {
     key: DatagramKey,
@@ -80,14 +80,14 @@ pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     UdpSocket::from_std(socket)
 }
 
-pub(crate) async fn receive_datagrams(socket: UdpSocket, service: Arc<Service>) {
+pub(crate) async fn receive_datagrams(socket: UdpSocket, service: Arc<Service>, sessions: DatagramSessions) {
     // A longer datagram is truncated, and so fails its authentication.
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     while socket.readable().await.is_ok() {
         let mut backups = Vec::new();
         for _ in 0..MAX_BATCH_DATAGRAM_COUNT {
             let Ok(byte_count) = socket.try_recv(&mut buffer) else { break };
-            if service.datagram_sessions.accept_datagram(&mut buffer[..byte_count], &mut backups).is_none() {
+            if sessions.accept_datagram(&mut buffer[..byte_count], &mut backups).is_none() {
                 service.metrics.discarded_datagram_count.inc();
             }
         }

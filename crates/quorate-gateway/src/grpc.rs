@@ -19,18 +19,18 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::calls::IdOperation;
-use crate::connection::Authentication;
+use crate::datagrams::DatagramSessions;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::stream::IntentStream;
-use crate::tokens::Caller;
+use crate::tokens::{Authentication, Caller};
 use crate::wait::Wait;
 
 /// An outcome stream sends a page at least this often, empty if need be, and checks its token each time.
 const OUTCOME_PAGE_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
-    let grpc_service = GrpcService { service };
+pub(crate) fn create_router(service: Arc<Service>, sessions: DatagramSessions) -> axum::Router {
+    let grpc_service = GrpcService { service, sessions };
     let server = ExecutorServer::new(grpc_service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
     // The interceptor runs before the body is read.
     let intercept = move |request: Request<()>| grpc_service.get_caller(&request).map(|_| request);
@@ -40,6 +40,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> axum::Router {
 #[derive(Clone)]
 struct GrpcService {
     service: Arc<Service>,
+    sessions: DatagramSessions,
 }
 
 impl GrpcService {
@@ -74,36 +75,28 @@ impl Executor for GrpcService {
         request: Request<Streaming<CallBatch>>,
     ) -> Result<Response<Self::StreamIntentsStream>, Status> {
         let caller = self.get_caller(&request)?;
-        Ok(Response::new(IntentStream::new(self.service.clone(), &caller, request.into_inner())))
+        Ok(Response::new(IntentStream::new(self.service.clone(), self.sessions.clone(), &caller, request.into_inner())))
     }
 
     async fn submit_intent(&self, request: Request<SubmitIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, SubmitIntentRequest { intent, wait_ms }) = self.authorize(request, Scope::Submit)?;
         let intent = intent.ok_or_else(|| ErrorCode::MalformedRequest.with_message("missing field `intent`"));
         let intent = intent.and_then(Intent::try_from).map_err(|error| self.report_error(error))?;
-        self.respond(
-            self.service.submit_intent(&caller, &intent, Wait::for_outcome(wait_ms)).await.map(|result| result.status),
-        )
+        let result = self.service.submit_intent(&caller, &intent, Wait::for_outcome(wait_ms)).await;
+        self.respond(result.map(|result| result.status))
     }
 
     async fn get_intent(&self, request: Request<GetIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, GetIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Read)?;
-        self.respond(
-            self.service
-                .call_by_id(&caller, IdOperation::Get, &intent_id, Wait::for_outcome(wait_ms))
-                .await
-                .map(|result| result.status),
-        )
+        let result = self.service.call_by_id(&caller, IdOperation::Get, &intent_id, Wait::for_outcome(wait_ms)).await;
+        self.respond(result.map(|result| result.status))
     }
 
     async fn settle_intent(&self, request: Request<SettleIntentRequest>) -> Result<Response<IntentAnswer>, Status> {
         let (caller, SettleIntentRequest { intent_id, wait_ms }) = self.authorize(request, Scope::Submit)?;
-        self.respond(
-            self.service
-                .call_by_id(&caller, IdOperation::Settle, &intent_id, Wait::for_outcome(wait_ms))
-                .await
-                .map(|result| result.status),
-        )
+        let result =
+            self.service.call_by_id(&caller, IdOperation::Settle, &intent_id, Wait::for_outcome(wait_ms)).await;
+        self.respond(result.map(|result| result.status))
     }
 
     async fn get_temporary_signer(

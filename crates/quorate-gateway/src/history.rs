@@ -1,16 +1,11 @@
 //! The counters of the last minute, so that the status page has them from the moment that it is opened.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorate_api::proto::ExecutorStatus;
 use serde::Serialize;
-use tokio::time::MissedTickBehavior;
 
-use crate::service::Service;
-
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_COUNT: usize = 61;
 
 /// The values of `ExecutorStatus` at one time.
@@ -33,15 +28,9 @@ impl History {
     pub fn list_samples(&self) -> Vec<Sample> {
         self.0.lock().iter().cloned().collect()
     }
-}
 
-pub(crate) async fn record_history(service: Arc<Service>) {
-    let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
-    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
-        interval.tick().await;
-        let Ok(status) = service.get_status().await else { return };
-        let mut samples = service.history.0.lock();
+    pub fn record_sample(&self, status: ExecutorStatus) {
+        let mut samples = self.0.lock();
         if samples.len() == MAX_SAMPLE_COUNT {
             samples.pop_front();
         }

@@ -1,11 +1,13 @@
 //! The HTTP API of `proto/openapi.yaml`.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -21,11 +23,10 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::calls::{IdOperation, resolve_wait_ms};
-use crate::connection::Authentication;
 use crate::history::Sample;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
-use crate::tokens::Caller;
+use crate::tokens::{Authentication, Caller};
 use crate::wait::{CallResult, Wait};
 
 const UNREAD_BODY_CODES: [ErrorCode; 5] = [
@@ -43,17 +44,10 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
         .route("/v1/intents", post(submit_intent))
-        .route(
-            "/v1/intents/{*intent_id}",
-            get(async |service, authentication, id, query| {
-                call_by_id(service, authentication, IdOperation::Get, id, query).await
-            }),
-        )
+        .route("/v1/intents/{*intent_id}", get(|context, id, query| call_by_id(context, IdOperation::Get, id, query)))
         .route(
             "/v1/settlements/{*intent_id}",
-            post(async |service, authentication, id, query| {
-                call_by_id(service, authentication, IdOperation::Settle, id, query).await
-            }),
+            post(|context, id, query| call_by_id(context, IdOperation::Settle, id, query)),
         )
         .route("/v1/temporary-signers/{*intent_id}", get(get_temporary_signer))
         .route("/v1/explanations/{*intent_id}", get(explain_intent))
@@ -62,8 +56,8 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/v1/status", get(get_status))
         .route("/v1/history", get(get_history))
         .route("/v1/alarms/clear", post(clear_alarms))
-        .route("/v1/stop", post(async |service, authentication| set_stopped(service, authentication, true).await))
-        .route("/v1/resume", post(async |service, authentication| set_stopped(service, authentication, false).await))
+        .route("/v1/stop", post(|context| set_stopped(context, true)))
+        .route("/v1/resume", post(|context| set_stopped(context, false)))
         .fallback(async |uri: Uri| {
             HttpError(ErrorCode::UnknownPath.with_message(format_args!("path {:?}", uri.path())))
         })
@@ -123,11 +117,34 @@ async fn record_error(State(service): State<Arc<Service>>, response: Response) -
     response
 }
 
-fn authorize(Extension(authentication): Extension<Authentication>, scope: Scope) -> Result<Arc<Caller>, ApiError> {
-    let caller = authentication?;
-    caller.authorize(scope, Instant::now())?;
-    Ok(caller)
+/// What every handler extracts.
+struct RequestContext {
+    service: Arc<Service>,
+    authentication: Authentication,
 }
+
+impl FromRequestParts<Arc<Service>> for RequestContext {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, Infallible> {
+        Ok(Self {
+            service: service.clone(),
+            authentication: parts.extensions.remove().expect("the connection adds it"),
+        })
+    }
+}
+
+impl RequestContext {
+    fn authorize(self, scope: Scope) -> Result<(Arc<Service>, Arc<Caller>), ApiError> {
+        let caller = self.authentication?;
+        caller.authorize(scope, Instant::now())?;
+        Ok((self.service, caller))
+    }
+}
+
+// A handler reports these errors only after it has authorized the caller.
+type IntentId = Result<Path<String>, PathRejection>;
+type Parameters<T> = Result<Query<T>, QueryRejection>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -145,12 +162,8 @@ async fn get_readiness(State(service): State<Arc<Service>>) -> (StatusCode, Stri
     let health = service.engine.get_health();
     let status = if service.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     let codes = health.iter_problems().map(|(condition, _)| condition.to_code());
-    (
-        status,
-        [health.to_verdict()].into_iter().chain(codes).collect::<Vec<_>>().join(" ")
-            + "
-",
-    )
+    let words: Vec<_> = [health.to_verdict()].into_iter().chain(codes).collect();
+    (status, words.join(" ") + "\n")
 }
 
 async fn get_metrics(State(service): State<Arc<Service>>) -> Result<Response, HttpError> {
@@ -168,55 +181,47 @@ fn create_answer(service: &Service, intent_id: &str, CallResult { status, provis
 }
 
 async fn submit_intent(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-    parameters: Result<Query<Wait>, QueryRejection>,
+    context: RequestContext,
+    parameters: Parameters<Wait>,
     body: Bytes,
 ) -> Result<Response, HttpError> {
-    let caller = authorize(authentication, Scope::Submit)?;
+    let (service, caller) = context.authorize(Scope::Submit)?;
     let intent = parse_intent_json(&body)?;
     let result = service.submit_intent(&caller, &intent, parameters?.0).await?;
     Ok(create_answer(&service, &intent.intent_id, result))
 }
 
 async fn call_by_id(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
+    context: RequestContext,
     operation: IdOperation,
-    intent_id: Result<Path<String>, PathRejection>,
-    parameters: Result<Query<Wait>, QueryRejection>,
+    intent_id: IntentId,
+    parameters: Parameters<Wait>,
 ) -> Result<Response, HttpError> {
-    let caller = authorize(authentication, operation.get_scope())?;
+    let (service, caller) = context.authorize(operation.get_scope())?;
     let Path(intent_id) = intent_id?;
     let result = service.call_by_id(&caller, operation, &intent_id, parameters?.0).await?;
     Ok(create_answer(&service, &intent_id, result))
 }
 
 async fn get_temporary_signer(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-    intent_id: Result<Path<String>, PathRejection>,
+    context: RequestContext,
+    intent_id: IntentId,
 ) -> Result<Json<serde_json::Value>, HttpError> {
-    authorize(authentication, Scope::Submit)?;
+    let (service, _) = context.authorize(Scope::Submit)?;
     let Path(intent_id) = intent_id?;
     Ok(Json(json!({"address": service.get_temporary_signer(&intent_id)?.address, "intent_id": intent_id})))
 }
 
-async fn explain_intent(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-    intent_id: Result<Path<String>, PathRejection>,
-) -> Result<Json<Explanation>, HttpError> {
-    let caller = authorize(authentication, Scope::Read)?;
+async fn explain_intent(context: RequestContext, intent_id: IntentId) -> Result<Json<Explanation>, HttpError> {
+    let (service, caller) = context.authorize(Scope::Read)?;
     Ok(Json(service.explain_intent(&caller, intent_id?.0).await?))
 }
 
 async fn list_outcomes(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-    parameters: Result<Query<OutcomeParameters>, QueryRejection>,
+    context: RequestContext,
+    parameters: Parameters<OutcomeParameters>,
 ) -> Result<Json<OutcomePage>, HttpError> {
-    let caller = authorize(authentication, Scope::Read)?;
+    let (service, caller) = context.authorize(Scope::Read)?;
     let Query(OutcomeParameters { cursor, since_ms, until_ms, token, limit, wait_ms }) = parameters?;
     let limit = limit.unwrap_or(MAX_OUTCOME_PAGE_LENGTH);
     if !(1..=MAX_OUTCOME_PAGE_LENGTH).contains(&limit) {
@@ -234,46 +239,29 @@ struct FindBody {
     intent_keys: Vec<String>,
 }
 
-async fn find_outcomes(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-    body: Bytes,
-) -> Result<Json<FoundOutcomes>, HttpError> {
-    let caller = authorize(authentication, Scope::Read)?;
+async fn find_outcomes(context: RequestContext, body: Bytes) -> Result<Json<FoundOutcomes>, HttpError> {
+    let (service, caller) = context.authorize(Scope::Read)?;
     let FindBody { intent_ids, intent_keys } =
         serde_json::from_slice(&body).map_err(|error| ErrorCode::MalformedRequest.with_message(error))?;
     Ok(Json(service.find_outcomes(&caller, FindOutcomesRequest { intent_ids, intent_keys }).await?))
 }
 
-async fn get_status(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-) -> Result<Json<ExecutorStatus>, HttpError> {
-    authorize(authentication, Scope::Read)?;
+async fn get_status(context: RequestContext) -> Result<Json<ExecutorStatus>, HttpError> {
+    let (service, _) = context.authorize(Scope::Read)?;
     Ok(Json(service.get_status().await?))
 }
 
-async fn get_history(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-) -> Result<Json<Vec<Sample>>, HttpError> {
-    authorize(authentication, Scope::Read)?;
+async fn get_history(context: RequestContext) -> Result<Json<Vec<Sample>>, HttpError> {
+    let (service, _) = context.authorize(Scope::Read)?;
     Ok(Json(service.history.list_samples()))
 }
 
-async fn clear_alarms(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-) -> Result<Json<ClearedAlarms>, HttpError> {
-    let caller = authorize(authentication, Scope::Admin)?;
+async fn clear_alarms(context: RequestContext) -> Result<Json<ClearedAlarms>, HttpError> {
+    let (service, caller) = context.authorize(Scope::Admin)?;
     Ok(Json(service.clear_alarms(&caller).await?))
 }
 
-async fn set_stopped(
-    State(service): State<Arc<Service>>,
-    authentication: Extension<Authentication>,
-    is_stopped: bool,
-) -> Result<Json<StopState>, HttpError> {
-    let caller = authorize(authentication, Scope::Admin)?;
+async fn set_stopped(context: RequestContext, is_stopped: bool) -> Result<Json<StopState>, HttpError> {
+    let (service, caller) = context.authorize(Scope::Admin)?;
     Ok(Json(service.set_stopped(&caller, is_stopped).await?))
 }

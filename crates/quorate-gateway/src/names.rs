@@ -2,18 +2,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use quorate_api::format_unnamed_id;
 use quorate_api::proto::StoredOutcome;
 use quorate_protocol::{FeePayerId, Outcome, TokenId};
+use quorate_storage::OutcomeStore;
 use quorate_transaction::Address;
-
-use crate::service::Service;
 
 const TOKEN_PREFIX: &str = "token ";
 const FEE_PAYER_PREFIX: &str = "fee_payer ";
-const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Every token and fee payer that this executor has had since its outcome store was created.
 #[derive(Default)]
@@ -45,28 +42,18 @@ impl Names {
             ..StoredOutcome::from_outcome(outcome, executor_names)
         }
     }
-}
 
-impl Service {
-    /// Blocking. Stores the names in force if any is new, and returns all.
-    pub fn update_names(&self) -> Arc<Names> {
-        let (builder, mut names) = (self.builder.load(), self.names.lock());
-        let tokens = self.tokens.list_names().into_iter().map(|name| format!("{TOKEN_PREFIX}{name}"));
-        let fee_payers = builder.get_fee_payer_addresses().iter().map(|address| format!("{FEE_PAYER_PREFIX}{address}"));
+    /// Blocking. Returns these names with the given ones, and stores them if any is new.
+    pub fn add_names(self: &Arc<Self>, tokens: &[String], fee_payers: &[Address], store: &OutcomeStore) -> Arc<Self> {
+        let tokens = tokens.iter().map(|name| format!("{TOKEN_PREFIX}{name}"));
+        let fee_payers = fee_payers.iter().map(|address| format!("{FEE_PAYER_PREFIX}{address}"));
         let lines: BTreeSet<_> = tokens.chain(fee_payers).collect();
-        if !lines.is_subset(&names.lines) {
-            let all_lines = &lines | &names.lines;
-            let result = self.engine.get_outcome_store().merge_names(all_lines.clone());
-            let result = result.inspect_err(|error| tracing::error!(%error, "cannot store the names of the tokens"));
-            *names = Arc::new(Names::from_lines(result.unwrap_or(all_lines)));
+        if lines.is_subset(&self.lines) {
+            return self.clone();
         }
-        names.clone()
-    }
-
-    /// Stores the names also while nobody reads outcomes, so that they outlast a revocation.
-    pub async fn update_names_continuously(self: Arc<Self>) {
-        while self.run_blocking(|service| Ok(service.update_names())).await.is_ok() {
-            tokio::time::sleep(UPDATE_INTERVAL).await;
-        }
+        let all_lines = &lines | &self.lines;
+        let result = store.merge_names(all_lines.clone());
+        let result = result.inspect_err(|error| tracing::error!(%error, "cannot store the names of the tokens"));
+        Arc::new(Self::from_lines(result.unwrap_or(all_lines)))
     }
 }

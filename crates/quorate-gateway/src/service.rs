@@ -1,18 +1,16 @@
 //! The API's operations, independent of gRPC and HTTP. The transports authorize a caller before they decode its input.
 
-use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
-use quorate_api::{ApiError, ErrorCode, Intent, IntentStatus, parse_intent_id};
+use quorate_api::{ApiError, ErrorCode, parse_intent_id};
 use quorate_protocol::{IntentKey, OutcomeStatus};
 use quorate_transaction::{ActiveBuilder, RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
+use tokio::time::MissedTickBehavior;
 
-use crate::calls::{CallEvent, CallTable, IdOperation};
-use crate::datagrams::DatagramSessions;
 use crate::engine::{Backup, Engine, NodeState, Waiter};
 use crate::history::History;
 use crate::metrics::Metrics;
@@ -21,10 +19,10 @@ use crate::server_state::StatePublisher;
 use crate::settings::GatewaySettings;
 use crate::tokens::{Caller, TokenTable};
 use crate::validator::{RequestValidator, SlotClock, check_ready};
-use crate::wait::{CallResult, Wait, WaitFor};
 
 /// Status, explanations and outcome pages may use this many threads at once.
 const MAX_BLOCKING_CALL_COUNT: usize = 4;
+const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Service {
     pub settings: GatewaySettings,
@@ -32,7 +30,6 @@ pub(crate) struct Service {
     pub tokens: Arc<TokenTable>,
     pub metrics: Metrics,
     pub history: History,
-    pub datagram_sessions: DatagramSessions,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
     pub builder: Arc<ActiveBuilder>,
@@ -58,7 +55,6 @@ impl Service {
             tokens: Arc::new(tokens),
             metrics: Metrics::new(),
             history: History::default(),
-            datagram_sessions: DatagramSessions::default(),
             server_state,
             builder,
             names: Mutex::default(),
@@ -71,6 +67,26 @@ impl Service {
             self.server_state.publish_continuously(self.engine_state.clone()),
             self.slot_clock.follow_continuously(self.engine_state.clone())
         );
+    }
+
+    /// Samples the history. Stores the names also while nobody reads outcomes, so that they outlast a revocation.
+    pub async fn record_continuously(self: Arc<Self>) {
+        let mut interval = tokio::time::interval(RECORD_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        interval.reset();
+        while self.run_blocking(|service| Ok(service.update_names())).await.is_ok()
+            && let Ok(status) = self.get_status().await
+        {
+            self.history.record_sample(status);
+            interval.tick().await;
+        }
+    }
+
+    /// Blocking. Stores the names in force if any is new, and returns all.
+    pub fn update_names(&self) -> Arc<Names> {
+        let (builder, store, mut names) = (self.builder.load(), self.engine.get_outcome_store(), self.names.lock());
+        *names = names.add_names(&self.tokens.list_names(), builder.get_fee_payer_addresses(), store);
+        names.clone()
     }
 
     /// The condition of `/readyz` and of the gRPC health check.
@@ -96,44 +112,6 @@ impl Service {
             self.metrics.backup_count.inc_by(backups.len() as u64);
             self.engine.hold_backups(backups);
         }
-    }
-
-    pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
-        let mut calls = CallTable::new(caller.usage.clone());
-        calls.stage_intent(&self.create_validator(), 0, intent, wait.wait_ms)?;
-        calls.flush_intents(self);
-        self.wait_for_result(calls, wait.wait_for).await
-    }
-
-    pub async fn call_by_id(
-        &self,
-        caller: &Caller,
-        operation: IdOperation,
-        intent_id: &str,
-        wait: Wait,
-    ) -> Result<CallResult, ApiError> {
-        let mut calls = CallTable::new(caller.usage.clone());
-        calls.start_id_call(self, &self.create_validator(), operation, 0, intent_id, wait.wait_ms)?;
-        self.wait_for_result(calls, wait.wait_for).await
-    }
-
-    async fn wait_for_result(&self, mut calls: CallTable, wait_for: WaitFor) -> Result<CallResult, ApiError> {
-        let mut provisional = None;
-        let status = poll_fn(|context| {
-            let mut poll = Poll::Pending;
-            calls.drain_replies(self, context.waker(), |_, event| match event {
-                CallEvent::Acknowledged => {}
-                CallEvent::Provisional(newest) => {
-                    if let Some(reason) = wait_for.find_pending_reason(provisional.insert(newest)) {
-                        poll = Poll::Ready(Ok(IntentStatus::Pending { reason: reason.to_code().into() }));
-                    }
-                }
-                CallEvent::Finished(result) => poll = Poll::Ready(result),
-            });
-            poll
-        })
-        .await?;
-        Ok(CallResult { provisional: provisional.filter(|_| !status.is_final()), status })
     }
 
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {

@@ -18,6 +18,9 @@ use tokio::sync::Semaphore;
 
 use crate::quotas::{Permit, Quota, Resource, ResourcePool};
 
+/// The extension that every request gets before it is routed.
+pub(crate) type Authentication = Result<Arc<Caller>, ApiError>;
+
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;

@@ -1,9 +1,16 @@
-//! How long a single call waits, and what it has at the end.
+//! A call outside a stream: how long it waits, and what it has at the end.
 
-use quorate_api::IntentStatus;
+use std::future::poll_fn;
+use std::task::Poll;
+
 use quorate_api::proto::Provisional;
+use quorate_api::{ApiError, Intent, IntentStatus};
 use quorate_protocol::PendingReason;
 use serde::Deserialize;
+
+use crate::calls::{CallEvent, CallTable, IdOperation};
+use crate::service::Service;
+use crate::tokens::Caller;
 
 /// The query parameters of the HTTP calls that wait for an intent.
 #[derive(Clone, Copy, Deserialize)]
@@ -45,4 +52,44 @@ pub(crate) struct CallResult {
     pub status: IntentStatus,
     /// Only while `status` is pending.
     pub provisional: Option<Provisional>,
+}
+
+impl Service {
+    pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
+        let mut calls = CallTable::new(caller.usage.clone());
+        calls.stage_intent(&self.create_validator(), 0, intent, wait.wait_ms)?;
+        calls.flush_intents(self);
+        self.wait_for_result(calls, wait.wait_for).await
+    }
+
+    pub async fn call_by_id(
+        &self,
+        caller: &Caller,
+        operation: IdOperation,
+        intent_id: &str,
+        wait: Wait,
+    ) -> Result<CallResult, ApiError> {
+        let mut calls = CallTable::new(caller.usage.clone());
+        calls.start_id_call(self, &self.create_validator(), operation, 0, intent_id, wait.wait_ms)?;
+        self.wait_for_result(calls, wait.wait_for).await
+    }
+
+    async fn wait_for_result(&self, mut calls: CallTable, wait_for: WaitFor) -> Result<CallResult, ApiError> {
+        let mut provisional = None;
+        let status = poll_fn(|context| {
+            let mut poll = Poll::Pending;
+            calls.drain_replies(self, context.waker(), |_, event| match event {
+                CallEvent::Acknowledged => {}
+                CallEvent::Provisional(newest) => {
+                    if let Some(reason) = wait_for.find_pending_reason(provisional.insert(newest)) {
+                        poll = Poll::Ready(Ok(IntentStatus::Pending { reason: reason.to_code().into() }));
+                    }
+                }
+                CallEvent::Finished(result) => poll = Poll::Ready(result),
+            });
+            poll
+        })
+        .await?;
+        Ok(CallResult { provisional: provisional.filter(|_| !status.is_final()), status })
+    }
 }

@@ -128,7 +128,8 @@ export const CallSchema: GenMessage<Call> = /*@__PURE__*/
  */
 export type ReplyBatch = Message<"quorate.v1.ReplyBatch"> & {
   /**
-   * Pings, and intents that the executor has forwarded to its peers. A reply may come without an acknowledgement.
+   * Pings, and intents that need no copy at another executor: it has forwarded them to its peers, knew their id
+   * already, or got them after their deadline. A reply may come without an acknowledgement.
    *
    * @generated from field: repeated uint64 acknowledged_tags = 1;
    */

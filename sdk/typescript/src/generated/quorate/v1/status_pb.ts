@@ -153,7 +153,7 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
   outvotedCount: bigint;
 
   /**
-   * Landed transactions of the cluster's fee payers that no quorum produced, since the alarms were last cleared.
+   * Landed transactions with the cluster's keys that no quorum produced, since the alarms were last cleared.
    *
    * @generated from field: uint64 alarm_count = 23;
    */
