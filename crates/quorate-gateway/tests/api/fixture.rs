@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use quorate_api::proto::executor_client::ExecutorClient;
 use quorate_api::{Intent, format_intent_json};
 use quorate_client::{ClientOptions, Endpoint};
+use quorate_cluster::emulator::PortAllocator;
 use quorate_config::{Scope, TlsIdentity, Token, TokenGrant, TokenSet};
 use quorate_gateway::{Gateway, GatewayError, GatewaySettings, serve};
 use quorate_transaction::{
@@ -25,7 +26,7 @@ pub static OPENAPI: LazyLock<Value> =
 
 pub struct Fixture {
     /// Keeps other connections off the port while the gateway restarts.
-    _port_reservation: tokio::net::TcpSocket,
+    _port_reservation: PortAllocator,
     pub engine: Arc<ScriptedEngine>,
     pub gateway: Option<Gateway>,
     pub address: SocketAddr,
@@ -51,14 +52,12 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 
 impl Fixture {
     pub fn start() -> Self {
-        let port_reservation = tokio::net::TcpSocket::new_v4().unwrap();
-        port_reservation.set_reuseaddr(true).unwrap();
-        port_reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut ports = PortAllocator::new(Instant::now());
         let mut fixture = Self {
             engine: Arc::default(),
             gateway: None,
-            address: port_reservation.local_addr().unwrap(),
-            _port_reservation: port_reservation,
+            address: ports.allocate_address().unwrap(),
+            _port_reservation: ports,
             token: Token::generate(),
             tokens: TokenSet::default(),
             http_client: reqwest::Client::builder().no_proxy().build().unwrap(),
