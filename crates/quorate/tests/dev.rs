@@ -450,6 +450,9 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
         cluster.land_transfer(0, &format!("new/{start_index}"));
         let output = create_command(&cluster.data_dir, "outcomes --executor east-1").output().unwrap();
         let export = String::from_utf8(output.stdout.clone()).unwrap();
+        let filtered = create_command(&cluster.data_dir, "outcomes --since 2020-01-01").output().unwrap();
+        assert_eq!(String::from_utf8(filtered.stderr).unwrap().contains("outcomes of release 0.1.0"), !has_tokens);
+        cluster.run_command("outcomes --since 2200-01-01");
         // The earlier releases did not log the tokens of the intents that were in flight.
         assert_failure(output, "no executor that answered knows the token of 3 landings");
         let rows: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();

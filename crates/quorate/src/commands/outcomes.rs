@@ -1,23 +1,20 @@
-//! `quorate outcomes`: exports one executor's outcomes for bookkeeping.
+//! `quorate outcomes`: exports the outcomes for bookkeeping.
 
 use std::collections::HashSet;
 use std::io::{BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
-use quorate_api::proto::{FoundOutcomes, StreamOutcomesRequest};
+use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
 
 use super::client_arguments::ClientArguments;
-use crate::reports::{ExportFormat, ExportSource, OutcomeWriter};
+use crate::reports::{ComparedPages, ExportFormat, ExportSource, OutcomeWriter};
 
 const INCOMPLETE_EXIT_CODE: u8 = 3;
 /// An id of `--ids` has no outcome.
 const UNUSED_EXIT_CODE: u8 = 4;
-/// An executor sends a page at least every 5 s, and a subscription resumes after a restart.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,13 +62,17 @@ async fn export_ids(
     source: &mut ExportSource,
     writer: &mut OutcomeWriter<impl Write>,
 ) -> anyhow::Result<Vec<String>> {
-    let FoundOutcomes { mut outcomes, outside_retention_ids } =
-        source.executor.find_retained_outcomes(&intent_ids).await?;
+    let (mut outcomes, mut outside_retention_ids) = (Vec::new(), Vec::new());
+    for executor in [&source.executor].into_iter().chain(&source.quorum_peers) {
+        let found = executor.find_retained_outcomes(&intent_ids).await?;
+        let found_ids = found.outcomes.iter().flat_map(|outcome| &outcome.intent_id);
+        let explained_ids: HashSet<_> = found_ids.chain(&found.outside_retention_ids).collect();
+        intent_ids.retain(|intent_id| !explained_ids.contains(intent_id));
+        outcomes.extend(found.outcomes);
+        outside_retention_ids.extend(found.outside_retention_ids);
+    }
     source.complete_outcomes(&mut outcomes, None).await;
     outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))?;
-    let found_ids = outcomes.iter().flat_map(|outcome| &outcome.intent_id);
-    let explained_ids: HashSet<_> = found_ids.chain(&outside_retention_ids).collect();
-    intent_ids.retain(|intent_id| !explained_ids.contains(intent_id));
     let describe_gap = |intent_id| format!("{intent_id:?} has left the retention, and may have landed");
     source.gaps.extend(outside_retention_ids.iter().map(describe_gap));
     Ok(intent_ids)
@@ -83,20 +84,22 @@ async fn export_period(
     writer: &mut OutcomeWriter<impl Write>,
 ) -> anyhow::Result<()> {
     source.check_retention(since_ms)?;
+    source.check_version_1_outcomes(since_ms).await?;
     let request = StreamOutcomesRequest { cursor: None, since_ms, until_ms, token: token.clone() };
-    let mut subscription = source.executor.subscribe_matching_outcomes(request);
-    let (mut end_position, mut row_count) = (None, 0);
-    loop {
-        let page = tokio::time::timeout(PAGE_TIMEOUT, subscription.read_page()).await;
-        let describe_timeout = || format!("the export is incomplete: {} sent no page", source.executor.get_name());
-        let mut page = page.with_context(describe_timeout)??;
-        source.complete_outcomes(&mut page.outcomes, token.as_deref()).await;
-        page.outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))?;
-        row_count += page.outcomes.len();
-        if page.position >= *end_position.get_or_insert(page.end_position) {
-            break;
-        }
+    let (mut pages, mut row_count) = (ComparedPages::new(&source.executor, &source.quorum_peers, &request), 0);
+    let mut write_rows = async |source: &mut ExportSource, mut outcomes: Vec<StoredOutcome>| {
+        source.complete_outcomes(&mut outcomes, token.as_deref()).await;
+        row_count += outcomes.len();
+        outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))
+    };
+    while let Some(outcomes) = pages.read_page().await? {
+        write_rows(source, outcomes).await?;
     }
+    // The peers' times differ, so only the first peer that has a landing decides its period.
+    let period_ms = since_ms.unwrap_or(0)..until_ms.unwrap_or(u64::MAX);
+    let mut overlooked = source.find_overlooked_landings(pages.into_unlisted_keys()).await?;
+    overlooked.retain(|landing| period_ms.contains(&landing.time_ms.unwrap_or(0)));
+    write_rows(source, overlooked).await?;
     if let Some(token) = token.filter(|_| row_count == 0) {
         let names = &source.token_names;
         ensure!(names.contains(&token), "--token: expected one of {names:?}, got {token:?}");

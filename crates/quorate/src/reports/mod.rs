@@ -3,6 +3,7 @@
 mod alarms;
 mod explanation;
 mod export;
+mod export_pages;
 mod export_source;
 mod status;
 mod stop;
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub use alarms::ClearReport;
 pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote};
 pub use export::{ExportFormat, OutcomeWriter};
+pub(crate) use export_pages::ComparedPages;
 pub use export_source::ExportSource;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
