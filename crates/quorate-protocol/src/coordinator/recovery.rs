@@ -154,17 +154,21 @@ impl Coordinator {
         }
     }
 
-    /// Marks the disk old if a peer has seen more of this executor's log than the disk holds.
+    /// Marks the disk stale if a peer has seen more of this executor's log than the disk holds. One damaged frame can
+    /// hide the newest progress record, and at the log's end it looks like a torn write. That loss counts as a gap.
     pub(super) fn check_seen_position(&mut self, seen_position: LogPosition) {
-        if self.recovery.completion_sequence.is_none()
-            && self.progress.is_complete
-            && seen_position > self.progress.log_position
-        {
+        let position = self.progress.log_position;
+        if self.recovery.completion_sequence.is_some() || !self.progress.is_complete || seen_position <= position {
+            return;
+        }
+        if seen_position > (LogPosition { sequence: position.sequence + 1, ..position }) {
             self.progress.is_complete = false;
             self.append_progress();
             if self.phase == Phase::Recovering {
                 self.phase = Phase::Rebuilding;
             }
+        } else if !std::mem::replace(&mut self.progress.has_unknown_landing, true) {
+            self.append_progress();
         }
     }
 

@@ -1,12 +1,13 @@
 //! Flipped bits in the data directories of a majority.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use quorate_cluster::{Fault, FaultKind};
 use quorate_protocol::IntentKey;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};
 
@@ -79,4 +80,28 @@ async fn three_flipped_bits_are_repaired_at_a_cold_start_and_while_running() {
     cluster.cluster.undo_fault(partition).unwrap();
     check_outcomes(&cluster, &answers).await;
     assert_eq!(cluster.submit(0, &create_intent("new", 0)).await["status"], "submitted");
+}
+
+/// The peers have seen the progress record in that frame, whose loss looks like a stale disk.
+#[tokio::test]
+async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_logs() {
+    let cluster = TestCluster::start().await;
+    let answer = cluster.submit(0, &create_intent("old", 0)).await;
+    let kill_executors = async |indexes: Range<usize>| {
+        let get_slot = async || cluster.call_ledger("getSlot", json!([])).await.as_u64().unwrap();
+        let checkpoint_slot = get_slot().await + 10;
+        wait_until(async || get_slot().await >= checkpoint_slot).await;
+        let targets = cluster.description.executors[indexes].iter().map(|executor| executor.name.clone()).collect();
+        cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap()
+    };
+    let outages = [kill_executors(0..3).await, kill_executors(3..EXECUTOR_COUNT).await];
+    for executor in &cluster.description.executors[..3] {
+        let path = executor.data_dir.join("log/000000000001.segment");
+        let frame_index = fs::read(&path).unwrap().chunks(4096).rposition(|block| block[..8] == 1_u64.to_le_bytes());
+        flip_bit(&path, frame_index.unwrap() * 4096 + 50);
+    }
+    outages.into_iter().for_each(|outage| cluster.cluster.undo_fault(outage).unwrap());
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    assert_eq!(cluster.submit(1, &create_intent("old", 0)).await["signature"], answer["signature"]);
+    assert_eq!(cluster.submit(0, &create_intent("new", 1)).await["status"], "submitted");
 }
