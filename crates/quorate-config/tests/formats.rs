@@ -114,6 +114,7 @@ fn no_error_quotes_a_url_whichever_key_has_it() {
         "\"https://host/?api-key=SECRET",
         "https://host/?api-key=SECRET",
         "\"wss://host/SECRET\"",
+        "\"host/?api-key=SECRET\"",
         "[\"wss://host/SECRET\"]",
     ];
     let parsers: [(&str, Parser); 4] = [

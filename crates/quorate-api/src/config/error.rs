@@ -37,9 +37,12 @@ impl ConfigError {
     }
 }
 
-/// Replaces each word that holds a URL, whichever key it was pasted under.
+/// Replaces each word that holds a URL or its query, whichever key it was pasted under.
 fn hide_urls(text: &str) -> String {
-    text.split(' ').map(|word| if word.contains("://") { "<URL>" } else { word }).collect::<Vec<_>>().join(" ")
+    text.split(' ')
+        .map(|word| if word.contains("://") || word.contains('?') { "<URL>" } else { word })
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 impl From<std::io::Error> for ConfigError {
