@@ -97,6 +97,10 @@ impl Engine for ExecutorEngine {
         self.node.settle(key, bound_slot, waiter, timeout_us);
     }
 
+    fn get_max_time_lead_ms(&self) -> u64 {
+        self.node.get_max_timestamp_lead_us() / 1000
+    }
+
     fn get_time_ms(&self) -> u64 {
         self.node.get_timestamp_us() / 1000
     }

@@ -104,6 +104,7 @@ impl Service {
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
             time_ms: self.engine.get_time_ms(),
+            max_time_lead_ms: self.engine.get_max_time_lead_ms(),
         }
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct RequestValidator<'a> {
     pub builder: Arc<TransactionBuilder>,
     pub state: NodeState,
     pub time_ms: u64,
+    /// How far `time_ms` may be ahead of the cluster's clock.
+    pub max_time_lead_ms: u64,
     pub slot_clock: &'a SlotClock,
 }
 
@@ -68,7 +70,7 @@ impl RequestValidator<'_> {
         }
         let body = self.builder.validate_request(&intent.action, &intent.options, &intent.intent_id, token)?;
         let bound_slot = self.validate_intent_id(&intent.intent_id)?;
-        let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms);
+        let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms.saturating_sub(self.max_time_lead_ms));
         self.check_trigger_time(triggered_at_ms)?;
         let pinned_slot = intent.pinned_slot.or(bound_slot).unwrap_or(self.state.pin_slot);
         if let Some(bound_slot) = bound_slot.filter(|&slot| slot != pinned_slot) {

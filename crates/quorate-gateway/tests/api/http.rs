@@ -41,6 +41,18 @@ async fn intent_id_stays_text_in_urls() {
 }
 
 #[tokio::test]
+async fn window_without_a_trigger_time_starts_at_the_lower_bound_of_cluster_time() {
+    let fixture = Fixture::start();
+    *fixture.engine.max_time_lead_ms.lock() = 60_000;
+    let start_ms = fixture.engine.get_time_ms();
+    fixture.submit(&create_intent("default")).await;
+    fixture.submit(&Intent { triggered_at_ms: Some(start_ms), ..create_intent("stated") }).await;
+    let requests = fixture.engine.list_requests();
+    assert!((start_ms..=fixture.engine.get_time_ms()).contains(&(requests[0].deadline_ms + 60_000 - 300)));
+    assert_eq!(requests[1].deadline_ms, start_ms + 300);
+}
+
+#[tokio::test]
 async fn defaults_and_clamping_reach_the_engine() {
     let fixture = Fixture::start();
     let start_ms = fixture.engine.get_time_ms();

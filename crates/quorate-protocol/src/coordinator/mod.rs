@@ -388,6 +388,7 @@ impl Coordinator {
             retention_floor: self.progress.retention_floor,
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
+            earliest_offset_us: earliest_offset_us.min(clock_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
             is_majority_stopped: self.get_stopped_executors().len() >= self.cluster.get_quorum_size(),
             acknowledged_stop: self.find_acknowledged_stop(all_peers - inactive),

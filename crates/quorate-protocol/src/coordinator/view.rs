@@ -33,9 +33,10 @@ pub struct View {
     /// The upper bound of cluster time minus the monotonic clock, which ends windows. Without a bound it is the last
     /// bounded value, or the wall clock's.
     pub clock_offset_us: i64,
-    /// The wall clock's offset, clamped to the bounds of cluster time. It starts windows, which the upper bound would
-    /// extend.
+    /// The wall clock's offset, clamped to the bounds of cluster time. Clients get this time.
     pub timestamp_offset_us: i64,
+    /// The lower bound. It starts the window of a request without a trigger time, which any later time could extend.
+    pub earliest_offset_us: i64,
     pub is_clock_bounded: bool,
     pub is_majority_stopped: bool,
     /// Whether this executor has an emergency stop. It is `None` while a reachable peer reports the opposite.
