@@ -51,3 +51,17 @@ fn an_operator_creates_and_changes_a_cluster() {
     let client = fs::read_to_string(directory.path().join("cluster/clients/rebalancer/client.toml")).unwrap();
     assert!(client.contains("https://10.3.0.9:7400"), "{client}");
 }
+
+#[test]
+fn commands_succeed_after_their_reader_has_closed_the_pipe() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("cluster.toml"), include_str!("../../../deploy/cluster.toml")).unwrap();
+    let replace = "replace ap-northeast-1 --address 10.3.0.9";
+    for arguments in ["init --cluster-file cluster.toml", "token list", "fee-payer list", "authority add", replace] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
+        command.current_dir(&directory).args(arguments.split(' ')).arg("--cluster-dir=cluster");
+        let output = command.stdout(writer).output().unwrap();
+        assert!(output.status.success(), "arguments={arguments}, output={output:?}");
+    }
+}

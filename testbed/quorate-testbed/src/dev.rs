@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anstream::println;
 use quorate_cluster::{ClusterDescription, ClusterOptions, ValidatorOptions, dev};
 use quorate_config::{PublicKey, SolanaConfig, Topology};
 

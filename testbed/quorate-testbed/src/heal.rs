@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use quorate_cluster::dev::{ControlRequest, send_request};
 
 #[derive(clap::Args)]

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::print;
 use quorate_bench::load::workload::generate_random_workload;
 
 #[derive(clap::Args)]

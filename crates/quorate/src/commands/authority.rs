@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use quorate_config::PublicKey;
 
 use super::cluster_arguments::ClusterArguments;

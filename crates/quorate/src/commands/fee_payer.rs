@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::{Context, bail, ensure};
 use quorate_api::proto::{Configuration, ExecutorStatus, FeePayerStatus};
 use quorate_client::{ClientOptions, ExecutorClient};

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use quorate_config::{ClusterPlan, InitializedCluster, KeyAlgorithm, Keypair, initialize_cluster};
 
 #[derive(clap::Args)]

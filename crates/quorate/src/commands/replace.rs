@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::process::ExitCode;
 
+use anstream::println;
 use quorate_config::Machine;
 
 use super::cluster_arguments::ClusterArguments;

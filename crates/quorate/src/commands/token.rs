@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use quorate_config::{Scope, TokenGrant};
 
 use super::cluster_arguments::ClusterArguments;
