@@ -79,3 +79,9 @@ fn errors_name_the_key_and_the_value() {
         assert!(message.contains(expected), "expected={expected}, message={message}");
     }
 }
+
+#[test]
+fn syntax_error_names_an_invisible_space() {
+    let message = Topology::parse("name =\u{a0}\"global\"").unwrap_err().to_string();
+    assert!(message.contains("line 1, column 7") && message.contains("no-break space"), "{message}");
+}

@@ -56,10 +56,14 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
         let preceding_text = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or(text);
         let line_index = preceding_text.matches('\n').count();
         let column_index = preceding_text.chars().rev().take_while(|&character| character != '\n').count();
-        let cause = match text.lines().nth(line_index).is_some_and(|line| line.contains(TOKEN_PREFIX)) {
+        let line_text = text.lines().nth(line_index).unwrap_or_default();
+        let mut cause = match line_text.contains(TOKEN_PREFIX) {
             true => "the line holds a token, which belongs in the file that token_file names".to_owned(),
             false => key.map_or_else(String::new, |key| key + ": ") + &remove_quoted_text(error.message()),
         };
+        if line_text.contains('\u{a0}') {
+            cause += "; the line has a no-break space (U+00A0)";
+        }
         let (line, column) = (line_index + 1, column_index + 1);
         ConfigError::from_message(format_args!("TOML parse error at line {line}, column {column}: {cause}"))
     };
