@@ -14,13 +14,6 @@ pub const LOOKUP_TABLE_PROGRAM: Address = Address::from_str_const("AddressLookup
 pub const INSTRUCTIONS_SYSVAR: Address = Address::from_str_const("Sysvar1nstructions1111111111111111111111111");
 pub const CLOCK_SYSVAR: Address = Address::from_str_const("SysvarC1ock11111111111111111111111111111111");
 
-/// The programs whose data RPC nodes report as a transaction's memo.
-pub const MEMO_PROGRAMS: [Address; 3] = [
-    MEMO_PROGRAM,
-    Address::from_str_const("Memo1UhkJRfHyvLMcVucJwxXeuD728EqVDDwQDxFMNo"),
-    Address::from_str_const("Memo4c2pN8afCj432Lb7RMVKi9PbQnnW7ewFFaV3oAH"),
-];
-
 /// The programs that charge one signature fee for each signature that their first data byte counts.
 pub const SIGNATURE_PROGRAMS: [Address; 3] = [
     Address::from_str_const("Ed25519SigVerify111111111111111111111111111"),

@@ -74,10 +74,6 @@ impl Conditions {
         self.0 |= u32::from(is_present) << condition as u32;
     }
 
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
     pub fn iter(self) -> impl Iterator<Item = Condition> {
         Condition::ALL.iter().copied().filter(move |&condition| self.contains(condition))
     }

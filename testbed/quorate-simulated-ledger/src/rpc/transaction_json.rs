@@ -5,13 +5,20 @@
 use crate::market::Market;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_protocol::Slot;
-use quorate_transaction::programs::MEMO_PROGRAMS;
+use quorate_transaction::programs::MEMO_PROGRAM;
 use quorate_transaction::{Address, MessageVersion, ParsedTransaction, parse_transaction};
 use serde_json::{Value, json};
 
 use super::error::{self, RpcError};
 use super::parameters::{Encoding, Options, TransactionDetails, format_base58};
 use crate::ledger::LedgerView;
+
+/// The programs whose data RPC nodes report as a transaction's memo.
+const MEMO_PROGRAMS: [Address; 3] = [
+    MEMO_PROGRAM,
+    Address::from_str_const("Memo1UhkJRfHyvLMcVucJwxXeuD728EqVDDwQDxFMNo"),
+    Address::from_str_const("Memo4c2pN8afCj432Lb7RMVKi9PbQnnW7ewFFaV3oAH"),
+];
 
 const LOOKUP_TABLE_HEADER_BYTES: usize = 56;
 
