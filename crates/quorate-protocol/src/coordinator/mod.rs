@@ -377,6 +377,7 @@ impl Coordinator {
         let clock_offset_us = self.clock_offset_us.unwrap_or(own_offset_us);
         self.view = View {
             inactive,
+            overdue: all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us / 2)),
             slow: find_slow(0),
             suspected,
             lagging: all_peers.filter(is_lagging),

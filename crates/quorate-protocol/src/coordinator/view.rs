@@ -14,6 +14,8 @@ const MAX_HELD_TIMEOUT_COUNT: u64 = 4;
 pub struct View {
     /// Peers that are silent or in recovery.
     pub inactive: ExecutorSet,
+    /// Peers that have been silent for half of the suspicion timeout.
+    pub overdue: ExecutorSet,
     /// Peers whose backlog or excess round trip is above the suspicion timeout.
     pub slow: ExecutorSet,
     /// `inactive`, and the peers that are slower than the fastest quorum by the suspicion timeout.

@@ -31,7 +31,7 @@ pub fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismat
     // A certificate without a lagging, divergent or suspected executor may need the spare one.
     let spare = cluster.get_spare_executors(ingress);
     let unreliable = view.lagging | context.get_divergent_peers();
-    let can_spare = (faulty | (unreliable - spare)).is_empty() && view.suspected.len() <= 1;
+    let can_spare = (faulty | (unreliable - spare)).is_empty() && (view.suspected | view.overdue).len() <= 1;
     let excluded = if can_spare { spare } else { faulty };
     // An exclusion serves only a later round, and without a quorum or the time for one any vote is welcome.
     let delay_us = cluster.find_quorum_delay_us(view.suspected | unreliable | excluded);

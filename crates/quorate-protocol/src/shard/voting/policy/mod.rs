@@ -97,13 +97,12 @@ impl Policy {
         let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
             == Viability::None
             && awaited.len() >= cluster.get_quorum_size();
-        // A tie does not wait for a distant vote, because the next round is sooner.
-        let first_vote_us = if candidates.is_contested() {
-            0
-        } else {
-            predict_next_vote_us(cluster, records, entered, awaited - entered)
-        };
-        let timeout_us = first_vote_us.saturating_sub(context.now_us)
+        let vote_wait_us =
+            predict_next_vote_us(cluster, records, entered, awaited - entered).saturating_sub(context.now_us);
+        // A tie does not wait for a vote that takes longer than the next round. A nearer one is worth the wait, because
+        // without it each side must vote for its own version again.
+        let is_distant = cluster.find_quorum_delay_us(cluster.members - awaited).is_some_and(|us| vote_wait_us > us);
+        let timeout_us = if candidates.is_contested() && is_distant { 0 } else { vote_wait_us }
             + context.compute_queue_margin_us()
             + cluster.settings.vote_timeout_us;
         (is_decided || context.poll_timeout(Timer::NextRound, timeout_us)).then_some(round)
@@ -116,11 +115,7 @@ fn choose_first_round(context: &mut Context, candidates: &Candidates, tally: &Ta
     let (cluster, own_index) = (&context.shared.cluster, context.shared.cluster.get_own_index());
     let is_spare = matches!(candidates.as_slice(), [candidate] if cluster.get_spare_executors(candidate.sender).contains(own_index));
     let is_excluding = |voter| tally.get_vote(voter, 0).is_some_and(|vote| vote.excluded.contains(own_index));
-    if !is_spare
-        || !context.shared.view.suspected.is_empty()
-        || tally.get_versions().len() > 1
-        || !tally.get_authors().iter().all(is_excluding)
-    {
+    if !is_spare || tally.get_versions().len() > 1 || !tally.get_authors().iter().all(is_excluding) {
         return Some(0);
     }
     let own_version = candidates.as_slice()[0].get_version();
