@@ -386,6 +386,7 @@ impl Coordinator {
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
             quorum_excess_us: quorum_reply
                 .map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000),
+            link_excess_us: peers.each_ref().map(|peer| peer.link_excess_us / 1000 * 1000),
             retention_floor: self.progress.retention_floor,
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),

@@ -2,12 +2,13 @@
 
 use super::clock::PeerClock;
 use super::{Heartbeat, Phase, StorePosition};
-use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use crate::{CONGESTION_DELAY_US, Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 
 /// A slot that a quorum has held for more than this many slots is pinned even if a near executor lacks it.
 const MAX_PIN_LAG_SLOTS: Slot = 2;
 /// A past delay of a peer counts as at most this many suspicion timeouts.
 const MAX_HELD_TIMEOUT_COUNT: u64 = 4;
+const AVERAGING_PERIOD_US: u64 = 100_000;
 
 /// The state of the cluster as far as it affects policy and deadlines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub struct View {
     pub suspected_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
     /// By how much queues and backlogs delay a reply of the fastest quorum, in whole milliseconds.
     pub quorum_excess_us: u64,
+    /// By how much the mean round trip to each peer exceeds the topology's, in whole milliseconds.
+    pub link_excess_us: [u64; MAX_EXECUTOR_COUNT],
     /// Outcomes of slot-bound ids below this slot may have been dropped.
     pub retention_floor: Slot,
     /// The upper bound of cluster time minus the monotonic clock, which ends windows. Without a bound it is the last
@@ -73,6 +76,8 @@ pub(super) struct Peer {
     /// By how much a backlog or a queue has recently delayed the peer, and when that was updated.
     pub excess_us: u64,
     excess_updated_us: u64,
+    /// The moving average of the link's part of that delay, in which a sample counts as `CONGESTION_DELAY_US` at most.
+    pub link_excess_us: u64,
     /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
     pub fee_payer_report_us: Option<u64>,
     /// A position in the peer's outcome store that becomes the copy position once the block scanner passes the slot.
@@ -90,6 +95,10 @@ impl Peer {
         let held_us = self.excess_us.min(MAX_HELD_TIMEOUT_COUNT * suspicion_timeout_us).saturating_sub(elapsed_us / 2);
         let link_delay_us = self.clock.round_trip_us.unwrap_or(0).saturating_sub(round_trip_us);
         self.excess_us = held_us.max(self.heartbeat.backlog_us).max(link_delay_us);
+        let weight_us = elapsed_us.min(AVERAGING_PERIOD_US);
+        self.link_excess_us = (self.link_excess_us * (AVERAGING_PERIOD_US - weight_us)
+            + link_delay_us.min(CONGESTION_DELAY_US) * weight_us)
+            / AVERAGING_PERIOD_US;
     }
 
     pub fn is_active(&self) -> bool {

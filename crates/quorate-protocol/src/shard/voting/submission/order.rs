@@ -9,7 +9,7 @@ use crate::shard::context::Context;
 use crate::shard::voting::records::Records;
 use crate::{Certificate, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
-/// The time between two turns. It exceeds the delay of a notice inside a region.
+/// The time between two turns on links without jitter. It exceeds the delay of a notice inside a region.
 const TURN_US: u64 = 2_000;
 /// Copies that arrive less than this apart are tied. A peer that loses the tie goes first only if it is earlier by twice
 /// as much, so that two executors with slightly different measurements do not wait for each other.
@@ -52,26 +52,30 @@ pub fn find_first_turn(
     let own_certified_us = vote_times_us.iter().find(|vote| vote.0 == own_index).map_or(now_us, compute_certified_us);
     let own_arrival_us = own_certified_us + settings.ledger_delays_us[own_index];
     let get_tie_order = |index: ExecutorIndex| (settings.ledger_delays_us[index], context.header.get_tie_order(index));
-    let turn_us = TURN_US + view.quorum_excess_us / 2;
-    let (mut near_count, mut notice_times_us) = (0, SmallVec::<[u64; MAX_EXECUTOR_COUNT]>::new());
+    let (mut rank, mut near_turns_us, mut distant_turns_us, mut last_notice_us) = (0, 0, 0, 0);
     for vote @ &(peer, _) in &vote_times_us {
         if peer == own_index || view.unable_to_submit.contains(peer) {
             continue;
         }
         let wins_tie = get_tie_order(peer) < get_tie_order(own_index);
+        let turn_us = TURN_US + view.link_excess_us[peer].max(view.quorum_excess_us / 2);
         if settings.regions[peer] == settings.regions[own_index] {
-            near_count += usize::from(wins_tie);
+            if wins_tie {
+                rank += 1;
+                near_turns_us += turn_us;
+            }
             continue;
         }
         let certified_us = compute_certified_us(vote);
         let arrival_us = certified_us + settings.ledger_delays_us[peer];
         let latest_us = if wins_tie { own_arrival_us + TIE_US } else { own_arrival_us.saturating_sub(2 * TIE_US) };
         if arrival_us <= latest_us {
-            notice_times_us.push(certified_us + cluster.get_delay_us(peer, own_index));
+            rank += 1;
+            distant_turns_us += turn_us;
+            last_notice_us = last_notice_us.max(certified_us + cluster.get_delay_us(peer, own_index));
         }
     }
-    let distant_us = notice_times_us.iter().max().map_or(0, |time_us| time_us + notice_times_us.len() as u64 * turn_us);
-    Turn { rank: notice_times_us.len() + near_count, time_us: now_us.max(distant_us) + near_count as u64 * turn_us }
+    Turn { rank, time_us: now_us.max(last_notice_us + distant_turns_us) + near_turns_us }
 }
 
 /// Returns when each executor sent its vote for the certified version, or is expected to if that is not overdue.
@@ -91,8 +95,8 @@ fn list_vote_times_us(
     for peer in (cluster.peers - decided - tally.get_closed() - mismatched - unreliable).iter() {
         // A request travels with the first votes.
         let sent_us = voters.iter().map(|voter| get_sent_us(voter) + cluster.get_delay_us(voter, peer)).min();
-        let is_expected =
-            |sent_us: &u64| context.now_us < sent_us + cluster.get_delay_us(peer, own_index) + VOTE_MARGIN_US;
+        let delay_us = cluster.get_delay_us(peer, own_index) + context.shared.view.link_excess_us[peer];
+        let is_expected = |sent_us: &u64| context.now_us < sent_us + delay_us + VOTE_MARGIN_US;
         times_us.extend(sent_us.filter(is_expected).map(|sent_us| (peer, sent_us)));
     }
     times_us
@@ -107,5 +111,6 @@ pub fn find_backup_turn(context: &Context, sender: ExecutorIndex, notice_us: u64
         |index| (cluster.get_delay_us(sender, index) + ledger_delays_us[index], context.header.get_tie_order(index));
     let backups = cluster.peers - context.shared.view.unable_to_submit - ExecutorSet::from_index(sender);
     let rank = 1 + backups.filter(|peer| get_order(peer) < get_order(cluster.get_own_index())).len();
-    Turn { rank, time_us: notice_us + 2 * ledger_delays_us[sender] + rank as u64 * RECEIPT_MARGIN_US }
+    let turn_us = RECEIPT_MARGIN_US + context.shared.view.link_excess_us[sender];
+    Turn { rank, time_us: notice_us + 2 * ledger_delays_us[sender] + rank as u64 * turn_us }
 }
