@@ -37,10 +37,12 @@ impl<C> Router<C> {
         if !call.is_live || !call.is_intent() || call.tried.is_empty() {
             return;
         }
-        let healthy = self.list_endpoints(Health::Healthy);
-        for _ in (self.calls[&tag].counted & healthy).len()..COPY_COUNT {
-            if let Some(index) = self.select_endpoint(tag, healthy - self.calls[&tag].counted) {
-                self.queue_backup(tag, index);
+        // Slow executors take the copies for which healthy ones are lacking.
+        for endpoints in [Health::Healthy, Health::Slow].map(|health| self.list_endpoints(health)) {
+            for _ in (self.calls[&tag].counted & endpoints).len()..COPY_COUNT {
+                if let Some(index) = self.select_endpoint(tag, endpoints - self.calls[&tag].counted) {
+                    self.queue_backup(tag, index);
+                }
             }
         }
         let candidates = self.list_endpoints(Health::Failed);

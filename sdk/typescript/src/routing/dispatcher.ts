@@ -76,10 +76,12 @@ export class Dispatcher {
   sendBackups(call: Call, now: number): void {
     if (!call.isLive || call.kind !== "submit" || call.tried === 0) return;
     const { table } = this;
-    const healthy = table.getEndpoints(Health.Healthy);
-    for (let count = countBits(call.counted & healthy); count < COPY_COUNT; count++) {
-      const link = table.selectLink(call.tag, healthy & ~call.counted);
-      if (link) this.#queueBackup(call, link);
+    // Slow executors take the copies for which healthy ones are lacking.
+    for (const endpoints of [table.getEndpoints(Health.Healthy), table.getEndpoints(Health.Slow)]) {
+      for (let count = countBits(call.counted & endpoints); count < COPY_COUNT; count++) {
+        const link = table.selectLink(call.tag, endpoints & ~call.counted);
+        if (link) this.#queueBackup(call, link);
+      }
     }
     if (call.tried & table.nearestRegion) return;
     const link = table.selectLink(call.tag, table.getEndpoints(Health.Failed) & table.nearestRegion);

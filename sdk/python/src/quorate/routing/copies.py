@@ -65,9 +65,11 @@ class Dispatcher:
         if not call.is_live or call.kind != "submit" or not call.tried:
             return
         table = self._table
-        for _ in range((call.counted & table.healthy).bit_count(), COPY_COUNT):
-            if (link := table.select_link(call.tag, table.healthy & ~call.counted)) is not None:
-                self._queue_backup(call, link)
+        # Slow executors take the copies for which healthy ones are lacking.
+        for endpoints in (table.healthy, table.working):
+            for _ in range((call.counted & endpoints).bit_count(), COPY_COUNT):
+                if (link := table.select_link(call.tag, endpoints & ~call.counted)) is not None:
+                    self._queue_backup(call, link)
         if call.tried & table.nearest_region or (link := table.select_link(call.tag, table.nearest_region)) is None:
             return
         if link.health < Health.FAILED or now < link.changed_at + FAILURE_GRACE_MS:
