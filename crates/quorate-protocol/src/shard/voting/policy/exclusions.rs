@@ -53,38 +53,39 @@ pub fn choose_contested_exclusions(
     // If only a quorum is left, its members have all seen the same ballots, and choose the same version.
     let has_slack = (cluster.members - suspected).len() != cluster.get_quorum_size();
     if has_slack && !cluster.preferred_set.contains(cluster.get_own_index()) {
-        suspected |= poll_preferred_set(context, tally, round, version, suspected, true)?;
+        suspected |= poll_preferred_set(context, tally, round, version, suspected)?;
     }
     let cluster = &context.shared.cluster;
     Some(if (suspected & cluster.peers).is_empty() { get_preferred_exclusions(cluster) } else { suspected })
 }
 
 /// Returns the members of the preferred set that are overdue, have skipped, or are excluded by another member's vote;
-/// or nothing while `is_waiting` and their votes are expected.
+/// or nothing while their votes are expected.
 fn poll_preferred_set(
     context: &mut Context,
     tally: &Tally,
     round: usize,
     version: &Version,
     suspected: ExecutorSet,
-    is_waiting: bool,
 ) -> Option<ExecutorSet> {
     let preferred = context.shared.cluster.preferred_set;
     let agreeing = tally.find_voters(round, version) & preferred;
     let votes = agreeing.iter().filter_map(|member| tally.get_vote(member, round));
     let excluded = votes.fold(ExecutorSet::EMPTY, |excluded, vote| excluded | vote.excluded) & preferred;
-    if !is_waiting {
-        return Some(excluded);
-    }
     let decided = preferred.filter(|member| tally.get_round_count(member) > round) | preferred & tally.get_closed();
     let expected = preferred - suspected - excluded;
     let missing = expected - decided;
-    if round > 0 && !missing.is_empty() && missing == expected {
+    if !missing.is_empty() && missing == expected {
         context.poll_time(Timer::Suspicion, context.now_us + SUSPICION_POLL_US);
         return None;
     }
     let skipped = decided.filter(|member| tally.get_vote(member, round).is_none());
-    let timeout_us = context.shared.cluster.settings.vote_timeout_us;
+    // The members vote at about the same time, so a more distant one's vote arrives later.
+    let cluster = &context.shared.cluster;
+    let find_delay_us =
+        |members: ExecutorSet| members.iter().map(|member| cluster.get_delay_us(member, cluster.get_own_index())).max();
+    let lag_us = find_delay_us(missing).unwrap_or(0).saturating_sub(find_delay_us(decided).unwrap_or(0));
+    let timeout_us = cluster.settings.vote_timeout_us + lag_us;
     (missing.is_empty() || context.poll_timeout(Timer::PreferredVote, timeout_us))
         .then_some(excluded | missing | skipped)
 }
