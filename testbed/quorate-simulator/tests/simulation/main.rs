@@ -17,3 +17,4 @@ mod overlooked_landings;
 mod recovery_schedules;
 mod regressions;
 mod seeds;
+mod sweep;
