@@ -93,6 +93,11 @@ impl IntentStatus {
         !matches!(self, Self::Pending { .. })
     }
 
+    /// Returns whether the transaction landed, and the ledger executed it with an error.
+    pub fn has_failed(&self) -> bool {
+        matches!(self, Self::Submitted { execution_error: Some(_), .. })
+    }
+
     /// Returns the index of this status in [`Self::NAMES`].
     pub fn to_index(&self) -> usize {
         match self {
