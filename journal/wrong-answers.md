@@ -82,3 +82,6 @@ The variations found six more defects.
 **Left open.** A crash between the removal of a corrupt log and the sync of its salvaged records loses them, and so does not
 count as a complete disk. Neither does a log whose damage precedes its first progress record. Both are safe, but three such
 disks at once stop the cluster. The simulator has no mutation for failed sends, which the core only reports.
+
+**Seed 61 was a defect of the product, not of its checker.** Since b629853 the shards read the spending meter without updating its
+time, so a period ended only when somebody read the status or the metrics. `cap_opens_in_each_period` holds the right value.

@@ -103,3 +103,15 @@ fn cap_is_exact_for_consecutive_intents_on_slow_disks_that_are_replaced() {
     assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
     finish_run(&mut world);
 }
+
+#[test]
+fn cap_opens_in_each_period_although_nobody_reads_the_status() {
+    let cap = Some(CapSettings { token: get_token(), maximum: 3, period_s: 1 });
+    let mut world = start_world(Settings { cap, ..create_settings() });
+    for number in 0..5 {
+        let call = world.fire_trigger(&create_capped_trigger(number, A));
+        assert!(await_outcome(&mut world, call).get_signature().is_some(), "number={number}");
+        world.run_for(2 * SECOND);
+    }
+    finish_run(&mut world);
+}

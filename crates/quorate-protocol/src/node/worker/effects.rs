@@ -82,6 +82,6 @@ impl<D: Driver> SharedQueries for Node<D> {
     }
 
     fn get_spending(&self) -> &SpendingMeter {
-        &self.spending
+        Node::get_spending(self)
     }
 }
