@@ -24,7 +24,7 @@ use crate::load::history::Header;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::Workload;
 use anyhow::{Context, ensure};
-use quorate_cluster::{ClusterOptions, CpuPlan, LocalCluster};
+use quorate_cluster::{ClusterOptions, LocalCluster};
 use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
 use quorate_simulated_ledger::LedgerRecords;
 
@@ -120,10 +120,10 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     cpu_plan.iter().for_each(|plan| eprintln!("CPUs: {plan}"));
     let cluster = LocalCluster::start(cluster_options)?;
     if let Some(plan) = cpu_plan {
-        set_background_cpus(plan.background.clone());
+        set_background_cpus(plan.ledger.clone());
         set_process_cpus(plan.bots.clone())?;
         // The threads that watch the run start from this one.
-        plan.background.confine_thread()?;
+        plan.ledger.confine_thread()?;
     }
     wait_until_ready(&cluster, READY_TIMEOUT, &is_cancelled)?;
 
@@ -207,7 +207,7 @@ fn create_cluster_options(
     if !options.no_pinning {
         cluster.cpu_plan = pinning::choose_cpu_plan(workload, cluster.settings.slot_ms, cpus)?;
     }
-    let planned_shard_count = cluster.cpu_plan.as_ref().map(CpuPlan::get_shard_count);
+    let planned_shard_count = cluster.cpu_plan.as_ref().map(|plan| plan.shard_count);
     cluster.settings.shard_count = options.shard_count.or(planned_shard_count).or(cluster.settings.shard_count);
     Ok(cluster)
 }

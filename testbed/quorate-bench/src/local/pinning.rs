@@ -23,6 +23,7 @@ pub fn choose_cpu_plan(workload: &Workload, slot_ms: u64, cpus: &CpuList) -> any
         bot_count: workload.load.clients_per_region * workload.get_region_count(),
         rate: workload.get_peak_rate(),
         burst_rate: compute_burst_rate(workload, slot_ms as i64 * 1000),
+        has_faults: !workload.faults.is_empty(),
     };
     let Some(plan) = CpuPlan::choose(cpus, load).filter(|_| !cpus.has_quota()) else { return Ok(None) };
     for _ in 0..MAX_IDLE_SAMPLE_COUNT {

@@ -15,19 +15,24 @@ const BUILD_US: f64 = 22.0;
 const LEDGER_US: f64 = 13.0;
 const EMULATOR_US: f64 = 5.0;
 const BOT_US: f64 = 18.0;
-/// What a trigger adds in its bot if it has messages of its own.
-const BOT_MESSAGE_US: f64 = 40.0;
+const GATEWAY_US: f64 = 4.0;
+/// What a trigger adds in its bot and in its gateway if it has messages of its own.
+const BOT_MESSAGE_US: f64 = 24.0;
+const GATEWAY_MESSAGE_US: f64 = 45.0;
 /// With this many bots, half of the triggers have messages of their own.
 const HALF_BATCHED_BOT_COUNT: f64 = 300.0;
 /// The CPUs that the bots and the emulator spend on partial packets at any high rate.
 const BOT_BASE_LOAD: f64 = 0.4;
 const EMULATOR_BASE_LOAD: f64 = 0.8;
 /// What each bot's connections to other regions add to the emulator's.
-const EMULATOR_LOAD_PER_BOT: f64 = 0.001;
-/// An executor keeps one CPU for its gateway and its log.
-const EXECUTOR_IO_CPU_COUNT: usize = 1;
+const EMULATOR_LOAD_PER_BOT: f64 = 0.0003;
+/// The share of a CPU that an executor spends on its log, receipts and feed.
+const LOG_LOAD: f64 = 0.2;
 /// A process that is less busy than this gains nothing from another CPU.
-const MIN_UTILIZATION: f64 = 0.25;
+const MIN_UTILIZATION: f64 = 0.35;
+/// The same for the bots and the emulator in a run without faults. They start a thread per CPU, and each thread spends
+/// 0.3 CPUs on its wake-ups.
+const MIN_THREAD_UTILIZATION: f64 = 0.65;
 /// The load that every process must be able to carry. Without the CPUs for it, sharing all of them does better.
 const MIN_RATE: f64 = 40_000.0;
 
@@ -41,6 +46,8 @@ pub struct PlannedLoad<'a> {
     /// Intents per second, over a slot and in its burst.
     pub rate: f64,
     pub burst_rate: f64,
+    /// Faults add resends in the bots, and make the emulator send each datagram by itself.
+    pub has_faults: bool,
 }
 
 impl PlannedLoad<'_> {
@@ -58,12 +65,24 @@ impl PlannedLoad<'_> {
         self.region_shares.iter().enumerate().map(compute_share).sum()
     }
 
+    fn compute_unbatched_share(self) -> f64 {
+        self.bot_count as f64 / (self.bot_count as f64 + HALF_BATCHED_BOT_COUNT)
+    }
+
+    /// Returns the number of CPUs for the gateway and the log of `executor`.
+    fn count_io_cpus(self, executor: usize) -> usize {
+        let region_index = self.topology.get_region_index(executor);
+        let share = self.region_shares[region_index] / self.topology.get_region_executors(region_index).len() as f64;
+        let call_us = GATEWAY_US + GATEWAY_MESSAGE_US * self.compute_unbatched_share();
+        1 + (LOG_LOAD + self.burst_rate * share * call_us / 1e6) as usize
+    }
+
     /// Returns the CPUs that each executor's workers, the emulator, the bots and the ledger would keep busy.
     fn list_loads(self) -> Vec<f64> {
         let (bot_count, burst_rate) = (self.bot_count as f64, self.burst_rate.max(MIN_RATE));
         // Queues absorb a part of a burst. The bots and the emulator must keep up with all of it.
         let queued_rate = burst_rate.midpoint(self.rate.max(MIN_RATE));
-        let bot_us = BOT_US + BOT_MESSAGE_US * bot_count / (bot_count + HALF_BATCHED_BOT_COUNT);
+        let bot_us = BOT_US + BOT_MESSAGE_US * self.compute_unbatched_share();
         let compute_worker_load = |executor| {
             let build_rate = (queued_rate * self.compute_build_share(executor)).max(MIN_RATE);
             (queued_rate * WORKER_US + build_rate * BUILD_US) / 1e6
@@ -81,12 +100,12 @@ impl PlannedLoad<'_> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CpuPlan {
     pub executors: Vec<CpuList>,
+    pub shard_count: usize,
     pub emulator: CpuList,
     pub bots: CpuList,
     /// The ledger's delays do not count toward the latency, so it gets the last CPU, which takes the disk's interrupts.
+    /// The background work of every process runs here too, at idle priority.
     pub ledger: CpuList,
-    /// For the background work of every process, at idle priority.
-    pub background: CpuList,
 }
 
 impl CpuPlan {
@@ -95,24 +114,24 @@ impl CpuPlan {
         let executor_count = load.topology.get_executor_count();
         let min_loads = PlannedLoad { rate: MIN_RATE, burst_rate: MIN_RATE, ..load }.list_loads();
         let (loads, mut counts) = (load.list_loads(), min_loads.iter().map(|load| load.ceil() as usize).collect_vec());
-        let required_count = counts.iter().sum::<usize>() + executor_count * EXECUTOR_IO_CPU_COUNT;
-        for _ in 0..cpus.0.len().checked_sub(required_count)? {
+        let io_counts = (0..executor_count).map(|executor| load.count_io_cpus(executor)).collect_vec();
+        let limits_threads = |index| !load.has_faults && (executor_count..executor_count + 2).contains(&index);
+        for _ in 0..cpus.0.len().checked_sub(counts.iter().chain(&io_counts).sum())? {
             let utilizations = loads.iter().zip(&counts).map(|(load, count)| load / *count as f64).enumerate();
-            let (index, utilization) = utilizations.min_by(|first, second| second.1.total_cmp(&first.1))?;
-            counts[index] += usize::from(utilization > MIN_UTILIZATION);
+            let candidates = utilizations.filter(|&(index, utilization)| {
+                utilization > if limits_threads(index) { MIN_THREAD_UTILIZATION } else { MIN_UTILIZATION }
+            });
+            let busiest = candidates.min_by(|first, second| second.1.total_cmp(&first.1));
+            // The ledger is last, and gets the CPUs that no process needs.
+            counts[busiest.map_or(loads.len() - 1, |(index, _)| index)] += 1;
         }
-        counts[..executor_count].iter_mut().for_each(|count| *count += EXECUTOR_IO_CPU_COUNT);
+        // An executor starts a worker for each shard and one for the network.
+        let shard_count = counts[..executor_count].iter().map(|worker_count| worker_count - 1).fold(1, usize::max);
+        counts.iter_mut().zip(io_counts).for_each(|(count, io_count)| *count += io_count);
         let mut remaining = cpus.0.iter().copied();
         let mut executors = counts.iter().map(|&count| CpuList(remaining.by_ref().take(count).collect())).collect_vec();
         let (emulator, bots, ledger) = executors.drain(executor_count..).collect_tuple()?;
-        let background = ledger.clone();
-        Some(Self { executors, emulator, bots, ledger, background })
-    }
-
-    /// Returns the shard count at which the largest executor has a worker on each of its CPUs but the last. One of the
-    /// workers is for the network.
-    pub fn get_shard_count(&self) -> usize {
-        self.executors.iter().map(|cpus| cpus.0.len() - EXECUTOR_IO_CPU_COUNT - 1).fold(1, usize::max)
+        Some(Self { executors, shard_count, emulator, bots, ledger })
     }
 }
 
@@ -130,7 +149,14 @@ mod tests {
 
     fn choose_plan(cpu_count: usize, bot_count: usize, rate: f64) -> Option<CpuPlan> {
         let topology = &Topology::resolve("global", std::path::Path::new(".")).unwrap();
-        let load = PlannedLoad { topology, region_shares: &[0.5, 0.3, 0.2], bot_count, rate, burst_rate: rate };
+        let load = PlannedLoad {
+            topology,
+            region_shares: &[0.5, 0.3, 0.2],
+            bot_count,
+            rate,
+            burst_rate: rate,
+            has_faults: false,
+        };
         CpuPlan::choose(&CpuList((100..100 + cpu_count).collect()), load)
     }
 
@@ -139,6 +165,14 @@ mod tests {
         let [few_bots, many_bots] = [12, 900].map(|bot_count| choose_plan(32, bot_count, 70_000.0).unwrap());
         assert!(many_bots.bots.0.len() > few_bots.bots.0.len(), "few_bots={few_bots}, many_bots={many_bots}");
         assert_eq!(choose_plan(16, 12, 40_000.0), None);
+    }
+
+    #[test]
+    fn gateway_gets_a_second_cpu_only_for_bursts_from_many_bots() {
+        for (bot_count, rate, expected_count) in [(12, 120_000.0, 1), (900, 40_000.0, 1), (900, 120_000.0, 2)] {
+            let plan = choose_plan(32, bot_count, rate).unwrap();
+            assert_eq!(plan.executors[0].0.len() - (plan.shard_count + 1), expected_count, "plan={plan}");
+        }
     }
 
     #[test]
