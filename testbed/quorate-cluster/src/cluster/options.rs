@@ -45,16 +45,14 @@ impl ClusterOptions {
     pub fn new(directory: impl Into<PathBuf>, topology: Topology) -> Self {
         // The executors share half of the cores; the emulator, the ledger and the bots need the rest.
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let shard_count = (core_count / topology.get_executor_count()).div_ceil(2).max(1);
         Self {
             directory: directory.into(),
             program: None,
             executor_program: None,
             seed: 1,
             account_count: 100_000,
-            settings: Settings {
-                shard_count: Some((core_count / (2 * topology.get_executor_count())).max(1)),
-                ..Settings::default()
-            },
+            settings: Settings { shard_count: Some(shard_count), ..Settings::default() },
             topology,
             token_rate_per_s: None,
             input_skew_fraction: 0.0,
