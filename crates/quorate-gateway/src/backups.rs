@@ -20,6 +20,7 @@ use crate::validator::convert_rejection;
 pub(crate) struct BackupSession {
     service: Arc<Service>,
     token_hash: TokenHash,
+    client_id: u32,
     /// The promoted backups. `None` once the stream takes no more, because it could not reply to them.
     pub calls: Mutex<Option<CallTable>>,
 }
@@ -27,7 +28,7 @@ pub(crate) struct BackupSession {
 impl BackupSession {
     pub fn new(service: Arc<Service>, caller: &Caller) -> Arc<Self> {
         let calls = Mutex::new(Some(CallTable::new(caller.usage.clone())));
-        Arc::new(Self { service, token_hash: caller.record.sha256, calls })
+        Arc::new(Self { service, token_hash: caller.record.sha256, client_id: rand::random(), calls })
     }
 
     /// Appends those of `calls` that the token permits to `backups`, and replies to the others.
@@ -44,7 +45,8 @@ impl BackupSession {
             match caller.authorize_backup(now).and_then(|()| decode_header(&call)) {
                 Ok((key, deadline_ms)) => {
                     let sink = Arc::new(HeldBackup { session: self.clone(), call });
-                    backups.push(Backup { key, token, deadline_ms, waiter: Waiter { sink, id: 0, timeout_ms: 0 } });
+                    let waiter = Waiter { sink, id: 0, timeout_ms: 0 };
+                    backups.push(Backup { key, token, client_id: self.client_id, deadline_ms, waiter });
                 }
                 Err(error) => self.report_error(call.tag, error),
             }
