@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from quorate import (
@@ -230,6 +231,35 @@ def test_wheel_works_in_a_clean_environment(cluster: Cluster, tmp_path: Path) ->
     example = (REPOSITORY / "docs/python-sdk.md").read_text().split("```python\n")[1].split("```")[0]
     example = example.replace("cluster/clients/testbed/client.toml", cluster.description["client_config"])
     assert run_python(python, "-c", example).startswith("landed")
+
+
+async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+        while chunk := await reader.read(1 << 16):
+            writer.write(chunk)
+
+
+async def relay_connection(endpoint: Endpoint, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    url = urlsplit(endpoint.url)
+    upstream_reader, upstream_writer = await asyncio.open_connection(url.hostname, url.port)
+    await asyncio.gather(copy_stream(reader, upstream_writer), copy_stream(upstream_reader, writer))
+
+
+async def test_blocked_port_is_reported_and_the_stream_carries_the_backups(options: ClientOptions) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        endpoints = []
+        for endpoint in options.endpoints[:2]:
+            relay = await asyncio.start_server(partial(relay_connection, endpoint), "127.0.0.1", 0)
+            stack.callback(relay.close)
+            url = urlsplit(endpoint.url)._replace(netloc=f"127.0.0.1:{relay.sockets[0].getsockname()[1]}")
+            endpoints.append(replace(endpoint, url=url.geturl()))
+        client = await stack.enter_async_context(await Client.connect(replace(options, endpoints=endpoints)))
+        async with asyncio.timeout(60):
+            while sorted(client.list_blocked_endpoints()) != sorted(endpoint.name for endpoint in endpoints):
+                await asyncio.sleep(0.05)
+        assert isinstance(await client.submit(create_intent()), Submitted)
+        statistics = client.get_statistics()
+        assert statistics.datagram_backup_count == 0 < statistics.stream_backup_count
 
 
 async def read_intent_keys(pages: AsyncGenerator[OutcomePage, None], last_intent: Intent) -> tuple[list[str], str]:
