@@ -25,8 +25,9 @@ pub const MAX_INTENT_BYTES: usize = 16 << 10;
 /// The limit of one gRPC message from a client.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
 pub const MAX_BATCH_CALL_COUNT: usize = 1_024;
-/// The limit of the encoded `quorate.v1.CallBatch` in one datagram. The IPv6 packet then has 1,448 bytes.
-pub const MAX_DATAGRAM_BATCH_BYTES: usize = 1_372;
+/// The limit of the encoded `quorate.v1.CallBatch` in one datagram. The IPv4 packet then has 1,400 bytes, as between
+/// executors. Probes are small, and would not show that larger packets are lost.
+pub const MAX_DATAGRAM_BATCH_BYTES: usize = 1_344;
 /// A backup of a larger encoded intent goes on the stream. The rest of a datagram holds the other fields of its call.
 pub const MAX_DATAGRAM_INTENT_BYTES: usize = MAX_DATAGRAM_BATCH_BYTES - 36;
 /// How long an executor keeps a deferred acknowledgement while it has nothing else to send.

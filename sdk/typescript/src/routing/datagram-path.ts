@@ -7,7 +7,7 @@ import type { Call } from "./call.js";
 import { Outbox } from "./outbox.js";
 
 /** The limit of the encoded batch in one datagram. A larger backup goes on the stream. */
-export const MAX_DATAGRAM_BATCH_BYTES = 1_372;
+export const MAX_DATAGRAM_BATCH_BYTES = 1_344;
 /** After this many pongs in a row without a probe, the port counts as blocked. */
 const MAX_LOST_PROBE_COUNT = 3;
 

@@ -60,6 +60,7 @@ export class LinkTable {
   updateHealth(link: Link, now: number): boolean {
     const health = link.computeHealth();
     if (health === link.health) return false;
+    if (link.health === Health.Slow || link.health === Health.Failed) link.recoveredAt = now;
     link.health = health;
     link.changedAt = now;
     this.updateRanking();

@@ -14,6 +14,8 @@ const STALL_TIMEOUT_MS = 60;
 const ROUND_TRIP_SAMPLE_COUNT = 4;
 /** From this round trip on, a lost segment or a small congestion window can hold a call for much of its window. */
 const MIN_DISTANT_ROUND_TRIP_MS = 20;
+/** For this long after an executor was slow or failed, new calls may wait behind TCP's retransmissions of old ones. */
+const BACKLOG_PERIOD_MS = 1_000;
 /** Both limits leave room for a ping. */
 const MAX_BATCH_CALL_COUNT = 1_024 - 1;
 const MAX_BATCH_BYTES = (256 << 10) - 64;
@@ -47,6 +49,8 @@ export class Link {
   health = Health.Unavailable;
   /** When `health` last changed. */
   changedAt = 0;
+  /** When the executor last ceased to be slow or failed. */
+  recoveredAt = -Infinity;
   readonly outbox = new Outbox();
   readonly backupOutbox = new Outbox();
   /** Undefined if the client or the executor uses no datagrams. */
@@ -83,8 +87,9 @@ export class Link {
   }
 
   /** Returns whether `call` is so much less reliable on the stream than in a datagram that it counts as no copy. */
-  prefersDatagram(call: Call): boolean {
-    return this.roundTripMs >= MIN_DISTANT_ROUND_TRIP_MS && this.datagrams?.canCarry(call) === true;
+  prefersDatagram(call: Call, now: number): boolean {
+    const mayLag = this.roundTripMs >= MIN_DISTANT_ROUND_TRIP_MS || now < this.recoveredAt + BACKLOG_PERIOD_MS;
+    return mayLag && this.datagrams?.canCarry(call) === true;
   }
 
   expectAcknowledgement(now: number): void {

@@ -17,7 +17,7 @@ COPY_COUNT = 2
 # The nearest region still gets a backup for this long after it has failed. A step of the delay silences its peers for
 # a while, and it may then be the only ingress whose path fits the window.
 FAILURE_GRACE_MS = 1_000
-MAX_DATAGRAM_BATCH_BYTES = 1_372
+MAX_DATAGRAM_BATCH_BYTES = 1_344
 
 
 @dataclass(slots=True)
@@ -95,7 +95,7 @@ class Dispatcher:
         call.waiting |= link.mask
         call.tried |= link.mask
         call.resend_at = None
-        if not link.prefers_datagrams() or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
+        if not link.prefers_datagrams(now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
             call.counted |= link.mask
         if call.kind == "submit":
             link.expect_acknowledgement(now)

@@ -15,6 +15,8 @@ STALL_TIMEOUT_MS = 60
 ROUND_TRIP_SAMPLE_COUNT = 4
 # From this round trip on, a lost segment or a small congestion window can hold a call for much of its window.
 MIN_DISTANT_ROUND_TRIP_MS = 20
+# For this long after an executor was slow or failed, new calls may wait behind TCP's retransmissions of old ones.
+BACKLOG_PERIOD_MS = 1_000
 
 
 class Health(IntEnum):
@@ -35,6 +37,7 @@ class Link:
         self.health = Health.RECOVERING
         # When `health` last changed.
         self.changed_at = -inf
+        self._backlog_ends_at = -inf
         # The calls and the backups to send on the stream.
         self.outbox: deque[Call] = deque()
         self.backup_outbox: deque[Call] = deque()
@@ -64,11 +67,14 @@ class Link:
             self.health = Health.SLOW if self.state.is_slow else Health.HEALTHY
         if self.health != previous_health:
             self.changed_at = now
+        if previous_health in (Health.SLOW, Health.FAILED):
+            self._backlog_ends_at = now + BACKLOG_PERIOD_MS
         return self.health != previous_health
 
-    def prefers_datagrams(self) -> bool:
+    def prefers_datagrams(self, now: float) -> bool:
         """Whether a call on the stream is so much less reliable than a datagram that it counts as no copy."""
-        return self.round_trip_ms >= MIN_DISTANT_ROUND_TRIP_MS and self.datagrams is not None and self.datagrams.is_open
+        may_lag = self.round_trip_ms >= MIN_DISTANT_ROUND_TRIP_MS or now < self._backlog_ends_at
+        return may_lag and self.datagrams is not None and self.datagrams.is_open
 
     def expect_acknowledgement(self, now: float) -> None:
         if self._stalls_at == inf:

@@ -34,7 +34,7 @@ export type CallBatch = Message<"quorate.v1.CallBatch"> & {
 
   /**
    * Copies of intents that the client also sends to another executor. Each needs `submit` and its triggered_at_ms.
-   * The executor holds a backup for 4 ms. It drops it without any reply if it knows the intent by then, or if the
+   * The executor holds a backup briefly. It drops it without any reply if it knows the intent by then, or if the
    * window has passed. Otherwise the backup becomes a call.
    *
    * @generated from field: repeated quorate.v1.Call backups = 2;
