@@ -93,7 +93,7 @@ impl<C> Router<C> {
         call.waiting.insert(index);
         call.tried.insert(index);
         call.resend_at_us = None;
-        if !link.prefers_datagrams(now_us) || !fits_datagram(&call.call.operation) {
+        if !link.prefers_datagrams(self.regions[index].len() == 1, now_us) || !fits_datagram(&call.call.operation) {
             call.counted.insert(index);
         }
         if call.is_intent() {

@@ -107,7 +107,8 @@ export class Dispatcher {
     call.waiting |= link.mask;
     call.tried |= link.mask;
     call.resendAt = undefined;
-    if (!link.prefersDatagram(call, now)) call.counted |= link.mask;
+    const isAlone = this.table.regions.includes(link.mask);
+    if (!link.prefersDatagram(call, isAlone, now)) call.counted |= link.mask;
     if (call.kind === "submit") link.expectAcknowledgement(now);
     link.outbox.pushCall(call);
     this.listener.onBatch(link);

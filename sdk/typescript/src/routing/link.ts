@@ -87,8 +87,10 @@ export class Link {
   }
 
   /** Returns whether `call` is so much less reliable on the stream than in a datagram that it counts as no copy. */
-  prefersDatagram(call: Call, now: number): boolean {
-    const mayLag = this.roundTripMs >= MIN_DISTANT_ROUND_TRIP_MS || now < this.recoveredAt + BACKLOG_PERIOD_MS;
+  prefersDatagram(call: Call, isAlone: boolean, now: number): boolean {
+    // A backlog matters only if the executor is alone in its region, because a local backup is rarely lost.
+    const mayHaveBacklog = isAlone && now < this.recoveredAt + BACKLOG_PERIOD_MS;
+    const mayLag = this.roundTripMs >= MIN_DISTANT_ROUND_TRIP_MS || mayHaveBacklog;
     return mayLag && this.datagrams?.canCarry(call) === true;
   }
 

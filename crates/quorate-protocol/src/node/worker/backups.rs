@@ -115,7 +115,8 @@ mod tests {
     #[test]
     fn promotion_shortens_the_hold_of_its_client_only() {
         let mut backups = HeldBackups::new();
-        for (now_us, client_id, name) in [(0, 1, "first"), (1_000, 2, "other"), (2_000, 1, "second"), (15_000, 1, "third")]
+        for (now_us, client_id, name) in
+            [(0, 1, "first"), (1_000, 2, "other"), (2_000, 1, "second"), (15_000, 1, "third")]
         {
             push_backup(&mut backups, now_us, client_id, name);
         }

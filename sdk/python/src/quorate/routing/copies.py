@@ -95,7 +95,8 @@ class Dispatcher:
         call.waiting |= link.mask
         call.tried |= link.mask
         call.resend_at = None
-        if not link.prefers_datagrams(now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
+        is_alone = self._table.regions[link.index] == link.mask
+        if not link.prefers_datagrams(is_alone, now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
             call.counted |= link.mask
         if call.kind == "submit":
             link.expect_acknowledgement(now)

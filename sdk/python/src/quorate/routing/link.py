@@ -71,9 +71,12 @@ class Link:
             self._backlog_ends_at = now + BACKLOG_PERIOD_MS
         return self.health != previous_health
 
-    def prefers_datagrams(self, now: float) -> bool:
-        """Whether a call on the stream is so much less reliable than a datagram that it counts as no copy."""
-        may_lag = self.round_trip_ms >= MIN_DISTANT_ROUND_TRIP_MS or now < self._backlog_ends_at
+    def prefers_datagrams(self, is_alone: bool, now: float) -> bool:
+        """Whether a call on the stream is so much less reliable than a datagram that it counts as no copy.
+
+        A backlog matters only if the executor `is_alone` in its region, because a local backup is rarely lost.
+        """
+        may_lag = self.round_trip_ms >= MIN_DISTANT_ROUND_TRIP_MS or (is_alone and now < self._backlog_ends_at)
         return may_lag and self.datagrams is not None and self.datagrams.is_open
 
     def expect_acknowledgement(self, now: float) -> None:
