@@ -271,7 +271,7 @@ impl World {
                 self.damage_disk(target, fault.kind);
             }
             if let FaultKind::CorruptOutcomes { fraction } = fault.kind
-                && (is_tolerated || self.environment.settings.retention_slots.is_none())
+                && (is_tolerated || self.damaged.is_empty())
             {
                 self.damage_outcomes(target, fraction);
             }
@@ -290,13 +290,11 @@ impl World {
         FaultId(self.faults.len() - 1)
     }
 
-    /// Returns whether a quorum of intact disks remains without that of `target`. With a retention, a damaged outcome can
-    /// be the last copy, and only a quorum of peers then lets its disk serve a recovery again.
+    /// Returns whether a quorum of disks without any damage remains, apart from that of `target`.
     fn tolerates_disk_loss(&mut self, target: ExecutorIndex) -> bool {
         let mut lost = self.damaged | ExecutorSet::from_index(target);
         for index in 0..self.environment.clusters.len() {
-            let has_retention = self.environment.settings.retention_slots.is_some();
-            if has_retention && self.access_disk(index, |disk| !disk.store.damaged.is_empty()) {
+            if self.access_disk(index, |disk| !disk.store.damaged.is_empty()) {
                 lost.insert(index);
             }
         }
@@ -315,12 +313,15 @@ impl World {
     }
 
     fn damage_outcomes(&mut self, target: ExecutorIndex, fraction: f64) {
-        let others = self.environment.settings.topology.get_all_executors() - ExecutorSet::from_index(target);
+        let others =
+            self.environment.settings.topology.get_all_executors() - self.damaged - ExecutorSet::from_index(target);
+        // Only a quorum of peers can tell that the retention has dropped the last copy.
+        let min_copy_count =
+            if self.environment.settings.retention_slots.is_some() { self.environment.history.quorum_size } else { 1 };
         for outcome in self.access_disk(target, |disk| disk.store.outcomes.clone()) {
             let has_copy =
                 |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome.key));
-            if others.iter().filter(has_copy).count() >= self.environment.history.quorum_size
-                && self.environment.random.random_bool(fraction)
+            if others.iter().filter(has_copy).count() >= min_copy_count && self.environment.random.random_bool(fraction)
             {
                 self.damage_outcome(target, outcome.key);
             }

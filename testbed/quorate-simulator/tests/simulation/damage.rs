@@ -1,7 +1,7 @@
-//! Damaged outcomes and log records.
+//! Damaged outcomes, and the refill of an empty disk.
 
 use quorate_protocol::{Answer, Outcome, RequestFlags};
-use quorate_simulator::{FaultKind, SECOND, Settings, Trigger, World};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
 
@@ -42,8 +42,8 @@ fn cold_start_repairs_every_disk_and_serves_an_empty_one() {
     let mut world = start_world(create_settings());
     let outcomes = land_intents(&mut world, 5);
     let outage = world.apply_fault(FaultKind::Kill.with_targets(ALL));
-    ALL.into_iter().for_each(|index| world.damage_outcome(index, outcomes[index].key));
     restart_executor(&mut world, E, FaultKind::Wipe);
+    ALL.into_iter().for_each(|index| world.damage_outcome(index, outcomes[index].key));
     world.undo_fault(outage);
     check_answers(&mut world, &outcomes);
 }
@@ -86,4 +86,23 @@ fn damaged_outcome_past_the_peers_retention_is_dropped() {
     let call = world.fire_trigger(&trigger);
     finish_run(&mut world);
     assert_eq!(world.get_result(call), Some(Answer::OutsideRetention));
+}
+
+#[test]
+fn interrupted_copy_resumes_after_a_restart() {
+    let mut world = start_world(create_settings());
+    let outcomes = land_intents(&mut world, 10);
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    let get_copied_count =
+        |world: &World| world.find_coordinator(A).unwrap().get_progress().copy_positions[B].outcome_count;
+    // Its other sources are too distant to reply first.
+    let delay = world.apply_fault(FaultKind::Delay { delay_us: 30 * MS, jitter_us: 0 }.with_targets([C, D, E]));
+    assert!(world.wait_until(TIMEOUT_US, |world| get_copied_count(world) == 10));
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[C, D, E]) }.with_targets([A]));
+    world.run_for(3 * SECOND);
+    assert!(!world.find_active_executors().contains(A));
+    restart_executor(&mut world, A, FaultKind::PowerLoss);
+    assert_eq!((get_copied_count(&world), world.list_outcomes(A).len()), (10, 10));
+    [delay, partition].into_iter().for_each(|fault| world.undo_fault(fault));
+    check_answers(&mut world, &outcomes);
 }
