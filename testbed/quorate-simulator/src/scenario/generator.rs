@@ -41,18 +41,18 @@ const FAULT_KIND_COUNT: usize = 37;
 const RESTART_KIND_COUNT: usize = 6;
 const OMISSION_KIND_NUMBER: usize = 32;
 
-struct Generator {
-    random: ChaCha8Rng,
-    executor_count: usize,
+pub(super) struct Generator {
+    pub random: ChaCha8Rng,
+    pub executor_count: usize,
     region_count: usize,
     /// The longest round trip, but at least 20 ms: the time scale of one vote.
-    scale_us: u64,
-    duration_us: u64,
+    pub scale_us: u64,
+    pub duration_us: u64,
     trigger_times_us: Vec<u64>,
     snapshot_times_us: Vec<u64>,
     /// When each fault that kills a process ends, and the span of the recovery that follows.
-    restart_times_us: Vec<u64>,
-    recovery_us: u64,
+    pub restart_times_us: Vec<u64>,
+    pub recovery_us: u64,
     /// Whether the second fee payer comes and goes. Otherwise the blocks of a minority may omit landings. Both make
     /// executors overlook a landing, and the fault model limits those to a minority.
     rotates_fee_payer: bool,
@@ -84,7 +84,7 @@ impl Scenario {
     }
 }
 
-fn choose<T: Copy>(random: &mut ChaCha8Rng, options: &[T]) -> T {
+pub(super) fn choose<T: Copy>(random: &mut ChaCha8Rng, options: &[T]) -> T {
     *options.choose(random).expect("options is not empty")
 }
 
@@ -130,12 +130,12 @@ fn draw_chain_settings(random: &mut ChaCha8Rng) -> ChainSettings {
 
 impl Generator {
     /// Returns a duration up to `max_us` whose order of magnitude is uniform over three decades.
-    fn draw_duration_us(&mut self, max_us: u64) -> u64 {
+    pub fn draw_duration_us(&mut self, max_us: u64) -> u64 {
         let bound_us = max_us >> self.random.random_range(0..10);
         self.random.random_range(bound_us / 2..=bound_us)
     }
 
-    fn draw_executors(&mut self, count: usize) -> ExecutorSet {
+    pub fn draw_executors(&mut self, count: usize) -> ExecutorSet {
         rand::seq::index::sample(&mut self.random, self.executor_count, count).into_iter().collect()
     }
 
@@ -210,7 +210,7 @@ impl Generator {
         }
     }
 
-    fn draw_time_us(&mut self) -> u64 {
+    pub fn draw_time_us(&mut self) -> u64 {
         if !self.restart_times_us.is_empty() && self.random.random_bool(0.4) {
             return choose(&mut self.random, &self.restart_times_us) + self.random.random_range(0..self.recovery_us);
         }
@@ -241,6 +241,11 @@ impl Generator {
         let skewed = self.draw_executors(1);
         let may_omit = !self.rotates_fee_payer && kind_numbers.contains(&OMISSION_KIND_NUMBER);
         let omitting = self.draw_executors(if may_omit { self.executor_count / 2 } else { 0 });
+        if !has_clone && may_omit && self.random.random_bool(0.3) {
+            self.add_omissions(scenario, omitting);
+        } else if !has_clone && !may_omit && self.random.random_bool(0.1) {
+            self.add_stop(scenario);
+        }
         for _ in 0..choose(&mut self.random, &[1, 2, 4, 8, 12, 20, 30]) {
             let (start_us, kind_number) = (self.draw_time_us(), choose(&mut self.random, &kind_numbers));
             let kind = self.draw_fault_kind(kind_number, start_us);
@@ -271,20 +276,6 @@ impl Generator {
             let intent_number = self.random.random_range(0..self.trigger_times_us.len() as u64);
             let time_us = self.draw_time_us().max(self.trigger_times_us[intent_number as usize]);
             scenario.add_trigger(time_us, self.draw_trigger(intent_number));
-        }
-    }
-
-    /// Adds and retires the second fee payer twice. Each executor reloads its configuration at another time.
-    fn add_rotations(&mut self, scenario: &mut Scenario) {
-        let mut times_us = [0; 4].map(|_| self.random.random_range(0..self.duration_us));
-        times_us.sort_unstable();
-        (times_us[0], times_us[3]) = (times_us[0] / 2, times_us[3] + self.duration_us / 4);
-        let max_delay_us = self.draw_duration_us(SECOND);
-        for (index, period_us) in
-            (0..self.executor_count).flat_map(|index| times_us.chunks(2).map(move |period_us| (index, period_us)))
-        {
-            let start_us = period_us[0] + self.random.random_range(0..=max_delay_us);
-            scenario.add_fault(start_us, period_us[1] - period_us[0], FaultKind::SecondFeePayer.with_targets([index]));
         }
     }
 

@@ -1,0 +1,62 @@
+//! Sequences of faults that independent draws would seldom produce. The generator adds its other faults on top.
+
+use quorate_protocol::ExecutorSet;
+use rand::Rng;
+
+use super::Scenario;
+use super::generator::{Generator, choose};
+use crate::{FaultKind, RollbackScope, SECOND};
+
+impl Generator {
+    fn get_all_executors(&self) -> ExecutorSet {
+        ExecutorSet::from_count(self.executor_count)
+    }
+
+    fn draw_member(&mut self, executors: ExecutorSet) -> usize {
+        choose(&mut self.random, &Vec::from_iter(executors.iter()))
+    }
+
+    /// Adds and retires the second fee payer twice. Each executor reloads its configuration at another time.
+    pub(super) fn add_rotations(&mut self, scenario: &mut Scenario) {
+        let mut times_us = [0; 4].map(|_| self.random.random_range(0..self.duration_us));
+        times_us.sort_unstable();
+        let periods_us = [(times_us[0] / 2, times_us[1]), (times_us[2], times_us[3] + self.duration_us / 4)];
+        let max_delay_us = self.draw_duration_us(SECOND);
+        for index in 0..self.executor_count {
+            for (start_us, end_us) in periods_us {
+                let (delay_us, fault) = (self.random.random_range(0..=max_delay_us), FaultKind::SecondFeePayer);
+                scenario.add_fault(start_us + delay_us, end_us - start_us, fault.with_targets([index]));
+            }
+        }
+    }
+
+    /// Stops some executors while their votes may wait for slow disks. One of them then loses its disk.
+    pub(super) fn add_stop(&mut self, scenario: &mut Scenario) {
+        let count = choose(&mut self.random, &[self.executor_count / 2, self.executor_count / 2 + 1]);
+        let (stopped, start_us) = (self.draw_executors(count), self.draw_time_us());
+        let slow_disk = FaultKind::SlowDisk { delay_us: self.draw_duration_us(SECOND) };
+        scenario.add_fault(0, start_us + 1, slow_disk.with_targets(stopped.iter()));
+        scenario.add_fault(start_us, 2 * self.duration_us, FaultKind::EmergencyStop.with_targets(stopped.iter()));
+        // With a running executor down, a quorum needs a stopped one.
+        let down = self.draw_member(self.get_all_executors() - stopped);
+        let down_us = choose(&mut self.random, &[0, start_us + SECOND / 2]);
+        scenario.add_fault(0, down_us, FaultKind::Kill.with_targets([down]));
+        let rollback = FaultKind::Rollback { snapshot_index: 0, scope: RollbackScope::Everything };
+        let loss = choose(&mut self.random, &[FaultKind::Wipe, rollback]).with_targets([self.draw_member(stopped)]);
+        let loss_us = start_us + self.random.random_range(0..3 * self.scale_us);
+        scenario.add_fault(loss_us, 0, loss);
+        self.restart_times_us.push(loss_us);
+    }
+
+    /// Leaves `omitting` as the only executors with recent blocks, without receipts, and restarts one of the others.
+    pub(super) fn add_omissions(&mut self, scenario: &mut Scenario, omitting: ExecutorSet) {
+        let (all, duration_us) = (self.get_all_executors(), 2 * self.duration_us + 2 * self.recovery_us);
+        let receipt_loss = FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 };
+        let block_lag = FaultKind::BlockLag { delay_us: self.random.random_range(0..duration_us) };
+        scenario.add_fault(0, duration_us, FaultKind::OmittedLandings.with_targets(omitting.iter()));
+        scenario.add_fault(0, duration_us, receipt_loss.with_targets(all.iter()));
+        scenario.add_fault(0, duration_us, block_lag.with_targets((all - omitting).iter()));
+        let restart = choose(&mut self.random, &[FaultKind::Kill, FaultKind::Wipe]);
+        scenario.add_fault(self.draw_time_us(), 0, restart.with_targets([self.draw_member(all - omitting)]));
+    }
+}
