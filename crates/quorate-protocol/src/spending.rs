@@ -96,8 +96,12 @@ impl SpendingMeter {
         self.0.lock().reservations.contains_key(&key)
     }
 
-    pub fn release_reservation(&self, key: IntentKey) {
-        self.0.lock().release_reservation(key);
+    /// Counts the reservation of an intent that leaves without an outcome as spent, because it may have landed. Returns
+    /// the counters that have changed.
+    pub fn spend_reservation(&self, key: IntentKey) -> Counters {
+        let mut state = self.0.lock();
+        let amounts = state.release_reservation(key);
+        amounts.into_iter().map(|(budget, amount)| (budget, state.add_spending(budget, amount))).collect()
     }
 
     /// Replaces the intent's reservation by what `outcome` has spent, if one of `requests` landed. Returns the counters
@@ -186,10 +190,13 @@ impl State {
         }
     }
 
-    fn release_reservation(&mut self, key: IntentKey) {
-        for (budget, amount) in self.reservations.remove(&key).unwrap_or_default() {
+    /// Returns the amounts that were reserved.
+    fn release_reservation(&mut self, key: IntentKey) -> BTreeMap<Budget, u64> {
+        let amounts = self.reservations.remove(&key).unwrap_or_default();
+        for (&budget, &amount) in &amounts {
             *self.reserved.entry(budget).or_default() -= u128::from(amount);
         }
+        amounts
     }
 
     fn add_spending(&mut self, budget: Budget, amount: u64) -> Counter {

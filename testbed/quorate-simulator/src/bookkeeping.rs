@@ -6,6 +6,7 @@ use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, T
 
 use crate::history::{EPOCH_US, IntentHistory, StopEvent};
 use crate::ledger::LandedTransaction;
+use crate::transaction::MAX_TRANSFER_AMOUNT;
 use crate::{History, MS, SECOND};
 
 /// Executors disagree about the period of a vote or a landing that is this close to its start.
@@ -37,7 +38,7 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
     // A voter has logged the request. A sender also has a certificate, which confirms the token.
     let digest = landing.transaction.to_digest();
     let voters: ExecutorSet = intent.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.voter).collect();
-    let witnesses = (voters & intent.outcome_holders).filter(|voter| !has_lost_disk(history, voter));
+    let witnesses = (voters & intent.timely_holders).filter(|voter| !has_lost_disk(history, voter));
     let has_sender = intent.sends.iter().any(|send| witnesses.contains(send.executor));
     let lacks_token = has_sender && intent.stored_tokens.is_empty() && !tokens.contains(&None);
     let lacks_action = !witnesses.is_empty() && !intent.has_stored_action;
@@ -78,7 +79,8 @@ pub(crate) fn check_cap_is_kept(history: &History) -> Result<(), String> {
 }
 
 /// Once every intent has its outcome, nothing is reserved, and no executor counts more than was transferred. A log
-/// that loses the record of a landing but keeps a later counter counts that landing twice.
+/// that loses the record of a landing but keeps a later counter counts that landing twice. An intent whose retention
+/// ends before a voter has its outcome may count as well.
 pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
     let Some(cap) = history.cap else { return Ok(()) };
     let is_spent = |landing: &&LandedTransaction| {
@@ -87,9 +89,18 @@ pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
     };
     let transferred: u64 =
         history.ledger.landings.iter().filter(is_spent).map(|landing| landing.transaction.get_transfer_amount()).sum();
+    let unresolved_count =
+        history.retention_slots.map_or(0, |_| history.intents.values().filter(is_unresolved).count());
     let is_exact = history.stop_events.iter().all(|&(_, _, event)| event != StopEvent::DiskLost);
-    match history.final_usage.iter().position(|usage| usage.reserved > 0 || is_exact && usage.spent > transferred) {
-        Some(index) => Err(format!("executor={index} has {:?}; transferred={transferred}", history.final_usage[index])),
+    let max_spent = transferred + unresolved_count as u64 * MAX_TRANSFER_AMOUNT;
+    match history.final_usage.iter().position(|usage| usage.reserved > 0 || is_exact && usage.spent > max_spent) {
+        Some(index) => Err(format!("executor={index} has {:?}; max_spent={max_spent}", history.final_usage[index])),
         None => Ok(()),
     }
+}
+
+/// Returns whether a voter lacked the outcome of `intent` at the end of its retention.
+fn is_unresolved(intent: &&IntentHistory) -> bool {
+    intent.calls.iter().any(|call| call.request.flags.is_slot_bound)
+        && intent.votes.iter().any(|vote| !intent.timely_holders.contains(vote.voter))
 }

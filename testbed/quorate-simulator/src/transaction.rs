@@ -103,6 +103,8 @@ impl BuildInputs {
     }
 }
 
+pub(crate) const MAX_TRANSFER_AMOUNT: u64 = 3;
+
 /// The content of a simulated transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transaction {
@@ -147,9 +149,9 @@ impl Transaction {
         Signature(signature)
     }
 
-    /// Returns 1 to 3. The versions of an intent differ in it.
+    /// Returns 1 to `MAX_TRANSFER_AMOUNT`. The versions of an intent differ in it.
     pub fn get_transfer_amount(self) -> u64 {
-        1 + (self.pinned_slot + u64::from(self.action_number)) % 3
+        1 + (self.pinned_slot + u64::from(self.action_number)) % MAX_TRANSFER_AMOUNT
     }
 
     pub fn has_action_of(&self, request: &Request) -> bool {

@@ -45,7 +45,7 @@ impl<D: Driver> Node<D> {
                 let counters = self.spending.count_outcome(&outcome, &intent.requests);
                 self.driver.append_log(&[LogRecord::Charge(key, counters), LogRecord::Outcome(outcome)]);
             } else if intent.terms.kind.get_bound_slot().is_some_and(|slot| slot < self.get_view().retention_floor) {
-                self.spending.release_reservation(key);
+                self.driver.append_log(&[LogRecord::Charge(key, self.spending.spend_reservation(key))]);
             }
         }
         logged.peer_counters.iter().for_each(|counters| self.spending.merge_counters(counters));

@@ -139,8 +139,20 @@ fn vote_in_the_last_second_of_a_period_counts_in_the_next_until_it_is_refused() 
     meter.set_time(Some(60));
     check_reservations(&meter, &[("c", "small", 1, false)]);
     land_transfer(&meter, "a", 60);
-    meter.release_reservation(IntentKey::from_intent_id("b"));
+    let status = OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout };
+    meter.count_outcome(&Outcome { status, ..create_landing("b", 40) }, &[create_transfer("small", 40)]);
     check_reservations(&meter, &[("d", "small", 41, false), ("e", "small", 40, true)]);
+}
+
+#[test]
+fn reservation_without_an_outcome_is_spent_once_and_ends_with_the_period() {
+    let (meter, key) = (create_meter(Counters::new(), 0), IntentKey::from_intent_id("a"));
+    check_reservations(&meter, &[("a", "small", 60, true)]);
+    assert!(!meter.spend_reservation(key).is_empty());
+    assert!(meter.spend_reservation(key).is_empty());
+    check_reservations(&meter, &[("b", "small", 41, false), ("c", "small", 40, true)]);
+    meter.set_time(Some(60));
+    check_reservations(&meter, &[("d", "small", 60, true)]);
 }
 
 #[test]
