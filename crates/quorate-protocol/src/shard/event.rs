@@ -40,6 +40,10 @@ pub enum Event {
         round: u8,
         voters: ExecutorSet,
     },
+    /// A quorum of peers has voted for equal bytes that this executor did not build, so it sees no certificate.
+    PeersAgreed {
+        voters: ExecutorSet,
+    },
     Sent,
     /// The driver puts this in place of a `Sent` whose copy it did not hand to the transport.
     NotSent {

@@ -9,11 +9,15 @@ use quorate_simulator::load::{Figures, LoadReport, LoadSettings, run_workload};
 const SETTINGS: LoadSettings = LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3 };
 
 pub fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
+    run_scaled_timeline(SETTINGS.scale, topology, duration_s, timeline)
+}
+
+fn run_scaled_timeline(scale: f64, topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
     let text = format!(
         "name = 'test'\nseed = 41\nwarmup_s = 1\nduration_s = {duration_s}\ntopology = '{topology}'\n\
          [load]\nclients_per_region = 8\nretry_fraction = 0.02\n{timeline}"
     );
-    let report = run_workload(&Workload::parse(&text, Path::new(".")).unwrap(), SETTINGS);
+    let report = run_workload(&Workload::parse(&text, Path::new(".")).unwrap(), LoadSettings { scale, ..SETTINGS });
     assert_eq!(report.violations, [], "{report}");
     report
 }
@@ -59,6 +63,15 @@ fn slow_executors_cause_no_miss() {
         let report = run_fault("global", fault);
         assert_eq!(report.sum_figures().get_missed_count(), 0, "{fault}\n{report}");
     }
+}
+
+/// It needs the full scale: below it the retry budget lets the ingresses request most of the votes that they cannot read.
+#[test]
+fn divergent_ingresses_reject_nothing_in_bursts() {
+    let timeline = "[[phase]]\nrate = 40000\nslot_burst_fraction = 0.7\nslot_burst_ms = 60\n\
+                    [[fault]]\nat_s = 0.7\nduration_s = 1.3\nkind = 'corrupt_input'\ntargets = ['eu-central']";
+    let report = run_scaled_timeline(1.0, "atlantic", 2, timeline);
+    assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
 }
 
 #[test]
