@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU8;
 
-use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, TokenId};
+use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -114,4 +114,23 @@ fn cap_opens_in_each_period_although_nobody_reads_the_status() {
         world.run_for(2 * SECOND);
     }
     finish_run(&mut world);
+}
+
+#[test]
+fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
+    let settings = create_capped_settings(100);
+    let (retention_slots, slot_us) = (settings.lifetime_slots + 2, settings.slot_us);
+    let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([B]));
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let trigger = Trigger { flags, ..create_capped_trigger(0, A) };
+    world.fire_trigger(&trigger);
+    let has_voted =
+        |world: &World| world.get_history().intents[&trigger.get_key()].votes.iter().any(|vote| vote.voter == B);
+    assert!(world.wait_until(TIMEOUT_US, has_voted));
+    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([B]));
+    let timeout_us = retention_slots * slot_us + TIMEOUT_US;
+    assert!(world.wait_until(timeout_us, |world| world.get_unfinished_count() == 0));
+    assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
+    assert_eq!(list_usage(&world)[B], (sum_transfers(&world), 0));
 }
