@@ -6,14 +6,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quorate_protocol::{ExecutorIndex, MAX_EXECUTOR_COUNT};
+use quorate_protocol::{CONGESTION_DELAY_US, ExecutorIndex, MAX_EXECUTOR_COUNT};
 
 /// Below the delay at which a link limits its own repair traffic, so that catch-up yields first.
-const MAX_QUEUE_DELAY_US: u64 = 5_000;
+const MAX_QUEUE_DELAY_US: u64 = CONGESTION_DELAY_US / 4;
 const MIN_BYTES_PER_S: f64 = 256e3;
-/// The rate grows by the factor e in this time.
+/// The rate grows by the factor e in this time once the link has been congested. A shorter queue may be jitter, so until
+/// then the rate grows as fast as it shrinks.
 const GROWTH_TIME_US: f64 = 2_000_000.0;
-/// It shrinks by that factor in this time while a queue lasts.
+/// It shrinks by that factor in this time during congestion, and more slowly during a shorter queue.
 const DECAY_TIME_US: f64 = 200_000.0;
 /// Bursts of live traffic form queues whatever the stream does, and would lower its rate without end. Between queues it
 /// therefore gets at least this share of the links' own rate, which is about the rate at which new outcomes arise.
@@ -59,6 +60,7 @@ impl SharedLinkLoads {
 pub struct StreamPacer {
     /// `None` before the first queue.
     bytes_per_s: Option<f64>,
+    has_seen_congestion: bool,
     /// The time of the first write of full size, and the bytes since then. They give the first rate.
     bulk_started_us: Option<u64>,
     bulk_byte_count: usize,
@@ -72,6 +74,7 @@ impl StreamPacer {
     /// Schedules a write of `byte_count` bytes, and returns its time.
     pub fn schedule_write(&mut self, now_us: u64, byte_count: usize, load: LinkLoad) -> u64 {
         let has_queue = load.queue_delay_us > MAX_QUEUE_DELAY_US;
+        self.has_seen_congestion |= load.queue_delay_us > CONGESTION_DELAY_US;
         if self.bytes_per_s.is_none() && !has_queue {
             if byte_count == Self::MAX_WRITE_BYTES {
                 self.bulk_started_us.get_or_insert(now_us);
@@ -87,10 +90,12 @@ impl StreamPacer {
         let duration_us = byte_count as f64 * 1e6 / bytes_per_s.max(min_bytes_per_s);
         let earliest_us = now_us.saturating_sub(MAX_BURST_US);
         if has_queue {
-            *bytes_per_s = (*bytes_per_s / (1.0 + duration_us / DECAY_TIME_US)).max(MIN_BYTES_PER_S);
+            let weight = (load.queue_delay_us as f64 / CONGESTION_DELAY_US as f64).min(1.0).powi(2);
+            *bytes_per_s = (*bytes_per_s / (1.0 + weight * duration_us / DECAY_TIME_US)).max(MIN_BYTES_PER_S);
         } else if self.next_send_us >= earliest_us {
             // A rate that the stream does not use is not raised.
-            *bytes_per_s *= 1.0 + duration_us / GROWTH_TIME_US;
+            let growth_time_us = if self.has_seen_congestion { GROWTH_TIME_US } else { DECAY_TIME_US };
+            *bytes_per_s *= 1.0 + duration_us / growth_time_us;
         }
         let send_us = self.next_send_us.max(earliest_us);
         self.next_send_us = send_us + duration_us as u64;

@@ -248,3 +248,15 @@ fn a_catch_up_stream_progresses_between_queues_that_it_does_not_cause() {
     }
     assert!(byte_count / 20 >= 2_500_000, "byte_count={byte_count}");
 }
+
+#[test]
+fn a_catch_up_stream_recovers_from_jitter_at_its_start() {
+    let (mut pacer, mut now_us) = (StreamPacer::default(), 0);
+    // The outcomes of 4 s at 40,000 intents/s.
+    for _ in 0..20_000_000 / StreamPacer::MAX_WRITE_BYTES {
+        let queue_delay_us = [12_000, 7_000, 2_000, 9_000, 0, 4_000, 6_000, 1_000][now_us as usize / 10_000 % 8];
+        let load = LinkLoad { queue_delay_us, sent_bytes_per_s: 0 };
+        now_us = now_us.max(pacer.schedule_write(now_us, StreamPacer::MAX_WRITE_BYTES, load));
+    }
+    assert!(now_us < 4_000_000, "now_us={now_us}");
+}
