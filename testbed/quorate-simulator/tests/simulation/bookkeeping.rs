@@ -122,6 +122,7 @@ fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
     let (retention_slots, slot_us) = (settings.lifetime_slots + 2, settings.slot_us);
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     world.apply_fault(FaultKind::OmittedLandings.with_targets([B]));
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets([B]));
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
     let trigger = Trigger { flags, ..create_capped_trigger(0, A) };
     world.fire_trigger(&trigger);

@@ -95,8 +95,8 @@ fn interrupted_copy_resumes_after_a_restart() {
     restart_executor(&mut world, A, FaultKind::Wipe);
     let get_copied_count =
         |world: &World| world.find_coordinator(A).unwrap().get_progress().copy_positions[B].outcome_count;
-    // Its other sources are too distant to reply first.
-    let delay = world.apply_fault(FaultKind::Delay { delay_us: 30 * MS, jitter_us: 0 }.with_targets([C, D, E]));
+    // Its other sources sync their logs before they reply, so B is first.
+    let delay = world.apply_fault(FaultKind::SlowDisk { delay_us: 500 * MS }.with_targets([C, D, E]));
     assert!(world.wait_until(TIMEOUT_US, |world| get_copied_count(world) == 10));
     let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[C, D, E]) }.with_targets([A]));
     world.run_for(3 * SECOND);
