@@ -156,7 +156,7 @@ async fn fee_payer_is_rotated_at_one_pinned_slot_without_a_restart() {
     let [old_address, new_address] = addresses[..] else { panic!("{listing}") };
     let operator = "--config cluster/clients/operator/client.toml";
     let set_default = format!("fee-payer set-default {new_address} {operator} --delay-s 15");
-    assert!(deployment.run_quorate_expecting(1, &set_default).contains("lacks the key"));
+    assert!(deployment.run_quorate_expecting(1, &set_default).contains("lacks the confirmed key"));
     reload_configurations(&deployment).await;
 
     deployment.run_quorate(&set_default);
