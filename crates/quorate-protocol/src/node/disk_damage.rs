@@ -26,7 +26,10 @@ pub fn assess_disk_damage(
     if is_store_whole && gap_index.is_none() {
         return None;
     }
-    let before_gap = gap_index.and_then(|index| find_newest_progress(&records[..index]));
+    // A reset after the gap means that the disk has since lost what the earlier progress claims.
+    let before_gap = gap_index
+        .map(|index| records.split_at(index))
+        .and_then(|(before, after)| find_newest_progress(before).filter(|_| !after.iter().any(is_progress_reset)));
     let (damage, progress) = match (newest, before_gap) {
         (Some(newest), Some(before_gap)) if is_store_whole => {
             // The lost records may be outcomes, on which the later positions rely, or votes, as on a stale disk.
@@ -48,4 +51,24 @@ fn find_newest_progress(records: &[LogRecord]) -> Option<&Progress> {
         .iter()
         .rev()
         .find_map(|record| if let LogRecord::Progress(progress) = record { Some(&**progress) } else { None })
+}
+
+fn is_progress_reset(record: &LogRecord) -> bool {
+    matches!(record, LogRecord::Progress(progress) if **progress == Progress::default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gap_in_the_log_does_not_restore_the_progress_from_before_a_loss() {
+        let progress = Progress { followed_slot: 300, outcome_count: 5, ..Progress::from_init() };
+        let mut log = vec![LogRecord::Progress(Box::new(progress))];
+        let mut appended = log.clone();
+        assert_eq!(assess_disk_damage(&mut appended, None, Some(0)), Some(DiskDamage::UnknownLoss));
+        log.extend(appended);
+        assert_eq!(assess_disk_damage(&mut log, Some(1), Some(0)), Some(DiskDamage::UnknownLoss));
+        assert_eq!(find_newest_progress(&log), Some(&Progress::default()));
+    }
 }
