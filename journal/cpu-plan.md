@@ -93,3 +93,53 @@ One run each, with at most 0.5 CPUs stolen. `cascade.toml` and `bursts.toml` ran
 Letting the gateway move was expected to pool the slack, and gained nothing. With two CPUs for the bots, 12 CPUs landed nothing,
 because the generator fell 300 ms behind. In the heavy plans the emulator's one CPU is 98% busy; a second one in place of the
 bots' third was not measured with this admission.
+
+## A load for each process
+
+The search above gave every executor the same CPUs and the testbed no reserve. `CpuPlan::choose` replaces it: each process has
+a load, and each CPU goes to the process that is busiest without it. An executor's load follows the share of the intents for
+which it is in the nearest quorum. The constants are estimates from the threads' run times, not a fit.
+
+A plan is now written as executors / emulator / bots / ledger. Latency is p99 above the floor of us-east. "EPYC" is a quiet
+32-vCPU machine without AVX-512, and "Xeon" a shared one with crypto_mb. No run had a violation.
+
+### The gateway in `bursts.toml`
+
+The first guess for a p99 of +96 ms was the generator. Samples of `perf`, grouped by thread and by the time within the slot,
+showed the bots at 4.9 of 7 CPUs and the workers at 2.2 of 3. The CPU that a us-east gateway shared with the log was full for
+160 ms after each burst began. That run competed with other jobs; on a quiet host the same limit costs much less.
+
+| EPYC, first 11 s, seeds 1, 3 and 5, alternating | Missed | Latency, ms |
+| --- | --- | --- |
+| 4+4+4+4+4 / 3 / 7 / 2, one gateway thread | 0 | 18.2; 17.6; 15.1 |
+| **5+5+4+4+4 / 2 / 6 / 2, two gateway threads in us-east** | 0 | 12.3; 10.7; 16.4 |
+
+The second thread costs that executor about 6 us per intent. The whole workload, at a later commit, missed none in three runs,
+with 22.0, 23.6 and 19.9 ms (eu-central: 22.6, 25.1 and 20.7). The generator's lag was 0.4 ms. Only 3.3 to 3.4 executors signed
+an intent, which points to the workers as the remaining queue.
+
+**Not kept:** a second gateway thread on the last worker's CPU. On the Xeon without crypto_mb it gave 12, 24 and 36 ms, against
+7 ms in the only quiet run without it. Other jobs disturbed these runs, so the evidence is weak.
+
+### Threads of the testbed
+
+The bots and the emulator start a thread per CPU, and a thread's wake-ups cost the same at any high rate.
+
+| `peak.toml`, Xeon, one run each | Generator + emulator + ledger, us | Latency, ms |
+| --- | --- | --- |
+| Three threads each, while `perf` ran | 39 + 31 + 12 | 2.5 |
+| **Two threads each** | 30 + 24 + 7 | 2.5 |
+
+On the EPYC two threads each cost 42 + 34 + 12 us (three runs). In `bad-links.toml` the emulator then used 1.82 of 2 CPUs and was
+1.2 ms late at p99, against 0.6 ms with three. A workload with faults therefore keeps the larger reserve.
+
+### Overloads and small machines
+
+| EPYC | Result |
+| --- | --- |
+| `cascade.toml`, first 10 s, 5+5+5+5+4 / 2 / 4 / 2, one run | 7.9% missed. The workers used 3.5 of 4 CPUs; the generator and the emulator were 1 ms late. |
+| `capacity.toml`, 6+5+5+5+4 / 2 / 3 / 2, one run with 2.4 vCPUs stolen | 90,000/s landed. The bots used 2.8 of 3 CPUs and were 5 ms late. |
+| `peak.toml` on 16 CPUs, unpinned, one shard, one run | 5.9% missed |
+| **The same with two shards**, four runs | 0 missed; 9.7, 12.9, 16.6 and 17.5 ms |
+
+A plan needs 20 CPUs to give each process enough for the peak, so smaller machines run unpinned.

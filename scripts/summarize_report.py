@@ -1,5 +1,9 @@
 #!/usr/bin/env python3
-"""Print each report of `quorate bench` as one line. docs/benchmarking.md describes the fields."""
+"""Print each report of `quorate bench` as one line.
+
+`p50` and `p99` are milliseconds above each region's floor, `worst` is the highest p99 of any second, `lag` and
+`emulator_error` are p99s in milliseconds, and `seconds` lists those with the most misses.
+"""
 
 import argparse
 import json
