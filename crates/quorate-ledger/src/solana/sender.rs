@@ -18,10 +18,11 @@ use super::rate_limiter::Priority;
 use super::tables::TableCache;
 use crate::{Block, SendFailure, SendReport, Submission};
 
-/// A leader discards equal packets for this long.
-const LEADER_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
-/// A transaction that is not confirmed after this long also goes to later leaders, in case the next ones lose their
-/// blocks. Those could land it seconds later, so a short window does without them.
+/// Every second offer. A leader can lose its copy on a fork, and discards equal packets until its filter's next reset,
+/// which comes every 2 s at an unknown phase.
+const LEADER_REPEAT_INTERVAL: Duration = Duration::from_millis(190);
+/// A transaction that is not confirmed after this long is repeated, and also goes to later leaders, in case the next ones
+/// lose their blocks. Those could land it seconds later, so a short window does without them.
 const WIDENING_DELAY: Duration = Duration::from_millis(800);
 /// An endpoint forwards a copy once, to the leaders of that moment.
 const ENDPOINT_REPEAT_INTERVAL: Duration = Duration::from_millis(800);
@@ -41,7 +42,7 @@ struct Delivery {
     signature: Signature,
     first_offered_at: Instant,
     is_confirmed: bool,
-    /// The targets that have a copy, and until when that is recent.
+    /// The targets that have a copy, and when it was sent.
     copies: Vec<(Target, Instant)>,
     rejection: Option<String>,
 }
@@ -132,19 +133,21 @@ impl TransactionSender {
         let connections = if is_late { connections } else { &connections[..near_count] };
         let mut result = Err(SendFailure::NoConnection);
         let mut offer_copy = |target, interval, send_copy: &dyn Fn() -> Result<(), SendFailure>| {
-            let has_copy = delivery.copies.iter().any(|&(holder, until)| holder == target && now < until);
+            let has_copy =
+                delivery.copies.iter().any(|&(holder, sent_at)| holder == target && now - sent_at < interval);
             let copy_result = if has_copy { Ok(()) } else { send_copy() };
             if !has_copy && copy_result.is_ok() {
                 delivery.copies.retain(|&(holder, _)| holder != target);
-                delivery.copies.push((target, now + interval));
+                delivery.copies.push((target, now));
             }
             result = result.or(copy_result);
         };
         // A leader would also include a transaction that fails, which a sending service does not.
         if let Some(leaders) = self.leaders.as_ref().filter(|_| !is_tipped) {
+            let interval = if is_late && !self.is_saturated() { LEADER_REPEAT_INTERVAL } else { Duration::MAX };
             for connection in connections {
                 let send_copy = || leaders.send_copy(connection, submission, clock);
-                offer_copy(Target::Leader(connection.stable_id()), LEADER_REPEAT_INTERVAL, &send_copy);
+                offer_copy(Target::Leader(connection.stable_id()), interval, &send_copy);
             }
         }
         for (index, endpoint) in self.endpoints.iter().enumerate() {
