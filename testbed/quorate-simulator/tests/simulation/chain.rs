@@ -99,3 +99,22 @@ fn failure_that_is_answered_as_a_success_is_reported() {
     let guarantees: Vec<_> = check_history(&history).iter().map(|violation| violation.guarantee).collect();
     assert_eq!(guarantees, [Guarantee::TrueAnswers]);
 }
+
+#[test]
+fn ingress_whose_node_omits_a_landing_answers_before_the_expiry() {
+    let chain = ChainSettings {
+        skip_fraction: 0.0,
+        fork_fraction: 0.0,
+        finality_block_count: 0,
+        queued_fraction: 0.0,
+        ..CHAIN
+    };
+    let mut world =
+        start_world(Settings { chain: Some(chain), slot_us: 200 * MS, lifetime_slots: 32, ..create_settings() });
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+    let call = world.fire_trigger(&create_trigger(A));
+    world.run_for(600 * MS);
+    assert!(world.get_result(call).is_some(), "no answer within three slots");
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}

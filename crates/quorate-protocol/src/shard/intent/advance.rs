@@ -62,10 +62,7 @@ impl<W> Intent<W> {
             return Some(self.advance_unknown(context));
         }
         let is_retained = voting.take_steps(context, has_clients);
-        // Without receipts nobody announces a landing, and the node of a peer with a client may fail to show it.
-        if !context.shared.ledger_link.delay.lacks_receipts {
-            self.querying_peers = ExecutorSet::EMPTY;
-        }
+        self.querying_peers = ExecutorSet::EMPTY;
         if !self.record_querying_peers.is_empty() {
             voting.send_state(context, std::mem::take(&mut self.record_querying_peers));
         }
@@ -113,7 +110,11 @@ impl<W> Intent<W> {
         if !finished.is_synced(context) {
             return None;
         }
-        let querying_peers = std::mem::take(&mut self.querying_peers);
+        let mut querying_peers = std::mem::take(&mut self.querying_peers);
+        // Without receipts nobody announces a landing, and the node of a peer with a client may omit it.
+        if context.shared.ledger_link.delay.lacks_receipts {
+            querying_peers |= self.ingress_peers;
+        }
         if !querying_peers.is_empty() {
             context.send_message(querying_peers, finished.to_message(context, false));
         }
