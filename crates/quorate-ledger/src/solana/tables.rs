@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use quorate_transaction::{Account, Address, TableSource, parse_lookup_table};
 use quorate_types::Slot;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool};
 use super::rate_limiter::Priority;
@@ -54,16 +54,14 @@ pub struct TableCache {
     reads: mpsc::Sender<Read>,
     /// Changes after each read.
     updates: watch::Sender<()>,
-    load_permits: Arc<Semaphore>,
 }
 
 impl TableCache {
     /// Starts on the current runtime.
     pub(super) fn start(pool: Arc<NodePool>, tips: Arc<TipPoller>) -> Arc<Self> {
         let (reads, receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
-        let (tables, updates, load_permits) =
-            (RwLock::default(), watch::Sender::default(), Arc::new(Semaphore::new(MAX_QUEUE_LENGTH)));
-        let cache = Arc::new(Self { pool, tips, runtime: Handle::current(), tables, reads, updates, load_permits });
+        let (tables, updates) = (RwLock::default(), watch::Sender::default());
+        let cache = Arc::new(Self { pool, tips, runtime: Handle::current(), tables, reads, updates });
         tokio::spawn(Arc::clone(&cache).serve_reads(receiver));
         cache
     }
@@ -93,12 +91,10 @@ impl TableCache {
         is_sufficient: impl Fn(&TableEntries) -> bool + Send + Sync + 'static,
         handle_tables: impl FnOnce(Option<TableEntries>) + Send + 'static,
     ) {
-        let Ok(permit) = Arc::clone(&self.load_permits).try_acquire_owned() else { return handle_tables(None) };
         let cache = Arc::clone(self);
         self.runtime.spawn(async move {
             let tables = tokio::time::timeout(LOAD_TIMEOUT, cache.read_sufficient_tables(&addresses, is_sufficient));
             handle_tables(tables.await.ok().flatten());
-            drop(permit);
         });
     }
 
