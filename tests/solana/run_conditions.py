@@ -17,7 +17,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from solana_helpers import SOL, Cluster, run_dev_cluster, send_request
+from solana_helpers import SOL, Cluster, build_action, build_transfer, run_dev_cluster, send_request
 from swap_load import Market, SwapLoad
 
 SAMPLE_INTERVAL_S = 0.5
@@ -115,11 +115,12 @@ def run_condition(market: Market, name: str, duration_s: float, rate_per_s: floa
 
 
 def measure_table_latency(market: Market, sample_count: int) -> dict[str, list[float]]:
-    """Returns the median and the maximum time to a signature in ms, for the first and the second use of a table."""
-    samples: dict[str, list[float]] = {"first_use_ms": [], "second_use_ms": []}
+    """Returns the median and the maximum time to a signature in ms, without a table and for each use of a new one."""
+    samples: dict[str, list[float]] = {"no_table_ms": [], "first_use_ms": [], "second_use_ms": []}
+    transfer = build_action([build_transfer(market.cluster.fee_payer, market.funder.pubkey(), 1)])
     for _ in range(sample_count):
-        action = market.build_swap(market.create_table())
-        for times_ms in samples.values():
+        swap = market.build_swap(market.create_table())
+        for action, times_ms in zip([transfer, swap, swap], samples.values(), strict=True):
             time.sleep(0.5)
             request, started = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}, time.monotonic()
             status, answer = market.cluster.call_api(0, "/v1/intents?wait_for=signature", request)
@@ -142,7 +143,10 @@ def main() -> None:
     ):
         market = Market(cluster, cluster.node.create_funded_keypair(100 * SOL))
         print("idle", json.dumps(vars(measure_usage(cluster, arguments.duration_s))), flush=True)
-        print("tables", json.dumps(measure_table_latency(market, 20)), flush=True)
+        for delay_ms in (0, 20):
+            cluster.run_command("fault", "node_delay", *cluster.list_names(), f"--delay-ms={delay_ms}")
+            print("tables", json.dumps({"node_delay_ms": delay_ms, **measure_table_latency(market, 20)}), flush=True)
+        cluster.run_command("heal")
         for name in arguments.conditions:
             duration_s = arguments.mainnet_duration_s if name == "mainnet" else arguments.duration_s
             result = run_condition(market, name, duration_s, arguments.rate_per_s)

@@ -176,7 +176,13 @@ class Cluster:
         return str(tomllib.loads(Path(self.executors[index]["config"]).read_text())["ledger"]["rpc_url"])
 
     def wait_until_healthy(self) -> None:
-        wait_until("no executor has a problem", lambda: self.get_status(0).get("verdict") == "serving", 0.2)
+        """Ignores `disk_low`, which depends on the host."""
+
+        def is_healthy() -> bool:
+            problems = self.get_status(0).get("problems")
+            return problems is not None and all(problem["code"] == "disk_low" for problem in problems)
+
+        wait_until("no executor has a problem", is_healthy, 0.2)
 
     def wait_until_ready(self) -> None:
         indexes = range(len(self.executors))

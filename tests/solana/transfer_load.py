@@ -30,7 +30,7 @@ def check_outcomes(
         assert len(known) >= len(records) or not any(record["status"] == "submitted" for record in known), records
         return known[0] if known else records[0]
 
-    with ThreadPoolExecutor(8) as pool:
+    with ThreadPoolExecutor(48) as pool:
         outcomes = list(pool.map(read_outcome, answers))
     expiry_height = cluster.node.get_height("processed") + cluster.lifetime_slots
     wait_until("every transaction has expired", lambda: cluster.node.get_height() > expiry_height)
