@@ -50,13 +50,20 @@ Only the chosen option of each row was built.
 | Tower, with health gating only the first height | 169 | 30 | 12 | 1,446 | 222 | 0 |
 
 The refusals were not traced one by one. Each executor sends once, to two leaders, so a copy is lost when the first is cut off and
-the second does not take it. Sending to more leaders would trade the senders' quota for fewer refusals, and was not tried.
+the second does not take it. Sending to more leaders would trade the senders' quota for fewer refusals, and `solana-faults.md` tries it.
 
 ## Latency beside a direct bot
 
 The first measurement ran the two senders one after the other, at a load average of up to 80. The differences of the means were
 177, 37 and 56 ms: the validator's own slots varied more than the quantity to be measured. With both senders in the same blocks
-and at the same trigger times, they were 36, 46 and 47 ms. `docs/solana.md` has the table.
+and at the same trigger times, they were 36, 46 and 47 ms. The last three rows are single runs of 10 s.
+
+| offered rate | direct: landed; p50, p99 in ms | quorate: landed; p50, p99 in ms |
+| --- | --- | --- |
+| 20/s, three paired runs | all; 259–324, 480–681 | all; 290–381, 523–681 |
+| 200/s without stake | all; 242, 463 | 84%; 2,790, 3,178 |
+| 2,000/s with stake | 99.2%; 293, 528 | 99.9%; 458, 890 |
+| 4,000/s with stake | 91%; 2,078, 2,965 | all; 477, 893 |
 
 Without stake, 100/s landed in full at a p50 of 374 ms, and 200/s did not. The leader acknowledges streams and then reads them slowly,
 so the reset at the deadline does not apply, and copies landed up to 3.2 s after their trigger. At 400/s, 2,173 of 4,000 landed.
