@@ -72,6 +72,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
     }
 
+    /// Defers backup builds until the monotonic time `until_us` at least. Returns the end of the deferral.
+    pub fn extend_deferral(&mut self, until_us: u64) -> u64 {
+        self.shared.build_queue.extend_deferral(until_us)
+    }
+
     /// Returns the number of intents that wait for [`Shard::take_builds`].
     pub fn get_build_queue_length(&self) -> usize {
         self.shared.build_queue.get_length()
