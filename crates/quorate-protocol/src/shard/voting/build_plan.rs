@@ -1,5 +1,5 @@
-//! When this executor builds an intent's requests: its role, its place in the build queue, and deferred backups.
-//! `journal/deferred-builds.md` has the measurements.
+//! When this executor builds an intent's requests: its role, its position in the build queue, and deferred backups.
+//! `journal/cpu-per-intent.md` has the measurements.
 
 use super::candidates::{Candidate, Candidates};
 use super::submission::FIRST_MARGIN_US;
@@ -60,7 +60,7 @@ impl BuildPlan {
         }
         let [Candidate { sender: ingress, .. }] = *candidates.as_slice() else { return false };
         let Some(report_delay_us) = context.shared.cluster.find_report_delay_us(ingress) else { return false };
-        // A vote excludes the executors that its author suspects.
+        // A vote may exclude an executor that its author suspects.
         let view = &context.shared.view;
         let doubtful = view.suspected_at.iter().fold(view.unable_to_submit, |union, &suspected| union | suspected);
         if !has_nearer_quorum(context, ingress, doubtful) {
