@@ -70,6 +70,7 @@ The ingress reads the table before it forwards the request, and its peers read i
 | Tower | after 2 s | 388 | 60 | 1,700 | 46 (2.6%) | 0 |
 | Tower | every 200 ms after 800 ms | 347 | 63 | 1,567 | 11 (0.7%) | 155 |
 | Tower, on an overloaded machine | the same | 202 | 46 | 1,658 | 0 | 0 |
+| Alpenglow | the same | 440 | 76 | 1,739 | 1 (0.06%) | 0 |
 
 A trace showed losses around the start of an isolated leader's turn, although the next leader was healthy and was due a copy.
 Presumably it dropped that early copy, and a window of 2 s had no repeat. Ten of the 11 later losses came when the chain
