@@ -30,7 +30,21 @@ Not built: reporting a divergent executor as slow, so that bots leave it. That w
 executors that must already sign everything, and one bot can cause a mismatch. Counting the landing's report would not work
 on a ledger without receipts.
 
+## Real processes
+
+Three alternating runs of each commit on 32 cores without AVX-512, with 0.1 to 2.6 stolen CPUs. The second commit also has
+other changes, among them the first option above.
+
+| | 7a7e3c8 | e3a8898 |
+| --- | --- | --- |
+| Missed with a quorum | 63,103; 116,251; 80,900 | 2,344; 2,054; 1,670 |
+| Missed from 2 s after the restart | 49,785; 66,915; 71,764 | 0; 0; 0 |
+| Ready after, s | 0.78; 1.02; 0.90 | 1.15; 1.13; 1.20 |
+
 ## What remains
+
+The last misses with a quorum are about 50 ms of triggers. They probably follow the activation, when the executor holds the
+outage's unfinished intents, but were not traced. Fewer rejections leave more of those, which may also explain the later return.
 
 At the full scale, the simulated cluster lands nothing for 5 s or more after the restart, in three variants of the workload
 (another seed, other executors, the topology `global`). At a scale of 0.2 it takes 1 s. This was not traced.
