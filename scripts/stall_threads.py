@@ -2,6 +2,7 @@
 """Stop random threads of one process tree with ptrace, as a host does that withholds virtual CPUs.
 
 It runs until ROOT_PID exits, and prints one line per stall: Unix time, subcommand, thread name and milliseconds.
+Without --in-syscalls, the stalls must cause no violation in a benchmark.
 """
 
 import argparse

@@ -152,7 +152,7 @@ def corrupt_prices(audit: Audit) -> None:
 def flip_log_bit(audit: Audit) -> None:
     [target] = audit.choose_executors(1)
     audit.cluster.apply_fault("kill", [target])
-    # docs/storage.md has the layout. Frames take multiples of 4,096 bytes, and start with their segment's number.
+    # quorate-storage has the layout. Frames take multiples of 4,096 bytes, and start with their segment's number.
     frames = []
     for path in sorted(Path(audit.cluster.executors[target]["data_dir"], "log").glob("*.segment")):
         content = path.read_bytes()

@@ -1,4 +1,4 @@
-//! The simulated ledger. `docs/ledger.md` describes its rules, ports and files.
+//! The simulated ledger. `docs/ledger.md` describes its rules and its JSON-RPC.
 
 mod admission;
 mod chain;

@@ -1,4 +1,4 @@
-//! The checker's part of the benchmark report. `docs/benchmarking.md` describes every key.
+//! The checker's part of the benchmark report. `docs/benchmarking.md` has the method.
 
 use std::collections::BTreeMap;
 
@@ -26,16 +26,23 @@ pub struct CheckReport {
     pub refused_count: u64,
     pub pending_count: u64,
     pub missed_count: u64,
+    /// Intents that no executor took.
     pub rejected_count: u64,
+    /// Intents that got a 4xx other than 429.
     pub invalid_count: u64,
     pub refusal_counts: BTreeMap<&'static str, u64>,
     pub contested_count: u64,
+    /// Misses whose id had two different requests inside its window.
     pub contested_missed_count: u64,
+    /// The other misses that no fault excuses.
     pub missed_with_quorum_count: u64,
     pub violation_count: u64,
     pub violation_counts: BTreeMap<ViolationKind, u64>,
+    /// Up to 100 examples of each kind in `violation_counts`.
     pub violations: Vec<Violation>,
+    /// Intents whose first accepted copy was a late send.
     pub late_landing_count: u64,
+    /// Late sends that a pause interrupted after the deadline check. Up to 1,024 are no violation.
     pub paused_send_count: u64,
     pub dropped_send_count: u64,
     pub corrupt_submission_count: u64,
@@ -45,6 +52,7 @@ pub struct CheckReport {
     pub unconfirmed_reread_count: u64,
     pub latency_ms: Percentiles,
     pub answer_latency_ms: Percentiles,
+    /// How late triggers were fired.
     pub generator_lag_ms: Percentiles,
     pub late_trigger_count: u64,
     pub regions: IndexMap<String, RegionReport>,

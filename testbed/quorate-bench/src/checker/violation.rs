@@ -32,7 +32,7 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
-    /// Returns the number of the promise in `docs/benchmarking.md`.
+    /// Returns the number of the promise in `docs/guarantees.md`.
     pub fn get_promise(self) -> u8 {
         match self {
             Self::SecondLanding | Self::SecondVersion => 1,

@@ -25,22 +25,31 @@ pub(super) struct RunFacts {
     pub origin_us: i64,
 }
 
-/// `docs/benchmarking.md` describes every key.
+/// The report of `quorate bench`. Each `executor_` figure is the largest of any executor.
 #[derive(Debug, Serialize)]
 pub struct BenchReport {
     version: u32,
     protocol: Protocol,
+    /// All bytes between regions with their headers, except the ledger's.
     inter_region_bytes_per_intent: f64,
     inter_region_peer_bytes_per_intent: f64,
     inter_region_client_bytes_per_intent: f64,
     inter_region_catch_up_bytes_per_intent: f64,
+    /// The emulator's losses to faults.
     dropped_packet_count: u64,
+    /// The emulator's losses to full queues.
     overflow_packet_count: u64,
+    /// How late packets were delivered.
     emulator_error_ms: BTreeMap<TrafficClass, EmulatorError>,
+    /// The mean number of virtual CPUs that the host withheld.
     stolen_cpu_count: f64,
+    /// The generator, the emulator or the ledger, if over 1% of its work was late: triggers or deliveries by over 3 ms,
+    /// or verdicts by over 25 ms. An emulator that overflowed a queue counts too.
     saturated_components: Vec<&'static str>,
     late_fractions: LateFractions,
+    /// How many executors signed an intent. Only this figure comes from their metrics.
     signers_per_intent: f64,
+    /// The time of one aws-lc-rs signature of 1,150 bytes, measured before the load.
     sign_us: f64,
     executor_cpu_us_per_intent: f64,
     ledger_cpu_us_per_intent: f64,

@@ -203,7 +203,7 @@ pub enum Record {
 }
 
 impl Record {
-    /// Encodes the record; `docs/benchmarking.md` gives the layout.
+    /// Encodes the record as a tag and little-endian fields, padded with zeros.
     pub fn to_bytes(&self) -> [u8; RECORD_BYTES] {
         let mut bytes = [0; RECORD_BYTES];
         let mut output = &mut bytes[..];

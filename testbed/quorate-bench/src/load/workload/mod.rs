@@ -1,4 +1,4 @@
-//! Workload files: the load, the network and the faults of a run. `docs/benchmarking.md` describes every key.
+//! Workload files: the load, the network and the faults of a run. `workloads/README.md` describes every key.
 
 mod overrides;
 mod random_faults;
