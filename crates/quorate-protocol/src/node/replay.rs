@@ -24,7 +24,11 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
         match record {
             // A later record of an intent restates the earlier ones.
             LogRecord::Intent { terms, record, requests } => {
-                let (max_expiry_slot, requests) = (record.get_max_expiry_slot(), requests.into_vec());
+                let (max_expiry_slot, mut requests) = (record.get_max_expiry_slot(), requests.into_vec());
+                // Only a vote reserves a charge. A request that exceeded a cap is logged without one.
+                if max_expiry_slot == 0 {
+                    requests.iter_mut().for_each(|request| request.charge.clear());
+                }
                 unfinished.insert(terms.key, UnfinishedIntent { terms, max_expiry_slot, requests });
             }
             LogRecord::Outcome(outcome) => {

@@ -135,3 +135,19 @@ fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
     assert_eq!(list_usage(&world)[B], (sum_transfers(&world), 0));
 }
+
+#[test]
+fn request_that_exceeded_the_cap_does_not_count_after_a_restart_past_the_retention() {
+    let settings = create_capped_settings(0);
+    let (retention_slots, slot_us) = (settings.lifetime_slots + 2, settings.slot_us);
+    let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
+    drop_messages(&mut world, &[B], &ALL);
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, B) });
+    world.run_for(SECOND);
+    world.apply_fault(FaultKind::Kill.with_targets([B]));
+    world.run_for(retention_slots * slot_us + 5 * SECOND);
+    finish_run(&mut world);
+    assert!(find_voters(&world).is_empty());
+    assert_eq!(list_usage(&world), [(0, 0); 5]);
+}
