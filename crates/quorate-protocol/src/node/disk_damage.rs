@@ -53,8 +53,9 @@ fn find_newest_progress(records: &[LogRecord]) -> Option<&Progress> {
         .find_map(|record| if let LogRecord::Progress(progress) = record { Some(&**progress) } else { None })
 }
 
+/// The gap may hide the reset itself, but the progress stays incomplete until the next recovery ends.
 fn is_progress_reset(record: &LogRecord) -> bool {
-    matches!(record, LogRecord::Progress(progress) if **progress == Progress::default())
+    matches!(record, LogRecord::Progress(progress) if !progress.is_complete)
 }
 
 #[cfg(test)]
@@ -68,6 +69,15 @@ mod tests {
         let mut appended = log.clone();
         assert_eq!(assess_disk_damage(&mut appended, None, Some(0)), Some(DiskDamage::UnknownLoss));
         log.extend(appended);
+        assert_eq!(assess_disk_damage(&mut log, Some(1), Some(0)), Some(DiskDamage::UnknownLoss));
+        assert_eq!(find_newest_progress(&log), Some(&Progress::default()));
+    }
+
+    #[test]
+    fn gap_that_hides_a_reset_does_not_restore_the_progress_from_before_it() {
+        let before = Progress { followed_slot: 300, outcome_count: 5, ..Progress::from_init() };
+        let after = Progress { retention_floor: 1, ..Progress::default() };
+        let mut log = Vec::from([before, after].map(|progress| LogRecord::Progress(Box::new(progress))));
         assert_eq!(assess_disk_damage(&mut log, Some(1), Some(0)), Some(DiskDamage::UnknownLoss));
         assert_eq!(find_newest_progress(&log), Some(&Progress::default()));
     }
