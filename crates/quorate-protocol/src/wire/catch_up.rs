@@ -22,9 +22,11 @@ pub enum CatchUpFrame {
     Spending(Counters),
     /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
     RepairRequest(Vec<u64>),
-    /// The peer is active, has sent every outcome with one of `complete_hashes`, and has no unfinished intent with one.
+    /// The peer has sent every outcome with one of `complete_hashes`, and has no unfinished intent with one. A peer whose
+    /// disk is no source for a recovery names none.
     RepairReply {
         complete_hashes: Vec<u64>,
+        is_active: bool,
         retention_floor: Slot,
     },
     /// What the requester needs of the peer's store, from the previous page to this position.

@@ -1,7 +1,7 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
 use quorate_protocol::{Answer, Outcome, RequestFlags};
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
 
@@ -105,4 +105,41 @@ fn interrupted_copy_resumes_after_a_restart() {
     assert_eq!((get_copied_count(&world), world.list_outcomes(A).len()), (10, 10));
     [delay, partition].into_iter().for_each(|fault| world.undo_fault(fault));
     check_answers(&mut world, &outcomes);
+}
+
+/// Returns a cluster in which A has a damaged outcome that B and C no longer retain, and the outage of D and E.
+fn damage_expired_outcome() -> (World, FaultId) {
+    let settings = create_settings();
+    let (retention_slots, slot_us) = (settings.lifetime_slots + 20, settings.slot_us);
+    let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.run_for(SECOND);
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let call = world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    world.run_for(2 * SECOND);
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[B, C]) }.with_targets([A]));
+    world.damage_outcome(A, get_key());
+    world.run_for(retention_slots * slot_us + 10 * SECOND);
+    world.undo_fault(partition);
+    world.run_for(5 * SECOND);
+    assert_eq!(world.count_damaged_outcomes(), 1);
+    (world, outage)
+}
+
+#[test]
+fn two_executors_recover_although_a_source_has_a_damaged_outcome_past_the_retention() {
+    let (mut world, outage) = damage_expired_outcome();
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready() && world.count_damaged_outcomes() == 0));
+    finish_run(&mut world);
+}
+
+#[test]
+fn recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down() {
+    let (mut world, outage) = damage_expired_outcome();
+    world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.undo_fault(outage);
+    assert!(!world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+    finish_run(&mut world);
 }

@@ -3,26 +3,29 @@
 //! Until the repair, the shard's look-up of such a key stays unanswered, so the executor neither votes on it nor denies
 //! it. Any peer's copy replaces the record. The record is dropped if a quorum of active peers has neither the outcome
 //! nor an unfinished intent: a quorum had records of every outcome, so the retention has then removed it.
+//!
+//! A recovering peer may be waiting for this executor as a source. Its disk may be stale, so it counts toward that quorum
+//! only if every peer has replied, which proves that no disk has an intact copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::CatchUpStream;
-use crate::node::{Damaged, Driver, Node, ShardInput};
+use crate::node::{ControlInput, Damaged, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{ExecutorIndex, IntentKey, Outcome, Slot};
+use crate::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 
 const REPAIR_INTERVAL_US: u64 = 100_000;
 /// The most damaged records in one request.
 const MAX_HASH_COUNT: usize = 65_536;
 
 /// What one peer has of the requested hashes.
-#[derive(Default)]
 struct PeerCopies {
     /// The outcomes that this executor cannot read.
     outcomes: Vec<Outcome>,
-    /// The hashes for which the peer certainly has nothing that this executor lacks.
-    absent_hashes: BTreeSet<u64>,
+    /// The hashes for which the peer has nothing else that this executor lacks.
+    complete_hashes: Vec<u64>,
+    is_active: bool,
     retention_floor: Slot,
 }
 
@@ -62,44 +65,50 @@ impl<D: Driver> Node<D> {
 
     async fn repair_outcomes<S: CatchUpStream>(&self, connect: &impl AsyncFn(ExecutorIndex) -> io::Result<S>) {
         let (cluster, inactive) = (&self.cluster, self.get_view().inactive);
-        let (mut absent_counts, mut retention_floor) = (BTreeMap::<u64, usize>::new(), 0);
+        let (mut absent_at, mut retention_floor) = (BTreeMap::<u64, ExecutorSet>::new(), 0);
+        let (mut replied, mut active) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
+        let mut hashes = self.driver.list_damaged_hashes(MAX_HASH_COUNT);
         for peer in cluster.iter_nearest_peers(cluster.peers - inactive).chain(inactive.iter()) {
-            let hashes = self.driver.list_damaged_hashes(MAX_HASH_COUNT);
             if hashes.is_empty() {
                 return;
             }
-            let Ok(copies) = async { self.fetch_copies(connect(peer).await?, hashes).await }.await else { continue };
+            let fetch = async { self.fetch_copies(connect(peer).await?, hashes.clone()).await };
+            let Ok(copies) = fetch.await else { continue };
             self.driver.repair_outcomes(&copies.outcomes, &[]).await;
-            copies.absent_hashes.into_iter().for_each(|hash| *absent_counts.entry(hash).or_default() += 1);
+            let repaired_hashes = BTreeSet::from_iter(copies.outcomes.iter().map(|outcome| D::hash_key(outcome.key)));
+            hashes.retain(|hash| !repaired_hashes.contains(hash));
+            copies.complete_hashes.into_iter().for_each(|hash| absent_at.entry(hash).or_default().insert(peer));
+            replied.insert(peer);
+            if copies.is_active {
+                active.insert(peer);
+            }
             retention_floor = retention_floor.max(copies.retention_floor);
         }
-        absent_counts.retain(|_, count| *count >= cluster.get_quorum_size());
-        if !absent_counts.is_empty() {
+        let trusted = if replied == cluster.peers { replied } else { active };
+        hashes.retain(|hash| {
+            absent_at.get(hash).is_some_and(|&peers| (peers & trusted).len() >= cluster.get_quorum_size())
+        });
+        if !hashes.is_empty() {
             self.store_progress(0, retention_floor).await;
-            self.driver.repair_outcomes(&[], &Vec::from_iter(absent_counts.into_keys())).await;
+            self.driver.repair_outcomes(&[], &hashes).await;
         }
     }
 
     async fn fetch_copies(&self, mut stream: impl CatchUpStream, hashes: Vec<u64>) -> io::Result<PeerCopies> {
         stream.send_frame(CatchUpFrame::RepairRequest(hashes)).await?;
-        let mut copies = PeerCopies::default();
+        let mut outcomes = Vec::new();
         loop {
             match stream.receive_frame().await? {
-                CatchUpFrame::Outcomes(outcomes) => {
-                    for outcome in outcomes {
+                CatchUpFrame::Outcomes(copies) => {
+                    for outcome in copies {
                         // Another key can have the same hash.
                         if !matches!(self.driver.read_outcome(outcome.key).await, Ok(Some(_))) {
-                            copies.outcomes.push(outcome);
+                            outcomes.push(outcome);
                         }
                     }
                 }
-                CatchUpFrame::RepairReply { complete_hashes, retention_floor } => {
-                    copies.absent_hashes.extend(complete_hashes);
-                    copies
-                        .outcomes
-                        .iter()
-                        .for_each(|outcome| _ = copies.absent_hashes.remove(&D::hash_key(outcome.key)));
-                    return Ok(PeerCopies { retention_floor, ..copies });
+                CatchUpFrame::RepairReply { complete_hashes, is_active, retention_floor } => {
+                    return Ok(PeerCopies { outcomes, complete_hashes, is_active, retention_floor });
                 }
                 _ => return Err(io::Error::other("unexpected frame in a repair")),
             }
@@ -107,10 +116,19 @@ impl<D: Driver> Node<D> {
     }
 
     /// Sends the intact outcomes whose keys have one of `hashes`.
-    pub(super) async fn serve_repair(&self, stream: &mut impl CatchUpStream, hashes: Vec<u64>) -> io::Result<()> {
+    pub(super) async fn serve_repair(
+        &self,
+        peer: ExecutorIndex,
+        stream: &mut impl CatchUpStream,
+        hashes: Vec<u64>,
+    ) -> io::Result<()> {
         let is_active = self.is_ready();
+        let is_source = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await.is_some();
         // An intent that finishes meanwhile is in this list, among the outcomes, or both.
-        let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
+        let mut unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
+        // A recovering executor keeps the intents that are past the retention until its activation.
+        let retention_floor = self.get_view().retention_floor;
+        unfinished.retain(|intent| intent.terms.kind.get_bound_slot().is_none_or(|slot| slot >= retention_floor));
         let unfinished: BTreeSet<u64> = unfinished.iter().map(|intent| D::hash_key(intent.terms.key)).collect();
         let mut complete_hashes = Vec::new();
         for chunk in hashes.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
@@ -118,13 +136,13 @@ impl<D: Driver> Node<D> {
             for &hash in chunk {
                 let Ok(found) = self.driver.read_by_hash(hash).await else { continue };
                 outcomes.extend(found);
-                if is_active && !unfinished.contains(&hash) {
+                if is_source && !unfinished.contains(&hash) {
                     complete_hashes.push(hash);
                 }
             }
             stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
         }
         let retention_floor = self.get_view().retention_floor;
-        stream.send_frame(CatchUpFrame::RepairReply { complete_hashes, retention_floor }).await
+        stream.send_frame(CatchUpFrame::RepairReply { complete_hashes, is_active, retention_floor }).await
     }
 }

@@ -20,7 +20,7 @@ impl<D: Driver> Node<D> {
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
         let request = match stream.receive_frame().await? {
             CatchUpFrame::Request(request) => request,
-            CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(stream, hashes).await,
+            CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
             _ => return Err(io::Error::other("expected a request frame")),
         };
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
