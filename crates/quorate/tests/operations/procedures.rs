@@ -232,6 +232,12 @@ async fn emergency_stop_holds_across_a_restart_and_a_missed_executor() {
     }
     assert!((1..history.len()).contains(&blocked_count), "blocked_count={blocked_count} of {}", history.len());
 
+    // A bot that is in doubt resends its intent, and gets the outcome during the stop.
+    let client = Client::connect(deployment.load_client_options("bot")).await.unwrap();
+    let mut intent = history[0].0.clone();
+    intent.triggered_at_ms = stopped_at_ms.map(|time_ms| time_ms - u64::from(intent.window_ms));
+    assert_eq!(client.submit(&intent).await.unwrap().status, history[0].1.as_ref().unwrap().status);
+
     deployment.run_quorate("resume");
     deployment.wait_until_healthy().await;
     let history = Bot::start("resumed", deployment.load_client_options("bot")).await.stop().await;

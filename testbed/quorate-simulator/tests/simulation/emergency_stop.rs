@@ -1,6 +1,6 @@
 //! A stop that a majority has confirmed is final.
 
-use quorate_protocol::ExecutorIndex;
+use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason};
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World};
 
 use crate::fixture::*;
@@ -28,6 +28,17 @@ fn lost_disk_does_not_undo_the_stop_of_a_majority() {
         assert!(await_outcome(&mut world, call).get_signature().is_none());
         finish_run(&mut world);
     }
+}
+
+#[test]
+fn stopped_cluster_answers_a_resent_request_after_its_deadline() {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    let call = world.fire_trigger(&create_trigger(A));
+    let expected = OutcomeStatus::Refused { reason: RefusalReason::WindowPassed };
+    assert_eq!(await_outcome(&mut world, call).status, expected);
+    assert!(find_voters(&world).is_empty());
+    finish_run(&mut world);
 }
 
 #[test]
