@@ -89,6 +89,7 @@ impl DataDirectory {
         let directory =
             Self(Arc::new(LockedDirectory { path: path.to_owned(), identity: Mutex::new(identity), _lock: lock }));
         if directory.get_state() == DirectoryState::Empty {
+            directory.restore_corrupt_log()?;
             directory.create_subdirectories()?;
         }
         Ok(directory)
@@ -123,15 +124,39 @@ impl DataDirectory {
         }
     }
 
-    /// Sets the state to [`DirectoryState::Empty`] and replaces the log with an empty one. The log must be closed.
-    pub fn discard_log(&self) -> Result<()> {
+    /// Sets the state to [`DirectoryState::Empty`] and replaces the log with an empty one. The log must be closed. The
+    /// next [`DataDirectory::open`] restores the old log, unless [`DataDirectory::commit_log_replacement`] precedes it.
+    pub fn begin_log_replacement(&self) -> Result<()> {
         self.write_state(DirectoryState::Empty)?;
-        self.remove_temporary_subdirectories()?;
-        let path = self.get_log_path();
-        if path.exists() {
-            rename_durably(&path, &path.with_extension("tmp"))?;
+        if self.get_log_path().exists() {
+            rename_durably(&self.get_log_path(), &self.get_corrupt_log_path())?;
         }
         self.create_subdirectories()
+    }
+
+    /// Deletes the replaced log, if there is one. The new log must have synced the salvaged records.
+    pub fn commit_log_replacement(&self) -> Result<()> {
+        self.remove_log_atomically(&self.get_corrupt_log_path())
+    }
+
+    fn restore_corrupt_log(&self) -> Result<()> {
+        if self.get_corrupt_log_path().exists() {
+            self.remove_temporary_subdirectories()?;
+            self.remove_log_atomically(&self.get_log_path())?;
+            rename_durably(&self.get_corrupt_log_path(), &self.get_log_path())?;
+        }
+        Ok(())
+    }
+
+    fn remove_log_atomically(&self, path: &Path) -> Result<()> {
+        if path.exists() {
+            rename_durably(path, &path.with_extension("tmp"))?;
+        }
+        self.remove_temporary_subdirectories()
+    }
+
+    fn get_corrupt_log_path(&self) -> PathBuf {
+        self.get_log_path().with_extension("corrupt")
     }
 
     pub(crate) fn get_log_path(&self) -> PathBuf {

@@ -33,7 +33,7 @@ fn missing_or_discarded_directory_stays_empty_across_restarts() {
     }
     DataDirectory::format(&root.path().join("log"), CLUSTER_ID, 0).unwrap();
     assert_eq!(open_directory("log").get_state(), DirectoryState::Formatted);
-    open_directory("log").discard_log().unwrap();
+    open_directory("log").begin_log_replacement().unwrap();
     assert_eq!(open_directory("log").get_state(), DirectoryState::Empty);
 }
 

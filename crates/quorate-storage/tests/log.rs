@@ -106,6 +106,28 @@ fn salvage_returns_the_records_on_both_sides_of_the_damage() {
 }
 
 #[test]
+fn crash_before_the_end_of_a_replacement_keeps_the_corrupt_log() {
+    let root = tempfile::tempdir().unwrap();
+    let frames = write_frames(root.path(), 60);
+    erase_frame(&frames[20]);
+    for is_committed in [false, false, true] {
+        let directory = open_directory(root.path());
+        let salvaged = quorate_storage::salvage_log(&directory).unwrap();
+        assert_eq!((salvaged.before_gap.iter().count(), salvaged.after_gap.iter().count()), (20, 39));
+        directory.begin_log_replacement().unwrap();
+        let (listener, _events) = create_listener();
+        let (log, _) = quorate_storage::Log::open(&directory, listener).unwrap();
+        log.append(&salvaged.before_gap);
+        log.sync().unwrap();
+        if is_committed {
+            directory.commit_log_replacement().unwrap();
+        }
+    }
+    assert_eq!(to_range(&open_log(root.path()).unwrap().indexes), 0..20);
+    assert!(!root.path().join("log.corrupt").exists());
+}
+
+#[test]
 fn flipped_bit_in_any_synced_frame_is_corruption() {
     let root = tempfile::tempdir().unwrap();
     let frames = write_frames(root.path(), 60);
@@ -177,7 +199,9 @@ fn missing_truncated_or_zeroed_file_is_corruption_until_discarded() {
         fs::write(&path, bytes).unwrap();
     }
     erase_frame(&frames[3]);
-    open_directory(root.path()).discard_log().unwrap();
+    let directory = open_directory(root.path());
+    directory.begin_log_replacement().and_then(|()| directory.commit_log_replacement()).unwrap();
+    drop(directory);
     assert_eq!(open_log(root.path()).unwrap().indexes, [0_u64; 0]);
 }
 
