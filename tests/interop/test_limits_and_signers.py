@@ -176,7 +176,16 @@ def test_cap_of_a_token_holds_across_the_cluster_and_a_crash_of_all_executors(tm
         assert submit_transfer("a", 51, 0) == 403
         assert [submit_transfer(f"a/{index}", 30, index) for index in range(3)] == ["submitted"] * 3
         assert submit_transfer("b", 11, 3) == "period_limit_exceeded"
-        assert "amount=11, spent=" in run_command("explain", "--data-dir", tmp_path, "b")
+        # The last transfer is still reserved at an executor that has not heard of its landing.
+        explanation = run_command("explain", "--data-dir", tmp_path, "b")
+        amounts = re.findall(r"amount=11, spent=(\d+) and reserved=(\d+) exceed", explanation)
+        assert {int(spent) + int(reserved) for spent, reserved in amounts} == {90}, explanation
+
+        def list_usage() -> list[tuple[int, int]]:
+            statuses = [get_json(cluster, executor, "/v1/status") for executor in cluster.description["executors"]]
+            return [(int(cap["spent"]), int(cap["reserved"])) for status in statuses for cap in status["caps"]]
+
+        wait_until("spent=90 at every executor", lambda: list_usage() == [(90, 0)] * 5)
 
         run_command(
             "fault", "--data-dir", tmp_path, "kill", *(item["name"] for item in cluster.description["executors"])

@@ -6,7 +6,7 @@ use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, T
 
 use crate::history::{EPOCH_US, IntentHistory, StopEvent};
 use crate::ledger::LandedTransaction;
-use crate::transaction::MAX_TRANSFER_AMOUNT;
+use crate::transaction::read_transfer_amount;
 use crate::{History, MS, SECOND};
 
 /// Executors disagree about the period of a vote or a landing that is this close to its start.
@@ -35,7 +35,8 @@ pub(crate) fn check_outcome_details(history: &History, key: IntentKey, intent: &
             return Err(format!("{given:?} has the wrong conflict for landing={landing:?}"));
         }
     }
-    // A voter has logged the request. A sender also has a certificate, which confirms the token.
+    // A voter has logged the request, and keeps it until the end of the retention. A sender also has a certificate, which
+    // confirms the token.
     let digest = landing.transaction.to_digest();
     let voters: ExecutorSet = intent.votes.iter().filter(|vote| vote.digest == digest).map(|vote| vote.voter).collect();
     let witnesses = (voters & intent.timely_holders).filter(|voter| !has_lost_disk(history, voter));
@@ -78,29 +79,35 @@ pub(crate) fn check_cap_is_kept(history: &History) -> Result<(), String> {
     Ok(())
 }
 
-/// Once every intent has its outcome, nothing is reserved, and no executor counts more than was transferred. A log
-/// that loses the record of a landing but keeps a later counter counts that landing twice. An intent whose retention
-/// ends before a voter has its outcome may count as well.
+/// Once every intent has its outcome, nothing is reserved, and no executor counts more than it may. A log that loses the
+/// record of a landing but keeps a later counter counts that landing twice.
 pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
     let Some(cap) = history.cap else { return Ok(()) };
-    let is_spent = |landing: &&LandedTransaction| {
-        let tokens = list_tokens(&history.intents[&landing.transaction.key], landing);
-        landing.execution.error.is_none() && tokens.contains(&Some(cap.token))
-    };
-    let transferred: u64 =
-        history.ledger.landings.iter().filter(is_spent).map(|landing| landing.transaction.get_transfer_amount()).sum();
-    let unresolved_count =
-        history.retention_slots.map_or(0, |_| history.intents.values().filter(is_unresolved).count());
     let is_exact = history.stop_events.iter().all(|&(_, _, event)| event != StopEvent::DiskLost);
-    let max_spent = transferred + unresolved_count as u64 * MAX_TRANSFER_AMOUNT;
-    match history.final_usage.iter().position(|usage| usage.reserved > 0 || is_exact && usage.spent > max_spent) {
-        Some(index) => Err(format!("executor={index} has {:?}; max_spent={max_spent}", history.final_usage[index])),
-        None => Ok(()),
+    for (executor, usage) in history.final_usage.iter().enumerate() {
+        let max_spent = history.intents.keys().map(|&key| compute_max_charge(history, key, executor, cap.token)).sum();
+        if usage.reserved > 0 || is_exact && usage.spent > max_spent {
+            return Err(format!("executor={executor} has {usage:?}; max_spent={max_spent}"));
+        }
     }
+    Ok(())
 }
 
-/// Returns whether a voter lacked the outcome of `intent` at the end of its retention.
-fn is_unresolved(intent: &&IntentHistory) -> bool {
-    intent.calls.iter().any(|call| call.request.flags.is_slot_bound)
-        && intent.votes.iter().any(|vote| !intent.timely_holders.contains(vote.voter))
+/// Returns what the intent has transferred for `token`. A voter that lacked the outcome at the end of the retention cannot
+/// prove a refund, and may count any of the token's requests instead. A restart adopts that count from a peer.
+fn compute_max_charge(history: &History, key: IntentKey, executor: ExecutorIndex, token: TokenId) -> u64 {
+    let intent = &history.intents[&key];
+    let is_spent = |landing: &&LandedTransaction| {
+        landing.execution.error.is_none() && list_tokens(intent, landing).contains(&Some(token))
+    };
+    let transferred =
+        history.iter_landings(key).filter(is_spent).map(|landing| landing.transaction.get_transfer_amount());
+    let voters: ExecutorSet = intent.votes.iter().map(|vote| vote.voter).collect();
+    let late_voters = voters - intent.timely_holders;
+    let is_unresolved = history.retention_slots.is_some()
+        && (late_voters.contains(executor) || history.restarted.contains(executor) && !late_voters.is_empty());
+    let requests = intent.calls.iter().filter(|call| !call.is_query).map(|call| &call.request);
+    let reserved =
+        requests.filter(|request| is_unresolved && request.flags.is_slot_bound && request.token == Some(token));
+    transferred.chain(reserved.map(read_transfer_amount)).max().unwrap_or(0)
 }

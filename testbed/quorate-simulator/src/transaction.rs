@@ -103,7 +103,15 @@ impl BuildInputs {
     }
 }
 
-pub(crate) const MAX_TRANSFER_AMOUNT: u64 = 3;
+/// Returns 1 to 3. The versions of an intent differ in it.
+fn compute_transfer_amount(pinned_slot: Slot, action_number: u8) -> u64 {
+    1 + (pinned_slot + u64::from(action_number)) % 3
+}
+
+/// Returns the amount that any build of `request` transfers.
+pub(crate) fn read_transfer_amount(request: &Request) -> u64 {
+    compute_transfer_amount(request.pinned_slot, read_action_number(request))
+}
 
 /// The content of a simulated transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,9 +157,8 @@ impl Transaction {
         Signature(signature)
     }
 
-    /// Returns 1 to `MAX_TRANSFER_AMOUNT`. The versions of an intent differ in it.
     pub fn get_transfer_amount(self) -> u64 {
-        1 + (self.pinned_slot + u64::from(self.action_number)) % MAX_TRANSFER_AMOUNT
+        compute_transfer_amount(self.pinned_slot, self.action_number)
     }
 
     pub fn has_action_of(&self, request: &Request) -> bool {

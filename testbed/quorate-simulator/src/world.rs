@@ -384,6 +384,9 @@ impl World {
                 Some(_) if !exists => self.stop_process(machine, false),
                 Some(process) if !is_paused => process.resume(&mut self.environment),
                 None if can_start => {
+                    if *start_count > 0 || machine != index {
+                        self.environment.history.restarted.insert(index);
+                    }
                     *start_count += 1;
                     let id = ProcessId { machine, start_number: *start_count };
                     *process = Some(Process::start(&mut self.environment, id, *clock, std::mem::take(disk)));
