@@ -3,8 +3,9 @@
 use quorate_protocol::node::replay_log;
 use quorate_protocol::wire::{IntentTerms, LogRecord};
 use quorate_protocol::{
-    ActionHash, Budget, Cap, Counters, ExecutionError, ExecutorSet, IntentKey, IntentKind, Outcome, OutcomeDetails,
-    OutcomeStatus, PeriodCaps, Record, RefusalReason, RequestSummary, Resource, Signature, SpendingMeter, TokenId,
+    ActionHash, Budget, Cap, Counters, Digest, ExecutionError, ExecutorSet, IntentKey, IntentKind, Outcome,
+    OutcomeDetails, OutcomeStatus, PeriodCaps, Record, RefusalReason, RequestHash, RequestSummary, Resource, Signature,
+    SpendingMeter, TokenId, Version, Vote,
 };
 
 const FEE_LAMPORTS: u64 = 5;
@@ -177,12 +178,23 @@ fn replay_takes_the_newest_counters_in_any_order() {
 }
 
 #[test]
-fn replay_drops_the_charge_of_a_vote_whose_landing_is_counted() {
+fn replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted() {
     let key = IntentKey::from_intent_id("a");
     let terms = IntentTerms { key, kind: IntentKind::Ordinary, deadline_ms: 1 };
-    let vote = LogRecord::Intent { terms, record: Record::default(), requests: [create_transfer("small", 9)].into() };
+    let version = Version {
+        request_hash: RequestHash(1),
+        digest: Digest([1; 16]),
+        expiry_slot: 9,
+        fingerprint: Default::default(),
+    };
+    let records = [
+        Record::default().with_ballot(0, Some(Vote { version, excluded: ExecutorSet::EMPTY })),
+        Record::default().with_close(RefusalReason::PeriodLimitExceeded),
+    ];
+    let [vote, close] =
+        records.map(|record| LogRecord::Intent { terms, record, requests: [create_transfer("small", 9)].into() });
     let charge = LogRecord::Charge(key, land_transfer(&create_meter(Counters::new(), 0), "a", 9));
-    for (records, expected) in [(vec![vote.clone()], 2), (vec![vote, charge], 0)] {
+    for (records, expected) in [(vec![vote.clone()], 2), (vec![vote, charge], 0), (vec![close], 0)] {
         assert_eq!(replay_log(records, true, 0).unfinished[0].requests[0].charge.len(), expected);
     }
 }
