@@ -74,6 +74,7 @@ impl Appender {
         let written_count = checkpoint.synced_count;
         let key_hashes = KeyHashFile::open(&layout)?;
         key_hashes.write_hashes(written_count - tail_keys.len() as u64, tail_keys.into_iter())?;
+        file::sync_directory(&layout.directory)?;
         let file = match layout.split_sequence(written_count) {
             (_, 0) => None,
             (segment_number, _) => Some(StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?),

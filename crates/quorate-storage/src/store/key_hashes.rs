@@ -1,7 +1,8 @@
 //! A second copy of the newest outcomes' key hashes, which identifies a damaged record that no index run covers yet.
 //!
 //! The file is a ring of two segments' entries: the index hash (8 bytes) and a CRC-32 that starts from the sequence
-//! number. An entry is written after its record is synced, so a valid one is never stale. The file is not synced.
+//! number. An entry is synced after its record and before the control file counts that, so a counted record has a current
+//! entry also after a power loss.
 
 use quorate_types::IntentKey;
 
@@ -25,7 +26,7 @@ impl KeyHashFile {
         Ok(Self { file, entry_count: 2 * layout.segment_capacity })
     }
 
-    /// Writes the hashes of `keys`, whose records are consecutive in one segment from `first_sequence` on.
+    /// Writes and syncs the hashes of `keys`, whose records are consecutive in one segment from `first_sequence` on.
     pub fn write_hashes(&self, first_sequence: u64, keys: impl Iterator<Item = IntentKey>) -> Result<()> {
         let mut bytes = Vec::new();
         for (sequence, key) in (first_sequence..).zip(keys) {
@@ -34,7 +35,8 @@ impl KeyHashFile {
             write_checksum(&mut entry, sequence);
             bytes.extend(entry);
         }
-        self.file.write_paced_at(&bytes, self.get_offset(first_sequence))
+        self.file.write_paced_at(&bytes, self.get_offset(first_sequence))?;
+        self.file.sync()
     }
 
     pub fn find_hash(&self, sequence: u64) -> Option<u64> {

@@ -7,6 +7,7 @@ mod disk;
 use common::log::*;
 use common::*;
 use disk::Disk;
+use quorate_storage::format::{RECORD_BYTES, SEGMENT_HEADER_BYTES};
 use quorate_storage::{LogOptions, OutcomeStore, StorageError, StoreOptions};
 use quorate_types::Outcome;
 use tempfile::TempDir;
@@ -87,6 +88,27 @@ fn store_keeps_every_acknowledged_outcome_at_every_crash_point() {
             found_outcomes.extend(found.map(|outcome| (sequence, outcome)));
         }
         assert!(store.scan(0, usize::MAX).unwrap().outcomes == found_outcomes);
+    }
+}
+
+#[test]
+fn record_that_is_damaged_after_a_power_loss_keeps_its_key_hash() {
+    const COUNT: u64 = 100;
+    let root = create_root();
+    let disk = Disk::attach(&root.path().join("outcomes"), 1);
+    let store = open_store(root.path()).unwrap();
+    insert_outcomes(&store, 0..COUNT);
+    store.sync().unwrap();
+    disk.lock().images = Some(Vec::new());
+    disk.lock().record_images();
+    let (images, crashed_root) = (disk.lock().images.take().unwrap(), create_root());
+    for image in images {
+        let directory = crashed_root.path().join("outcomes");
+        image.restore(&directory);
+        let offset = SEGMENT_HEADER_BYTES + (COUNT as usize - 1) * RECORD_BYTES;
+        modify_file(&list_files(&directory, "segment")[0], |bytes| bytes[offset] ^= 1);
+        let store = open_store(crashed_root.path()).unwrap();
+        wait_until(|| store.is_quarantined(create_outcome(COUNT - 1).key));
     }
 }
 
