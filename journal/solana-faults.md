@@ -20,6 +20,9 @@ find it, because they give gaps only to the executors that omit. They still do; 
 | Skip, but do not count as a follower of those blocks | Not built. A close has only the latest expiry, so nobody knows which intents could have landed in the gap. |
 | Three peers, or two if the other two report a gap too | Chosen. A false refusal then needs all five nodes to be faulty at once. |
 
+The first executor to ask finds no peer that reports a gap yet, and must ask again. That failed the test of three gaps on a real
+validator, because each attempt began with a search through 1,024 empty slots at the rate limit. The search now samples them.
+
 Tables and prices gave no wrong answer on reading. The limits check the instructions' own keys, a key is replaced only by the
 index of an equal finalized entry, and the price is part of the request, outside the action hash.
 

@@ -28,6 +28,8 @@ const MAX_UNFINALIZED_COUNT: usize = 128;
 const MAX_EMPTY_SLOT_COUNT: Slot = 64;
 /// A longer run of slots without a block is a gap in the nodes' history.
 const MAX_SKIPPED_SLOT_COUNT: Slot = 1024;
+/// The number of slots without a block after which a search tests for the end of the history, and the slots that it tests.
+const HISTORY_SAMPLE_COUNT: Slot = 16;
 /// The node has purged the slot, or keeps no history.
 const NO_HISTORY_CODES: [i64; 2] = [-32001, -32011];
 /// The slot was skipped, or the node lacks its block.
@@ -200,11 +202,23 @@ impl BlockSource {
                 Some(block) if block.position.height == height => return Ok(block),
                 Some(block) => (block.position.height.checked_sub(height + 1))
                     .and_then(|distance| block.parent_slot.checked_sub(distance)),
+                None if empty_count == HISTORY_SAMPLE_COUNT && !self.has_earlier_block(slot).await? => None,
                 None => slot.checked_sub(1).filter(|_| empty_count < MAX_SKIPPED_SLOT_COUNT),
             };
             slot = earlier_slot
                 .ok_or_else(|| LedgerError::MissingBlock(format!("no node has the block of height {height}")))?;
         }
+    }
+
+    /// Samples the slots before `slot`. Reading all of them would take minutes at the default rate limit.
+    async fn has_earlier_block(&self, slot: Slot) -> Result<bool, LedgerError> {
+        let slots = slot.saturating_sub(MAX_SKIPPED_SLOT_COUNT)..slot;
+        for slot in slots.rev().step_by((MAX_SKIPPED_SLOT_COUNT / HISTORY_SAMPLE_COUNT) as usize) {
+            if self.fetch_block(slot, Purpose::Search).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Waits until `slot` is not after the confirmed block. Returns `None` if a node says that it has no block, and no

@@ -29,6 +29,16 @@ fn missing_block_is_never_passed_over() {
 }
 
 #[test]
+fn search_before_the_nodes_history_ends_after_few_calls() {
+    let fixture = Fixture::start();
+    fixture.chain.lock().missing_heights = (1..290).collect();
+    let (_, error) = fixture.read_heights(250, 1);
+    assert!(matches!(error, Some(LedgerError::MissingBlock(_))), "error={error:?}");
+    let call_count = fixture.chain.lock().calls.iter().filter(|call| call["method"] == "getBlock").count();
+    assert!(call_count < 50, "call_count={call_count}");
+}
+
+#[test]
 fn fallback_fills_a_gap_and_replaces_a_node_that_fails() {
     let fixture = Fixture::start_with_fallback();
     fixture.chain.lock().missing_heights = (102..180).collect();
