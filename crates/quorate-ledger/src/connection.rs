@@ -182,7 +182,8 @@ pub trait LedgerConnection: Send + Sync {
     /// need not be final yet.
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError>;
 
-    /// Lets blocks omit an invalid transaction whose fee payer `filter` rejects. Only the first call counts.
+    /// Lets blocks hold only the signers of an invalid transaction whose fee payer `filter` rejects. Only the first
+    /// call counts.
     fn set_fee_payer_filter(&self, _filter: FeePayerFilter) {}
 
     /// Yields the final blocks from `from_slot` on, without a gap. If the blocks before some later slot cannot hold a

@@ -17,7 +17,7 @@ pub(super) struct ParsedBlock {
     pub previous_blockhash: Hash,
     pub transactions: Vec<BlockEntry>,
     pub cosigners: Vec<(usize, Address)>,
-    /// The fee payers of the transactions that could not be parsed.
+    /// The fee payers of the `transactions` of which only the signers could be parsed.
     pub unparsed_fee_payers: Vec<Address>,
 }
 
@@ -75,20 +75,23 @@ impl BlockJson<'_> {
         }
         let (mut transactions, mut cosigners, mut unparsed_fee_payers) = (Vec::new(), Vec::new(), Vec::new());
         for text in self.transactions.into_iter().flatten().map(RawValue::get) {
-            if let Some((entry, signers)) = parse_entry(text, solana_slot) {
-                cosigners.extend(signers.into_iter().map(|signer| (transactions.len(), signer)));
-                transactions.push(entry);
-                continue;
-            }
-            let entry: Value = serde_json::from_str(text).unwrap_or_default();
-            let fee_payer = entry["transaction"]["accountKeys"][0]["pubkey"].as_str().and_then(|key| key.parse().ok());
-            // Executors build only legacy and version 0 transactions.
-            let is_later_version = entry["version"].as_u64() > Some(0);
-            match fee_payer {
-                Some(fee_payer) => unparsed_fee_payers.push(fee_payer),
-                None if is_later_version => {}
-                None => return Err(create_error("has a transaction without a fee payer")),
-            }
+            let (entry, signers) = match parse_entry(text, solana_slot) {
+                Some(parsed) => parsed,
+                None => {
+                    let json: Value = serde_json::from_str(text).unwrap_or_default();
+                    match parse_signers(&json["transaction"]) {
+                        Some(parsed) => {
+                            unparsed_fee_payers.push(parsed.0.fee_payer);
+                            parsed
+                        }
+                        // Executors build only legacy and version 0 transactions.
+                        None if json["version"].as_u64() > Some(0) => continue,
+                        None => return Err(create_error("has a transaction without a fee payer")),
+                    }
+                }
+            };
+            cosigners.extend(signers.into_iter().map(|signer| (transactions.len(), signer)));
+            transactions.push(entry);
         }
         Ok(ParsedBlock {
             position: Position { solana_slot, height: self.block_height },
@@ -106,15 +109,31 @@ impl BlockJson<'_> {
 fn parse_entry(text: &str, solana_slot: Slot) -> Option<(BlockEntry, Vec<Address>)> {
     let EntryJson { transaction, meta } = serde_json::from_str(text).ok()?;
     let last_static_key = transaction.account_keys.iter().rfind(|key| key.source == KeySource::Transaction)?;
-    let mut signature = [0; 64];
-    five8::decode_64(transaction.signatures.first()?, &mut signature).ok()?;
     let error = (!meta.err.is_null()).then(|| ExecutionError::from_json(&meta.err));
     let cosigners = transaction.account_keys.iter().take(transaction.signatures.len()).skip(1);
     let entry = BlockEntry {
-        signature: Signature(signature),
+        signature: parse_signature(transaction.signatures.first()?)?,
         fee_payer: transaction.account_keys.first()?.pubkey.parse().ok()?,
         intent_key: decode_intent_address(&last_static_key.pubkey.parse().ok()?),
         execution: Execution { error, fee_lamports: Some(meta.fee), solana_slot: Some(solana_slot) },
     };
     Some((entry, cosigners.filter_map(|key| key.pubkey.parse().ok()).collect()))
+}
+
+/// Like [`parse_entry`] for an entry of an unknown form, whose signers can still raise an alarm. It has no intent key.
+fn parse_signers(transaction: &Value) -> Option<(BlockEntry, Vec<Address>)> {
+    let parse_key = |index: usize| transaction["accountKeys"][index]["pubkey"].as_str()?.parse().ok();
+    let signatures = &transaction["signatures"];
+    let entry = BlockEntry {
+        signature: signatures[0].as_str().and_then(parse_signature).unwrap_or(Signature([0; 64])),
+        fee_payer: parse_key(0)?,
+        intent_key: None,
+        execution: Execution::default(),
+    };
+    Some((entry, (1..signatures.as_array().map_or(0, Vec::len)).filter_map(parse_key).collect()))
+}
+
+fn parse_signature(text: &str) -> Option<Signature> {
+    let mut signature = [0; 64];
+    five8::decode_64(text, &mut signature).ok().map(|()| Signature(signature))
 }

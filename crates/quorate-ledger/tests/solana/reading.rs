@@ -117,7 +117,8 @@ fn only_a_watched_fee_payers_transaction_must_be_valid() {
     fixture.fallback_chain.lock().transactions.insert(101, vec![own]);
 
     let mut blocks = fixture.connection.subscribe_blocks(100).unwrap().messages;
-    assert_eq!(blocks.next().unwrap().unwrap().transactions.len(), 1);
+    let entries = blocks.next().unwrap().unwrap().transactions;
+    assert_eq!(entries.iter().map(|entry| entry.intent_key).collect::<Vec<_>>(), [None, Some(IntentKey([5; 16]))]);
     assert!(blocks.next().unwrap().unwrap_err().to_string().contains("invalid transaction"));
     let block = fixture.connection.subscribe_blocks(101).unwrap().messages.next().unwrap().unwrap();
     assert_eq!(block.transactions.len(), 1, "the next attempt must go to the fallback");
@@ -183,10 +184,15 @@ fn transaction_is_found_by_each_signer_and_by_no_other_account() {
     ];
     let unparsed = json!({"transaction": ["AQID", "base64"], "version": 2});
     let entries = std::iter::once(unparsed).chain(transactions.into_iter().enumerate().map(create_entry));
-    fixture.chain.lock().transactions.insert(100, entries.collect());
-    let block = fixture.connection.subscribe_blocks(100).unwrap().messages.next().unwrap().unwrap();
-    let indexes: Vec<_> = block.find_signed(|signer| *signer == WATCHED).map(|entry| entry.signature.0[0]).collect();
-    assert_eq!(indexes, [1, 3]);
+    let remove_metadata = |entry: Value| json!({"transaction": entry["transaction"], "meta": null, "version": 2});
+    fixture.chain.lock().transactions =
+        [(100, entries.clone().collect()), (101, entries.map(remove_metadata).collect())].into();
+    // `WATCHED` is an authority here, so its transactions need not be valid.
+    fixture.connection.set_fee_payer_filter(Box::new(|_| false));
+    for block in fixture.connection.subscribe_blocks(100).unwrap().messages.take(2).map(Result::unwrap) {
+        let signed = block.find_signed(|signer| *signer == WATCHED);
+        assert_eq!(signed.map(|entry| entry.signature.0[0]).collect::<Vec<_>>(), [1, 3], "height={}", block.slot);
+    }
 }
 
 #[test]
