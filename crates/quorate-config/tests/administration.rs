@@ -118,7 +118,7 @@ fn a_cluster_without_a_signer_secret_gets_one_for_all_executors_once() {
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
     let derive_signer = |config: &ExecutorConfig| {
         let builder = config.create_transaction_builder(StrategyRegistry::default()).unwrap();
-        builder.derive_temporary_signer(IntentKey::from_intent_id("a"))
+        builder.get_validator().derive_temporary_signer(IntentKey::from_intent_id("a"))
     };
     assert_eq!(derive_signer(&cluster.get_configs()[0]), None);
     cluster.create_signer_secret().unwrap();

@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_protocol::node::{Backup, NodeState};
-use quorate_protocol::{HealthStatus, IntentKey, Outcome, Request, Slot};
+use quorate_protocol::{HealthStatus, IntentKey, Outcome, RefusalReason, Request, Slot};
 use quorate_storage::{OutcomeStore, Probe};
+use quorate_transaction::ActionValidator;
 use tokio::sync::watch;
 
 use crate::driver::ProcessNode;
@@ -93,7 +94,7 @@ impl Engine for ExecutorEngine {
     }
 
     fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
-        let timeout_us = u64::from(waiter.timeout_ms) * 1000;
+        let timeout_us = get_timeout_us(&waiter);
         self.node.settle(key, bound_slot, waiter, timeout_us);
     }
 
@@ -124,8 +125,13 @@ impl Engine for ExecutorEngine {
         Ok((explain_intent(self.node.get_driver(), &self.config, key), outcome))
     }
 
-    fn find_send_rejection(&self, key: IntentKey) -> Option<String> {
-        self.node.get_driver().ledger.get_connection().find_rejection(key)
+    fn load_validator(&self) -> Arc<ActionValidator> {
+        Arc::clone(self.node.get_driver().builder.load().get_validator())
+    }
+
+    fn find_refusal_detail(&self, key: IntentKey, reason: RefusalReason) -> Option<String> {
+        let driver = self.node.get_driver();
+        driver.builder.find_refusal_detail(key, reason).or_else(|| driver.ledger.get_connection().find_rejection(key))
     }
 
     fn get_outcome_store(&self) -> &OutcomeStore {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
 use quorate_protocol::{IntentKey, OutcomeStatus};
-use quorate_transaction::{ActiveBuilder, RefusalReason, ValidationError};
+use quorate_transaction::{RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -32,19 +32,13 @@ pub(crate) struct Service {
     pub history: History,
     pub server_state: StatePublisher,
     slot_clock: SlotClock,
-    pub builder: Arc<ActiveBuilder>,
     pub names: Mutex<Arc<Names>>,
     engine_state: watch::Receiver<NodeState>,
     blocking_permits: Arc<Semaphore>,
 }
 
 impl Service {
-    pub fn new(
-        settings: GatewaySettings,
-        engine: Arc<dyn Engine>,
-        builder: Arc<ActiveBuilder>,
-        tokens: TokenTable,
-    ) -> Self {
+    pub fn new(settings: GatewaySettings, engine: Arc<dyn Engine>, tokens: TokenTable) -> Self {
         let engine_state = engine.watch_state();
         let server_state = StatePublisher::new(&engine_state.borrow());
         Self {
@@ -56,7 +50,6 @@ impl Service {
             metrics: Metrics::new(),
             history: History::default(),
             server_state,
-            builder,
             names: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_CALL_COUNT)),
         }
@@ -84,8 +77,9 @@ impl Service {
 
     /// Blocking. Stores the names in force if any is new, and returns all.
     pub fn update_names(&self) -> Arc<Names> {
-        let (builder, store, mut names) = (self.builder.load(), self.engine.get_outcome_store(), self.names.lock());
-        *names = names.add_names(&self.tokens.list_names(), builder.get_fee_payer_addresses(), store);
+        let (validator, store, mut names) =
+            (self.engine.load_validator(), self.engine.get_outcome_store(), self.names.lock());
+        *names = names.add_names(&self.tokens.list_names(), validator.get_fee_payer_addresses(), store);
         names.clone()
     }
 
@@ -100,7 +94,7 @@ impl Service {
 
     pub fn create_validator(&self) -> RequestValidator<'_> {
         RequestValidator {
-            builder: self.builder.load(),
+            actions: self.engine.load_validator(),
             slot_clock: &self.slot_clock,
             state: self.get_engine_state(),
             time_ms: self.engine.get_time_ms(),
@@ -138,8 +132,11 @@ impl Service {
 
     pub fn get_temporary_signer(&self, intent_id: &str) -> Result<TemporarySigner, ApiError> {
         parse_intent_id(intent_id)?;
-        let address =
-            self.builder.load().derive_temporary_signer(IntentKey::from_intent_id(intent_id)).ok_or_else(|| {
+        let address = self
+            .engine
+            .load_validator()
+            .derive_temporary_signer(IntentKey::from_intent_id(intent_id))
+            .ok_or_else(|| {
                 let message =
                     "this executor has no signer_secret; an operator must run `quorate authority create-signer-secret`";
                 ValidationError::new(RefusalReason::UnknownSigner, message)

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
 use quorate_protocol::{IntentKey, MAX_FEED_LAG_SLOTS, Request, RequestFlags, Slot, TokenId};
-use quorate_transaction::TransactionBuilder;
+use quorate_transaction::ActionValidator;
 use tokio::sync::watch;
 
 use crate::engine::{NodeState, Rejection};
@@ -55,7 +55,7 @@ impl SlotClock {
 
 /// The state against which one batch of calls is checked.
 pub(crate) struct RequestValidator<'a> {
-    pub builder: Arc<TransactionBuilder>,
+    pub actions: Arc<ActionValidator>,
     pub state: NodeState,
     pub time_ms: u64,
     /// How far `time_ms` may be ahead of the cluster's clock.
@@ -68,7 +68,7 @@ impl RequestValidator<'_> {
         if !(1..=MAX_WINDOW_MS).contains(&intent.window_ms) {
             return Err(ApiError::from_field("window_ms", intent.window_ms, format_args!("1 to {MAX_WINDOW_MS}")));
         }
-        let body = self.builder.validate_request(&intent.action, &intent.options, &intent.intent_id, token)?;
+        let body = self.actions.validate_request(&intent.action, &intent.options, &intent.intent_id, token)?;
         let bound_slot = self.validate_intent_id(&intent.intent_id)?;
         let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms.saturating_sub(self.max_time_lead_ms));
         self.check_trigger_time(triggered_at_ms)?;
@@ -84,7 +84,7 @@ impl RequestValidator<'_> {
         } else {
             IntentKey::from_intent_id(&intent.intent_id)
         };
-        let body = if intent.is_dry_run { self.builder.adapt_dry_run_body(body, &intent.intent_id, key) } else { body };
+        let body = if intent.is_dry_run { self.actions.adapt_dry_run_body(body, &intent.intent_id, key) } else { body };
         Ok(Request {
             key,
             pinned_slot,

@@ -77,7 +77,8 @@ impl Executor {
     pub fn submit_intent(&self, now_us: u64, intent_id: &str, action: &Action) {
         let (builder, pinned_slot) = (self.node.get_driver().builder.load(), self.control.get_state().pin_slot);
         measure_stage(Stage::Validation, || {
-            let body = builder.validate_request(action, &TransactionOptions::default(), intent_id, self.token);
+            let body =
+                builder.get_validator().validate_request(action, &TransactionOptions::default(), intent_id, self.token);
             let request = Request {
                 key: IntentKey::from_intent_id(intent_id),
                 pinned_slot,

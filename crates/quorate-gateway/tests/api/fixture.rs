@@ -11,9 +11,7 @@ use quorate_client::{ClientOptions, Endpoint};
 use quorate_cluster::emulator::PortAllocator;
 use quorate_config::{Scope, TlsIdentity, Token, TokenGrant, TokenSet};
 use quorate_gateway::{Gateway, GatewayError, GatewaySettings, serve};
-use quorate_transaction::{
-    Action, ActiveBuilder, Address, FeePayer, Limits, SignerSecret, StrategyRegistry, TransactionBuilder,
-};
+use quorate_transaction::{Action, Address};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -96,13 +94,7 @@ impl Fixture {
             slot_duration: self.slot_duration,
             thread_count: 1,
         };
-        let fee_payers = vec![FeePayer::from_seed([1; 32])];
-        let builder = TransactionBuilder::new(fee_payers, 8, 150, Limits::default(), StrategyRegistry::default());
-        let gateway = serve(
-            settings,
-            self.engine.clone(),
-            Arc::new(ActiveBuilder::new(builder.unwrap().with_signer_secret(Some(SignerSecret::from_bytes(&[2; 32]))))),
-        )?;
+        let gateway = serve(settings, self.engine.clone())?;
         self.address = gateway.get_local_address();
         self.gateway = Some(gateway);
         Ok(())

@@ -155,7 +155,7 @@ pub fn create_builder(limits: Limits) -> TransactionBuilder {
 /// Returns the limit that `action` violates with the token `token_name`, which the ingress and a build must agree on.
 pub fn find_token_violation(builder: &TransactionBuilder, action: &Action, token_name: &str) -> Option<RefusalReason> {
     let (options, token) = (TransactionOptions::default(), TokenId::from_name(token_name));
-    let error = builder.validate_request(action, &options, INTENT_ID, token).err();
+    let error = builder.get_validator().validate_request(action, &options, INTENT_ID, token).err();
     assert!(error.as_ref().is_none_or(|error| error.class == ErrorClass::Forbidden), "error={error:?}");
     let (reason, request) =
         (error.map(|error| error.reason), Request { token: Some(token), ..create_request(action, &options) });

@@ -102,17 +102,20 @@ fn temporary_signer_signs_only_for_its_intent_and_its_dry_run() {
     let (builder, window, token) = (create_builder(Limits::default()), create_window(&[]), TokenId::from_name("bot"));
     let action = wrap_instructions(vec![build_transfer_instruction(get_temporary_signer(), OWNER, 1)]);
     let request = create_request(&action, &Default::default());
-    assert_eq!(builder.validate_request(&action, &Default::default(), INTENT_ID, token), Ok(request.body.clone()));
+    assert_eq!(
+        builder.get_validator().validate_request(&action, &Default::default(), INTENT_ID, token),
+        Ok(request.body.clone())
+    );
     assert_eq!(verify_signers(&builder.build(&request, &window).unwrap())[1], get_temporary_signer());
 
-    let error = builder.validate_request(&action, &Default::default(), "other", token).unwrap_err();
+    let error = builder.get_validator().validate_request(&action, &Default::default(), "other", token).unwrap_err();
     assert_eq!(error.reason, RefusalReason::UnknownSigner);
     let other_request = Request { key: IntentKey::from_intent_id("other"), ..request.clone() };
     let refusal = Err(BuildError::Refused(RefusalReason::UnknownSigner));
     assert_eq!(builder.build(&other_request, &window), refusal);
     assert_eq!(builder.clone().with_signer_secret(None).build(&request, &window), refusal);
 
-    let body = builder.adapt_dry_run_body(request.body, INTENT_ID, other_request.key);
+    let body = builder.get_validator().adapt_dry_run_body(request.body, INTENT_ID, other_request.key);
     let built = builder.build(&Request { body, ..other_request }, &window).unwrap();
-    assert_eq!(Some(verify_signers(&built)[1]), builder.derive_temporary_signer(other_request.key));
+    assert_eq!(Some(verify_signers(&built)[1]), builder.get_validator().derive_temporary_signer(other_request.key));
 }
