@@ -90,9 +90,15 @@ def create_node_fault(kind: str, *options: str) -> Callable[[Cluster], None]:
     return lambda cluster: cluster.run_command("fault", kind, cluster.list_names()[0], *options)
 
 
+def create_shared_fault(kind: str, *options: str) -> Callable[[Cluster], None]:
+    return lambda cluster: cluster.run_command("fault", kind, *cluster.list_names(), *options)
+
+
 CONDITIONS: dict[str, Callable[[Cluster], None]] = {
     "healthy": lambda _: None,
     "mainnet": apply_mainnet_faults,
+    "distant": create_shared_fault("node_delay", "--delay-ms=200"),
+    "errors": create_shared_fault("node_errors", "--loss-percent=20"),
     "hang": create_node_fault("node_delay", "--delay-ms=60000"),
     "trail": create_node_fault("node_trail", "--delay-ms=5000"),
     "omit": create_node_fault("node_omit"),
