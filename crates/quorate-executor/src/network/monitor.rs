@@ -7,7 +7,7 @@ use quorate_protocol::{CLOCK_TOLERANCE_US, Coordinator, Event, ExecutorSet, Inte
 
 use super::stable_period::StablePeriod;
 use crate::alarms::AlarmCause;
-use crate::clock::measure_wall_offset_us;
+use crate::clock::{get_monotonic_us, measure_wall_offset_us};
 use crate::driver::ProcessNode;
 
 /// A longer gap between two observations means that the process was paused and may have lost packets.
@@ -94,8 +94,12 @@ impl Monitor {
     pub fn check_event(&self, key: IntentKey, event: Event) {
         let lifetime_slots = self.node.get_cluster().settings.lifetime_slots;
         let alarms = &self.node.get_driver().alarms;
+        // The first events after a pause precede the sample that ends the stable period.
+        let was_paused = get_monotonic_us() - self.observed_us > MAX_GAP_US;
         match event {
-            Event::UnknownLanding { slot } if self.stable_period.covers_landing(slot, lifetime_slots) => {
+            Event::UnknownLanding { slot }
+                if !was_paused && self.stable_period.covers_landing(slot, lifetime_slots) =>
+            {
                 alarms.raise_for_intent(AlarmCause::NoVotes, key);
             }
             Event::Contradiction => {
