@@ -61,7 +61,8 @@ impl LedgerState {
         if self.identity.is_confirmed() {
             return Ok(());
         }
-        self.find_landing_to_verify(store)?.map_or(Ok(()), |(slot, _)| self.adopt_identity(slot, store))
+        // A receipt names the open slot, so the ledger may have completed only the one before it.
+        self.find_landing_to_verify(store)?.map_or(Ok(()), |(slot, _)| self.adopt_identity(slot - 1, store))
     }
 
     fn find_landing_to_verify(&self, store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
