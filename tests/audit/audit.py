@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from bots import BACKGROUND_CAP, PROBE_CAP, Bots, Call, Settlement, create_memo_action
 from dev_cluster import DevCluster
+from exporter import Exporter
 from history import History, Period
 from ledger_rpc import LedgerRpc
 from stream_readers import StreamReaders
@@ -24,6 +25,7 @@ class Audit:
         self.ledger = LedgerRpc(cluster)
         self.bots = Bots(cluster, self.ledger, self.history, seed)
         self.stream_readers = StreamReaders(cluster, self.history)
+        self.exporter = Exporter(cluster, self.history)
         # By kind of restart: the seconds from the start of `heal` until the recovery was complete.
         self.restart_times_s: dict[str, list[float]] = defaultdict(list)
 
@@ -82,6 +84,8 @@ class Audit:
         self.ledger.wait_for_slots(self.ledger.lifetime_slots + 1)
         self.ledger.stop_polling()
         self.stream_readers.stop_reading()
+        self.exporter.stop_exporting()
+        self.history.alarm_counts = self.cluster.read_alarm_counts()
         self.history.disk_losses = self.cluster.disk_losses
         self.history.landings = self.ledger.read_landings()
         self.history.slot_end_bounds = dict(self.ledger.slot_end_bounds)

@@ -104,6 +104,12 @@ class Bots:
         self.history.exchanges.append(exchange)
         return exchange
 
+    def send_dry_run(self, name: str, intent_id: str) -> Json:
+        """The call is not recorded, so a landing of its action has no cause in the history."""
+        request = self.create_request(intent_id, create_memo_action("dry run"), PROBE_WINDOW_MS) | {"dry_run": True}
+        response: Json = self.cluster.call_executor(name, "POST", "/v1/intents?wait_ms=2500", request, timeout_s=3.5)[1]
+        return response
+
     def call_intents(self, calls: Iterable[tuple[str, Call]], expected: str | None) -> list[Exchange]:
         """Makes the calls concurrently. After a lost connection or a 503, a call is repeated once."""
 
@@ -154,7 +160,7 @@ class Bots:
 
     def _start_intent(self) -> None:
         patterns = ["single", "liquidation", "unpinned", "retry", "repin", "changed", "race", "tight", "expired"]
-        pattern = self._random.choice([*patterns, "settled", "settled_first", "transfer"])
+        pattern = self._random.choice([*patterns, "settled", "settled_first", "transfer", "dry_run"])
         intent_id = self.create_id(pattern, is_slot_bound=self._random.random() < 0.25)
         action = LIQUIDATION if pattern in ("liquidation", "repin") else create_memo_action("first")
         request = self.create_request(intent_id, action, pin_age=None if pattern == "unpinned" else 0)
@@ -182,6 +188,8 @@ class Bots:
             case "settled_first":
                 max_delay_s = self._random.choice([0.1, 5])
                 self._schedule_step(max_delay_s, lambda: self._start_call(self.create_request(intent_id, action)))
+            case "dry_run":
+                self._pool.submit(self.send_dry_run, self._random.choice(self.cluster.names), intent_id)
             case "transfer":
                 request["action"] = create_transfer_action(self.ledger.fee_payer)
         token_name = BACKGROUND_CAP.token_name if pattern == "transfer" else None

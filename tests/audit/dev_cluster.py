@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import json
 import os
+import random
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -17,6 +18,7 @@ BINARY = os.environ.get("QUORATE_BINARY", str(Path(__file__).resolve().parents[2
 WAIT_TIMEOUT_S = 60
 # An executor applies changed limits within a second.
 RELOAD_TIME_S = 1.5
+SEGMENT_HEADER_BYTES, RECORD_BYTES = 12, 136
 
 
 def wait_until(description: str, is_done: Callable[[], bool]) -> None:
@@ -52,6 +54,26 @@ class DevCluster:
         assert result.returncode == 0, f"{command} {arguments} exited with {result.returncode}: {result.stderr}"
         return result.stdout
 
+    def run_fee_payer_command(self, *arguments: str) -> str:
+        """Repeats the command until the executors have confirmed the previous step."""
+        command = [BINARY, "fee-payer", *arguments]
+        environment = os.environ | {"QUORATE_CLUSTER_DIR": str(self.directory)}
+        environment["QUORATE_CLIENT_CONFIG"] = self.description["client_config"]
+        deadline = time.monotonic() + WAIT_TIMEOUT_S
+        while (result := subprocess.run(command, env=environment, capture_output=True, text=True)).returncode != 0:
+            assert time.monotonic() < deadline, f"{command} exited with {result.returncode}: {result.stderr}"
+            time.sleep(0.2)
+        return result.stdout
+
+    def flip_outcome_bits(self, name: str, generator: random.Random, count: int) -> None:
+        """Damages `count` records in each segment of a stopped executor's outcome store."""
+        for path in Path(self.executors[name]["data_dir"], "outcomes").glob("*.segment"):
+            content = bytearray(path.read_bytes())
+            record_count = (len(content.rstrip(b"\0")) - SEGMENT_HEADER_BYTES) // RECORD_BYTES
+            for index in generator.sample(range(record_count), min(count, record_count)):
+                content[SEGMENT_HEADER_BYTES + index * RECORD_BYTES + generator.randrange(RECORD_BYTES)] ^= 0x10
+            path.write_bytes(content)
+
     def apply_fault(self, kind: str, targets: Sequence[str] = (), **flags: float | str) -> None:
         self.run_command("fault", kind, *targets, *(f"--{key.replace('_', '-')}={flags[key]}" for key in flags))
         if kind in ("wipe", "rollback"):
@@ -86,6 +108,10 @@ class DevCluster:
         self, name: str, method: str, path: str, body: Any = None, timeout_s: float = 20, token_name: str | None = None
     ) -> tuple[int | None, Any]:
         return call_http(self.executors[name]["http_url"], method, path, body, self._tokens[token_name], timeout_s)
+
+    def read_alarm_counts(self) -> dict[str, int]:
+        replies = {name: self.call_executor(name, "GET", "/v1/status") for name in self.names}
+        return {name: status["alarm_count"] for name, (status_code, status) in replies.items() if status_code == 200}
 
     def wait_until_ready(self, names: Sequence[str]) -> None:
         """Waits for the recovery of `names`. `/readyz` would also wait for the end of a fault of the ledger."""

@@ -52,6 +52,7 @@ class Period:
 
     # "minority": they reach no quorum. "no_ledger": no submission arrives. "wrong_price": their feed is corrupt.
     # "one_way": they hear their peers, who do not hear them. "ledger_delay": submissions are held for `delay_s`.
+    # "stopped": a majority has confirmed the emergency stop.
     kind: str
     executors: list[str]
     started_at: float
@@ -75,6 +76,8 @@ class Landing:
     action_label: str
     # The sum of its System transfers.
     transfer_lamports: int = 0
+    has_failed: bool = False
+    fee_lamports: int = 0
 
 
 @dataclass
@@ -83,6 +86,25 @@ class StreamPass:
 
     executor: str
     outcomes: list[Json] = field(default_factory=list)
+
+
+@dataclass
+class Export:
+    """One run of `quorate outcomes`."""
+
+    started_at: float
+    # The values of `--since` and `--token`.
+    since: float
+    token_name: str | None
+    exit_code: int
+    rows: list[Json]
+    error_text: str = ""
+
+    def claims_every_outcome(self) -> bool:
+        """An export without a token filter is complete also if it reports that landings have lost their token."""
+        gaps = self.error_text.splitlines()
+        lacks_only_tokens = self.exit_code == 3 and all("knows the token of" in gap for gap in gaps)
+        return self.exit_code == 0 or (lacks_only_tokens and self.token_name is None)
 
 
 @dataclass
@@ -112,10 +134,15 @@ class History:
     slot_end_bounds: dict[int, tuple[float, float]] = field(default_factory=dict)
     # An executor's passes are in the order of time.
     stream_passes: list[StreamPass] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
     # The executor and the time of each wipe, rollback or restored backup.
     disk_losses: list[tuple[str, float]] = field(default_factory=list)
     spending_caps: list[SpendingCap] = field(default_factory=list)
     retention: Retention | None = None
+    # By executor, at the end.
+    alarm_counts: dict[str, int] = field(default_factory=dict)
+    # Without receipts from the ledger, a pending answer may have a provisional result.
+    has_receipts: bool = True
 
     def find_unstreamed_ids(self) -> dict[str, list[str]]:
         """Returns the ids with a final answer that the last pass of some executors lacks, and those executors.

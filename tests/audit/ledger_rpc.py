@@ -29,6 +29,7 @@ class LedgerRpc:
         self.url: str = cluster.description["ledger"]["rpc_url"]
         self.lifetime_slots: int = cluster.description["lifetime_slots"]
         self.fee_payer: str = cluster.description["fee_payer"]
+        self.fee_payers = {self.fee_payer}
         self.first_slot: int = self.call_method("getSlot")
         self.newest_slot = self.first_slot
         self.slot_end_bounds: dict[int, tuple[float, float]] = {}
@@ -69,7 +70,7 @@ class LedgerRpc:
                 transaction = VersionedTransaction.from_bytes(payload)
                 message, signature = transaction.message, str(transaction.signatures[0])
                 assert len(payload) <= MAX_TRANSACTION_BYTES, f"signature={signature} has {len(payload)} bytes"
-                assert str(message.account_keys[0]) == self.fee_payer, f"signature={signature} has another fee payer"
+                assert str(message.account_keys[0]) in self.fee_payers, f"signature={signature} has another fee payer"
                 assert transaction.verify_with_results() == [True], f"signature={signature} is invalid"
                 calls = [(str(message.account_keys[item.program_id_index]), item.data) for item in message.instructions]
                 memos = [data.decode() for program, data in calls if program == MEMO_PROGRAM]
@@ -81,7 +82,7 @@ class LedgerRpc:
                 action_label = "liquidation" if is_liquidation else memos[0]
                 intent_address = bytes(message.account_keys[-1])
                 assert intent_address[16:] == INTENT_ADDRESS_SUFFIX, f"signature={signature} has no intent address"
-                landings.append(
-                    Landing(intent_address[:16].hex(), signature, slot, pinned_slot, action_label, lamports)
-                )
+                landing = Landing(intent_address[:16].hex(), signature, slot, pinned_slot, action_label, lamports)
+                landing.has_failed, landing.fee_lamports = entry["meta"]["err"] is not None, entry["meta"]["fee"]
+                landings.append(landing)
         return landings

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from history import Exchange, History, Json, Landing, compute_intent_key
+from history import Exchange, Export, History, Json, Landing, compute_intent_key
 
 # A block dates a landing only to its slot, and the ledger's own sync and queues add to that.
 SLOT_TIME_TOLERANCE_S = 0.4
@@ -14,6 +14,7 @@ SLOT_TIME_TOLERANCE_S = 0.4
 DEADLINE_TOLERANCE_S = 0.002
 # Cluster time can differ from the audit's clock by this much.
 CLOCK_TOLERANCE_S = 0.05
+DEFAULT_TOKEN_NAME = "testbed"
 EXECUTION_KEYS = {"has_failed", "execution_error", "fee_lamports", "solana_slot"}
 SUBMITTED_KEYS = {"intent_id", "status", "signature", "pinned_slot", "slot", "voters", "conflict"} | EXECUTION_KEYS
 RESPONSE_KEYS = {
@@ -66,6 +67,11 @@ def get_requested_pin(request: Json) -> int | None:
 def check_landing_count(intent: Intent) -> Iterator[Finding]:
     if len(intent.landings) > 1:
         yield "at_most_once", f"landings={intent.landings}"
+    signatures = {
+        item.response["provisional"]["signature"] for item in intent.exchanges if "provisional" in item.response
+    }
+    if signatures and len(signatures | {landing.signature for landing in intent.landings}) > 1:
+        yield "at_most_once", f"a second version was certified: signatures={signatures}, landings={intent.landings}"
 
 
 def check_landing_causes(intent: Intent) -> Iterator[Finding]:
@@ -113,6 +119,7 @@ def list_cause_tests(intent: Intent, landing: Landing) -> list[tuple[str, Callab
         ("silent_minority", is_outside("one_way")),
         ("deadline", is_in_time),
         ("deadline", is_outside("no_ledger")),
+        ("emergency_stop", is_outside("stopped")),
     ]
 
 
@@ -129,6 +136,11 @@ def check_final_answers(intent: Intent) -> Iterator[Finding]:
                 yield "refused_never_lands", f"answer={answer}, landings={intent.landings}"
         elif landing is None or landing.slot != response["slot"]:
             yield "submitted_has_landed", f"answer={answer}, landings={intent.landings}"
+        elif response["has_failed"] != landing.has_failed or response["fee_lamports"] not in (
+            None,
+            landing.fee_lamports,
+        ):
+            yield "answer_details", f"answer={answer}, landing={landing}"
         # An executor that knows a landing only from its block gives no pin, and cannot compare actions.
         elif (response["pinned_slot"], response["conflict"]) != (None, None):
             is_conflict = answer.request is not None and get_action_label(answer.request) != landing.action_label
@@ -200,8 +212,9 @@ def check_shapes(intent: Intent) -> Iterator[Finding]:
             is_allowed = exchange.status_code in (410, 503) or (exchange.status_code == 404 and is_read)
             is_valid = is_allowed and set(response) == {"error"} and set(response["error"]) == {"code", "message"}
         else:
+            optional_keys = set() if intent.history.has_receipts or exchange.is_final() else {"provisional"}
             is_valid = exchange.status_code is None or (
-                RESPONSE_KEYS.get(response["status"]) == (exchange.status_code, set(response))
+                RESPONSE_KEYS.get(response["status"]) == (exchange.status_code, set(response) - optional_keys)
                 and response["intent_id"] == exchange.intent_id
             )
         if not is_valid:
@@ -248,10 +261,46 @@ def check_streams(history: History) -> Iterator[Violation]:
             yield Violation("stream_cursor", "", f"executor={name}, {pass_count=}, loss_count={loss_counts[name]}")
 
 
+def list_token_names(intent: Intent, before: float) -> set[str]:
+    """Returns the tokens whose calls may have started the intent before that time."""
+    exchanges = [item for item in intent.exchanges if item.may_consume_id() and item.sent_at < before]
+    return {item.token_name or DEFAULT_TOKEN_NAME for item in exchanges}
+
+
+def check_export(export: Export, intents_by_key: dict[str, Intent]) -> Iterator[Violation]:
+    """An export has true rows, and every outcome of its period that was answered before it began."""
+    context = f"started_at={export.started_at}, token_name={export.token_name}"
+    counts = Counter(row["intent_key"] for row in export.rows)
+    for row in export.rows:
+        intent = intents_by_key.get(row["intent_key"])
+        if intent is None:
+            is_true = False
+        elif row["status"] == "submitted":
+            fields = (row["signature"], row["slot"], row["has_failed"], row["fee_lamports"])
+            is_true = fields in [
+                (item.signature, item.slot, item.has_failed, item.fee_lamports) for item in intent.landings
+            ]
+            is_true &= row["token"] is None or row["token"] in list_token_names(intent, math.inf)
+        else:
+            is_true = not intent.landings
+        if not is_true or counts[row["intent_key"]] > 1 or export.token_name not in (None, row["token"]):
+            yield Violation("export_is_true", row["intent_key"], f"{context}, row={row}")
+    for key, intent in intents_by_key.items():
+        if key in counts or min(item.sent_at for item in intent.exchanges) < export.since + CLOCK_TOLERANCE_S:
+            continue
+        is_answered = any(item.received_at < export.started_at for item in intent.list_final_answers())
+        # A refusal that executors prove from a peer's close has no token.
+        is_selected = export.token_name is None or (
+            intent.landings and list_token_names(intent, export.started_at) == {export.token_name}
+        )
+        if is_answered and is_selected:
+            yield Violation("export_is_complete", intent.exchanges[0].intent_id, context)
+
+
 def check_spending(history: History) -> Iterator[Violation]:
     """A landing counts if the whole window of its request lies in one period, because it was then signed in that."""
     executor_count = len(history.executor_names)
-    lamports_by_key = {landing.intent_key: landing.transfer_lamports for landing in history.landings}
+    lamports_by_key = {item.intent_key: item.transfer_lamports for item in history.landings if not item.has_failed}
     for cap in history.spending_caps:
         totals: Counter[int] = Counter()
         for exchange in (item for item in history.exchanges if item.request and item.token_name == cap.token_name):
@@ -286,7 +335,14 @@ def find_violations(history: History) -> list[Violation]:
     for landing in history.landings:
         landings[landing.intent_key].append(landing)
     violations = [*check_streams(history), *check_spending(history)]
+    intents_by_key: dict[str, Intent] = {}
     for intent_id in exchanges:
-        intent = Intent(history, exchanges[intent_id], landings.pop(compute_intent_key(intent_id), []))
+        key = compute_intent_key(intent_id)
+        intents_by_key[key] = intent = Intent(history, exchanges[intent_id], landings.pop(key, []))
         violations += [Violation(promise, intent_id, detail) for check in CHECKS for promise, detail in check(intent)]
-    return violations + [Violation("requested_bytes", key, f"no client sent {landings[key]}") for key in landings]
+    for export in history.exports:
+        violations += check_export(export, intents_by_key) if export.claims_every_outcome() else []
+    violations += [Violation("requested_bytes", key, f"no client sent {landings[key]}") for key in landings]
+    if any(history.alarm_counts.values()) and not violations:
+        violations.append(Violation("alarm_has_a_cause", "", f"alarm_counts={history.alarm_counts}"))
+    return violations

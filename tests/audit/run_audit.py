@@ -39,6 +39,11 @@ def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: fl
         audit.read_outcomes(audit.list_ids(since=loaded_at))
     audit.repin_intents(ids)
     audit.stream_readers.wait_for_outcomes()
+    if audit.history.retention is None:
+        export = audit.exporter.export_outcomes(loaded_at)
+        # Only a lost disk may take a landing's token with it.
+        is_complete = export.claims_every_outcome() if audit.cluster.disk_losses else export.exit_code == 0
+        assert is_complete, f"a healthy cluster's export exited with {export.exit_code}: {export.error_text}"
 
 
 def print_summary(audit: Audit) -> None:
@@ -49,6 +54,7 @@ def print_summary(audit: Audit) -> None:
     print(f"landings: {len(audit.history.landings)}")
     passes = audit.history.stream_passes
     print(f"streamed outcomes: {sum(len(item.outcomes) for item in passes)} in {len(passes)} passes")
+    print(f"exports by exit code: {dict(Counter(export.exit_code for export in audit.history.exports))}")
     for kind, times_s in audit.restart_times_s.items():
         print(f"restart after {kind}: {min(times_s):.2f} to {max(times_s):.2f} s (count {len(times_s)})")
 
@@ -58,20 +64,31 @@ def main() -> int:
     parser.add_argument("--rounds", type=int, help="run every scenario this often, shuffled (default: the short list)")
     parser.add_argument("--rate", type=float, default=15, help="new ids per second; each takes about 3.5 calls")
     parser.add_argument("--seed", type=int, default=1, help="fixes the targets, the order and the traffic mix")
+    parser.add_argument(
+        "--failed-percent", type=int, default=0, help="the share of landings that fail; above 0 there are no receipts"
+    )
+    parser.add_argument("--scenario", action="append", help="run only the scenarios of these names")
     parser.add_argument("--keep", action="store_true", help="keep the directory also without a violation")
     arguments = parser.parse_args()
     scenarios = SHORT_SCENARIOS
     if arguments.rounds:
         scenarios = LONG_SCENARIOS * arguments.rounds
         random.Random(arguments.seed).shuffle(scenarios)
+    if arguments.scenario:
+        scenarios_by_name = {scenario.__name__: scenario for scenario in LONG_SCENARIOS}
+        scenarios = [scenarios_by_name[name] for name in arguments.scenario]
     # Data directories need a real disk, and /tmp may be in memory.
     directory = Path(tempfile.mkdtemp(prefix="quorate-audit-", dir="/var/tmp"))
     print(f"logs and history: {directory}")
-    with run_cluster(directory) as cluster:
+    with run_cluster(
+        directory, f"--ledger-argument=--failed-transaction-percent={arguments.failed_percent}"
+    ) as cluster:
         audit = Audit(cluster, arguments.seed)
+        audit.history.has_receipts = arguments.failed_percent == 0
         try:
             audit.configure_caps()
             audit.stream_readers.start_reading()
+            audit.exporter.start_exporting()
             run_scenarios(audit, scenarios, arguments.rate, rereads=bool(arguments.rounds))
             if arguments.rounds:
                 run_scenarios(audit, [outlast_retention], arguments.rate, rereads=False)

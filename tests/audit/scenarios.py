@@ -1,6 +1,7 @@
 """Fault schedules. Each starts on a healthy cluster under load; the caller heals what it leaves."""
 
 import json
+import re
 import shutil
 import struct
 import subprocess
@@ -11,7 +12,7 @@ from pathlib import Path
 from audit import Audit
 from bots import LIQUIDATION, PROBE_CAP, PROBE_WAIT_MS, PROBE_WINDOW_MS, TRANSFER_LAMPORTS, create_transfer_action
 from dev_cluster import BINARY, wait_until
-from history import Retention
+from history import Exchange, Retention
 
 FOUR_HOURS_MS = 4 * 3600 * 1000
 # Longer than the background load's window and its wait for an answer.
@@ -188,7 +189,7 @@ def restore_old_store(audit: Audit) -> None:
     log_length = len(audit.cluster.read_log(target))
     audit.restart_executors("old store", [target])
     log = audit.cluster.read_log(target)[log_length:]
-    assert "the outcome store is shorter than the log says" in log, f"the old store is not reported: {log}"
+    assert "the disk has lost data that it cannot name" in log, f"the old store is not reported: {log}"
 
 
 def start_second_process(audit: Audit) -> None:
@@ -238,27 +239,92 @@ def overlap_random_faults(audit: Audit) -> None:
     audit.cluster.apply_fault("power_loss", audit.choose_executors(choose([1, 2, 5])))
 
 
+def fire_transfer(audit: Audit, name: str, expected: str | None) -> Exchange:
+    action = create_transfer_action(audit.ledger.fee_payer)
+    request = audit.bots.create_request(audit.bots.create_id("transfer"), action, PROBE_WINDOW_MS)
+    return audit.bots.call_intent(name, request, PROBE_WAIT_MS, expected, PROBE_CAP.token_name)
+
+
+def exhaust_next_period(audit: Audit, name: str) -> None:
+    """Consecutive transfers land until those that did not fail have reached the cap."""
+    time.sleep(PROBE_CAP.period_s - time.time() % PROBE_CAP.period_s + 0.1)
+    for _ in range(PROBE_CAP.lamports // TRANSFER_LAMPORTS):
+        while fire_transfer(audit, name, "submitted").response.get("has_failed"):
+            pass
+    fire_transfer(audit, name, "refused:period_limit_exceeded")
+
+
 def exhaust_spending_cap(audit: Audit) -> None:
     """One clock is hours ahead in one period. In the next, its executor is needed for every quorum."""
     stepped, *killed = audit.choose_executors(3)
-    action, period_s = create_transfer_action(audit.ledger.fee_payer), PROBE_CAP.period_s
-
-    def fire_transfer(expected: str) -> None:
-        request = audit.bots.create_request(audit.bots.create_id("transfer"), action, PROBE_WINDOW_MS)
-        audit.bots.call_intent(stepped, request, PROBE_WAIT_MS, expected, PROBE_CAP.token_name)
-
-    def exhaust_next_period() -> None:
-        time.sleep(period_s - time.time() % period_s + 0.1)
-        for _ in range(PROBE_CAP.lamports // TRANSFER_LAMPORTS):
-            fire_transfer("submitted")
-        fire_transfer("refused:period_limit_exceeded")
-
     audit.cluster.apply_fault("clock_skew", [stepped], offset_ms=FOUR_HOURS_MS)
-    exhaust_next_period()
+    exhaust_next_period(audit, stepped)
     audit.heal_cluster()
     audit.cluster.apply_fault("kill", killed)
     audit.expect_service(audit.list_others(killed))
-    exhaust_next_period()
+    exhaust_next_period(audit, stepped)
+
+
+def restart_with_exhausted_cap(audit: Audit) -> None:
+    """A cap stays used up through a power loss of all, and through the loss of a majority's disks, one at a time."""
+    for kind, groups in (("power_loss", [audit.names]), ("wipe", [[name] for name in audit.choose_executors(3)])):
+        exhaust_next_period(audit, audit.names[0])
+        period_end = time.time() - time.time() % PROBE_CAP.period_s + PROBE_CAP.period_s
+        for targets in groups:
+            audit.cluster.apply_fault(kind, targets)
+            audit.restart_executors("cold start of five" if kind == "power_loss" else kind, targets)
+        exchange = fire_transfer(audit, groups[-1][0], None)
+        is_same_period = exchange.received_at < period_end or exchange.get_deadline() < period_end
+        assert not is_same_period or exchange.response.get("status") != "submitted", f"{kind}: exchange={exchange}"
+        audit.heal_cluster()
+
+
+def stop_and_lose_disks(audit: Audit) -> None:
+    """A bare majority confirms the emergency stop. Two of its disks are then lost, and all executors lose power."""
+    *killed, wiped, rolled_back = audit.choose_executors(4)
+    audit.cluster.apply_fault("kill", killed)
+    result = subprocess.run([BINARY, "stop", "--data-dir", audit.cluster.directory], capture_output=True, text=True)
+    assert result.returncode == 3, f"a majority, but not every executor, must confirm the stop: result={result}"
+    with audit.record_period("stopped", audit.names):
+        audit.restart_executors("kill of two", killed)
+        audit.cluster.apply_fault("wipe", [wiped])
+        audit.cluster.apply_fault("rollback", [rolled_back])
+        audit.restart_executors("wipe and rollback", [wiped, rolled_back])
+        time.sleep(HOLD_S)
+        cut_all_power(audit)
+        time.sleep(HOLD_S)
+    audit.cluster.run_command("resume")
+
+
+def damage_outcomes(audit: Audit) -> None:
+    """Four disks have damaged outcomes at a cold start. Every id of the run is read afterwards."""
+    audit.cluster.apply_fault("power_loss", audit.names)
+    for name in audit.choose_executors(4):
+        audit.cluster.flip_outcome_bits(name, audit.random, count=10)
+    audit.restart_executors("damaged outcomes", audit.names)
+
+
+def change_fee_payer(audit: Audit) -> None:
+    """A new key becomes the default during a partition, and a power loss follows."""
+    [address] = set(re.findall(r"\b[1-9A-HJ-NP-Za-km-z]{43,44}\b", audit.cluster.run_fee_payer_command("add")))
+    audit.ledger.fee_payers.add(address)
+    audit.cluster.run_fee_payer_command("set-default", address, "--delay-s=2")
+    partitioned, killed = audit.choose_executors(2)
+    audit.cluster.apply_fault("partition", [partitioned])
+    time.sleep(3)
+    audit.cluster.apply_fault("power_loss", [killed])
+    audit.expect_service(audit.list_others([partitioned, killed]))
+
+
+def submit_after_dry_runs(audit: Audit) -> None:
+    """A dry run leaves its id unused."""
+    for name in audit.names:
+        intent_id = audit.bots.create_id("tried")
+        response = audit.bots.send_dry_run(name, intent_id)
+        assert response.get("status") == "certified", f"name={name}, response={response}"
+        audit.bots.call_intents(
+            [(name, audit.bots.create_request(intent_id, LIQUIDATION, PROBE_WINDOW_MS))], "submitted"
+        )
 
 
 def outlast_retention(audit: Audit) -> None:
@@ -304,6 +370,11 @@ LONG_SCENARIOS: list[Scenario] = [
     restart_one,
     restore_old_store,
     exhaust_spending_cap,
+    restart_with_exhausted_cap,
+    stop_and_lose_disks,
+    damage_outcomes,
+    change_fee_payer,
+    submit_after_dry_runs,
     start_three_cold,
     kill_two_beside_stepped_clock,
     hold_submissions_until_expiry,

@@ -11,7 +11,7 @@ import pytest
 from audit import Audit
 from bots import LIQUIDATION
 from dev_cluster import run_cluster
-from history import Exchange, History, Landing, Period, Retention, SpendingCap, StreamPass, compute_intent_key
+from history import Exchange, Export, History, Landing, Period, Retention, SpendingCap, StreamPass, compute_intent_key
 from ledger_rpc import INTENT_ADDRESS_SUFFIX, MEMO_PROGRAM
 from promises import find_violations
 from solders.hash import Hash
@@ -34,13 +34,15 @@ def create_history() -> History:
     answer |= {"voters": NAMES[:3], "conflict": False}
     answer |= {"has_failed": False, "execution_error": None, "fee_lamports": 5000, "solana_slot": None}
     outcome = {"intent_key": compute_intent_key("x"), "status": "submitted", "signature": "s", "slot": 11}
+    row = outcome | {"has_failed": False, "fee_lamports": 5000, "token": "bot"}
     return History(
         NAMES,
         [
             Exchange("x", "a", request, 10.1, 10.2, 200, answer, "submitted", token_name="bot"),
             Exchange("x", "b", None, 20.0, 20.1, 200, copy.deepcopy(answer)),
         ],
-        landings=[Landing(compute_intent_key("x"), "s", 11, 10, "liquidation", transfer_lamports=5)],
+        landings=[Landing(compute_intent_key("x"), "s", 11, 10, "liquidation", transfer_lamports=5, fee_lamports=5000)],
+        exports=[Export(15.0, 5.0, "bot", 0, [row])],
         stream_passes=[StreamPass("a", [outcome])],
         spending_caps=[SpendingCap("bot", 3, period_s=100)],
         slot_end_bounds={slot: (slot - 0.01, slot + 0.01) for slot in range(30)},
@@ -67,8 +69,14 @@ def edit_streamed_outcome(**keys: object) -> Callable[[History], None]:
     return lambda history: history.stream_passes[0].outcomes[0].update(keys)
 
 
+def edit_exported_row(**keys: object) -> Callable[[History], None]:
+    return lambda history: history.exports[0].rows[0].update(keys)
+
+
 FALSIFICATIONS: list[tuple[str, Callable[[History], None]]] = [
     ("at_most_once", lambda history: history.landings.append(replace(history.landings[0], signature="t"))),
+    ("at_most_once", edit_exchange(1, status_code=202, response=PENDING | {"provisional": {"signature": "t"}})),
+    ("response_shape", edit_exchange(1, status_code=202, response=PENDING | {"provisional": {"signature": "s"}})),
     ("exactly_once", edit_exchange(0, status_code=200, response=REFUSAL)),
     ("final_answer", edit_exchange(1, status_code=202, response=PENDING, expected="final")),
     ("requested_bytes", edit_landing(action_label="other")),
@@ -94,6 +102,16 @@ FALSIFICATIONS: list[tuple[str, Callable[[History], None]]] = [
     ("response_shape", edit_exchange(1, status_code=404, response=ERROR, is_settlement=True)),
     ("requested_bytes", edit_exchange(0, request=None, is_settlement=True)),
     ("retention", edit_exchange(1, status_code=410, response=ERROR)),
+    ("alarm_has_a_cause", lambda history: history.alarm_counts.update(a=1)),
+    ("emergency_stop", add_period("stopped")),
+    ("answer_details", edit_landing(has_failed=True)),
+    ("answer_details", edit_answer(0, fee_lamports=0)),
+    ("export_is_true", edit_exported_row(fee_lamports=None)),
+    ("export_is_true", edit_exported_row(token="other")),
+    ("export_is_true", edit_exported_row(token=None)),
+    ("export_is_true", edit_exported_row(status="refused")),
+    ("export_is_true", lambda history: history.exports[0].rows.extend(history.exports[0].rows)),
+    ("export_is_complete", lambda history: history.exports[0].rows.clear()),
     ("spending_cap", edit_landing(transfer_lamports=6)),
     ("stream_is_true", edit_streamed_outcome(slot=12)),
     ("stream_is_true", edit_streamed_outcome(status="refused")),
