@@ -27,12 +27,12 @@ fn backups_stay_deferred_in_bursts() {
 }
 
 #[test]
-#[ignore = "fails: backups replace a peer that is suspected for its backlog; see journal/cpu-per-intent.md"]
-fn backups_stay_deferred_in_an_overload() {
+fn executors_with_a_backlog_do_not_replace_each_other_in_an_overload() {
+    // The two in us-east limit the throughput. If each also builds for the other, under 59% land.
     let report = run_timeline("global", 3, "[[phase]]\nrate = 150000");
     let figures = report.sum_figures();
-    let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
-    assert!(report.signers_per_intent / admitted_share < 3.8, "{report}");
+    let landed_count = figures.intent_count - figures.get_missed_count();
+    assert!(landed_count > figures.intent_count * 62 / 100, "{report}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::submission::FIRST_MARGIN_US;
 use crate::shard::build_queue::BuildRole;
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
-use crate::{ExecutorIndex, ExecutorSet};
+use crate::{CONGESTION_DELAY_US, ExecutorIndex, ExecutorSet};
 
 /// A build with a distant deadline is due after this long, because its pin would become stale.
 const MAX_BUILD_SLACK_US: u64 = 500_000;
@@ -62,8 +62,8 @@ impl BuildPlan {
         let Some(report_delay_us) = context.shared.cluster.find_report_delay_us(ingress) else { return false };
         // A vote may exclude an executor that its author suspects.
         let view = &context.shared.view;
-        let doubtful = view.suspected_at.iter().fold(view.unable_to_submit, |union, &suspected| union | suspected);
-        if !has_nearer_quorum(context, ingress, doubtful) {
+        let suspects = view.suspected_at.iter().fold(view.suspected, |union, &suspected| union | suspected);
+        if !has_nearer_quorum(context, ingress, suspects, view.unable_to_submit) {
             return false;
         }
         let report_due_us = *self.report_due_us.get_or_insert(now_us + report_delay_us + REVIEW_INTERVAL_US);
@@ -86,16 +86,22 @@ fn compute_last_build_us(context: &Context, candidates: &Candidates, has_votes: 
 
 /// Returns whether this executor is in the nearest healthy quorum of the ingress, or may have to break a tie.
 fn choose_build_role(context: &Context, candidates: &Candidates) -> BuildRole {
+    let view = &context.shared.view;
     match candidates.as_slice() {
-        [candidate] if has_nearer_quorum(context, candidate.sender, ExecutorSet::EMPTY) => BuildRole::Backup,
+        [candidate] if has_nearer_quorum(context, candidate.sender, view.suspected, view.inactive) => BuildRole::Backup,
         _ => BuildRole::Needed,
     }
 }
 
-/// Returns whether a quorum of healthy peers outside `ignored` is nearer to `ingress` than this executor.
-fn has_nearer_quorum(context: &Context, ingress: ExecutorIndex, ignored: ExecutorSet) -> bool {
+/// Returns whether a quorum of healthy peers is nearer to `ingress` than this executor.
+///
+/// An executor with a backlog replaces only the `failed` peers, and not the `suspects`, which may be as slow as it is.
+/// Two such executors would otherwise each add the other's builds to its own.
+fn has_nearer_quorum(context: &Context, ingress: ExecutorIndex, suspects: ExecutorSet, failed: ExecutorSet) -> bool {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
-    let unavailable = view.suspected | view.lagging | context.get_divergent_peers() | ignored;
+    let has_backlog = context.shared.build_queue.get_backlog_us(context.now_us) > CONGESTION_DELAY_US;
+    let replaced = if has_backlog { failed } else { failed | suspects };
+    let unavailable = replaced | view.lagging | context.get_divergent_peers();
     let get_order = |index| (cluster.get_delay_us(ingress, index), context.header.get_tie_order(index));
     let own_order = get_order(cluster.get_own_index());
     (cluster.peers - unavailable).filter(|peer| get_order(peer) < own_order).len() >= cluster.get_quorum_size()
