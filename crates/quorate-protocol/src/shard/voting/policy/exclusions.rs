@@ -35,8 +35,8 @@ pub fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismat
     let excluded = if can_spare { spare } else { faulty };
     // An exclusion serves only a later round, and without a quorum or the time for one any vote is welcome.
     let delay_us = cluster.find_quorum_delay_us(view.suspected | unreliable | excluded);
-    let round_trip_us = delay_us.map(|delay_us| 2 * delay_us + view.quorum_excess_us);
-    let has_time = round_trip_us.is_some_and(|time_us| context.now_us + time_us <= context.get_deadline_us());
+    let two_rounds_us = delay_us.map(|delay_us| 2 * (delay_us + view.quorum_excess_us));
+    let has_time = two_rounds_us.is_some_and(|time_us| context.now_us + time_us <= context.get_deadline_us());
     if has_time { excluded } else { ExecutorSet::EMPTY }
 }
 

@@ -92,6 +92,11 @@ impl Policy {
         if round >= MAX_ROUND_COUNT || (entered | tally.get_closed()).len() < cluster.get_quorum_size() {
             return None;
         }
+        // Only exclusions can have kept a quorum of equal votes from a certificate, and the next round has none.
+        let has_quorum = |version: &Version| tally.find_voters(round - 1, version).len() >= cluster.get_quorum_size();
+        if tally.get_versions().iter().any(has_quorum) {
+            return Some(round);
+        }
         // The timeout is for the votes of unsuspected peers, and only if those can complete a certificate.
         let awaited = cluster.members - context.shared.view.suspected;
         let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
