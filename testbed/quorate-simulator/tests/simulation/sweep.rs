@@ -20,6 +20,8 @@ fn scenarios_with_a_corrected_cause_have_no_avoidable_miss() {
         &[50544, 50715],
         // The last vote of a tie arrives just after the vote timeout.
         &[50785],
+        // The only copy that can arrive in time is a backup, which must not wait for a forward.
+        &[100143, 80037],
     ];
     let report = run_sweep(&SweepSettings { seeds: seeds.concat(), max_rate: 2_000.0, ..SweepSettings::default() });
     assert!(report.is_success(), "{report}");

@@ -2,12 +2,14 @@
 //!
 //! A forward that is merely late must not promote a backup: a second ingress forwards the request again, and its votes
 //! may exclude the first. So a client's backups have a long hold until one is promoted, and then a short one until a
-//! forward arrives in time. `journal/backups.md` has the measurements.
+//! forward arrives in time. The hold is also short if the window has little time to spare.
+//! `journal/backups.md` has the measurements.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use crate::IntentKey;
 use crate::node::Backup;
+use crate::node::admission::QuorumPath;
 
 /// What a forward usually takes longer than the client's own path, at most.
 const SHORT_HOLD_US: u64 = 4_000;
@@ -26,12 +28,14 @@ pub struct HeldBackups<W> {
     short_hold_client_ids: BTreeSet<u32>,
     next_reset_us: u64,
     extension_us: u64,
+    /// The time that a request of this executor needs, which is unbounded without a quorum.
+    path_us: u64,
 }
 
 impl<W> HeldBackups<W> {
     pub fn new() -> Self {
         let (recent, overdue, short_hold_client_ids) = Default::default();
-        Self { recent, overdue, short_hold_client_ids, next_reset_us: 0, extension_us: 0 }
+        Self { recent, overdue, short_hold_client_ids, next_reset_us: 0, extension_us: 0, path_us: 0 }
     }
 
     pub fn push(&mut self, now_us: u64, backup: Backup<W>) {
@@ -46,6 +50,11 @@ impl<W> HeldBackups<W> {
         self.extension_us = backlog_us.min(MAX_EXTENSION_US);
     }
 
+    /// A delay shows in one direction first, so the round trip counts although a request needs only one way.
+    pub fn set_path(&mut self, path: Option<QuorumPath>) {
+        self.path_us = path.map_or(u64::MAX, |path| path.ledger_us.max(path.round_trip_us));
+    }
+
     pub fn find_timeout_us(&self) -> Option<u64> {
         let queues = [(&self.recent, SHORT_HOLD_US), (&self.overdue, LONG_HOLD_US)].into_iter();
         queues.filter_map(|(queue, hold_us)| Some(queue.front()?.0 + hold_us + self.extension_us)).min()
@@ -53,7 +62,7 @@ impl<W> HeldBackups<W> {
 
     /// Drops the oldest backups while they are expired or known, and returns the next one whose hold has ended.
     pub fn pop_due(&mut self, now_us: u64, time_ms: u64, is_known: impl Fn(IntentKey) -> bool) -> Option<Backup<W>> {
-        let Self { recent, overdue, short_hold_client_ids: client_ids, extension_us, .. } = self;
+        let Self { recent, overdue, short_hold_client_ids: client_ids, extension_us, path_us, .. } = self;
         let pop_held_for = |queue: &mut VecDeque<(u64, Backup<W>)>, hold_us: u64, client_ids: &mut BTreeSet<u32>| {
             while let Some((_, backup)) =
                 queue.pop_front_if(|(_, backup)| backup.deadline_ms <= time_ms || is_known(backup.key))
@@ -70,7 +79,8 @@ impl<W> HeldBackups<W> {
         }
         loop {
             let (arrived_us, backup) = pop_held_for(recent, SHORT_HOLD_US, client_ids)?;
-            if client_ids.contains(&backup.client_id) {
+            let slack_us = ((backup.deadline_ms - time_ms) * 1000).saturating_sub(*path_us);
+            if client_ids.contains(&backup.client_id) || slack_us < 2 * LONG_HOLD_US {
                 return Some(backup);
             }
             overdue.push_back((arrived_us, backup));
@@ -108,6 +118,17 @@ mod tests {
             let mut backups = HeldBackups::new();
             backups.set_backlog(backlog_us);
             ["known", "expired", "needed"].into_iter().for_each(|name| push_backup(&mut backups, 1_000, 1, name));
+            assert_eq!(list_promotions(&mut backups), [("needed", due_us)]);
+        }
+    }
+
+    #[test]
+    fn hold_is_short_without_a_quorum_or_without_time_to_spare() {
+        let create_path = |round_trip_us| Some(QuorumPath { round_trip_us, ..QuorumPath::default() });
+        for (path, due_us) in [(create_path(160_000), 16_000), (create_path(180_000), 4_000), (None, 4_000)] {
+            let mut backups = HeldBackups::new();
+            backups.set_path(path);
+            push_backup(&mut backups, 0, 1, "needed");
             assert_eq!(list_promotions(&mut backups), [("needed", due_us)]);
         }
     }
