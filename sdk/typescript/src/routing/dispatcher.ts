@@ -96,8 +96,11 @@ export class Dispatcher {
     const link = table.selectLink(call.tag, untried & ~triedRegions) ?? table.selectLink(call.tag, untried);
     if (!link || !call.isLive || call.charged !== 0) return false;
     const isIntent = call.kind === "submit";
-    if ((isIntent && now + link.roundTripMs >= call.deadline) || !this.#tryChargeCopy(call, link, now)) return false;
-    if (isIntent && call.waiting !== 0) this.#queueBackup(call, link);
+    const isBackup = isIntent && call.waiting !== 0;
+    // The votes for an earlier copy may already wait there, so a backup needs only one way.
+    const requiredMs = link.roundTripMs / (isBackup ? 2 : 1);
+    if ((isIntent && now + requiredMs >= call.deadline) || !this.#tryChargeCopy(call, link, now)) return false;
+    if (isBackup) this.#queueBackup(call, link);
     else this.queueCall(call, link, now);
     this.statistics.hedgeCount += 1;
     return true;

@@ -80,11 +80,13 @@ class Dispatcher:
         table, is_intent = self._table, call.kind == "submit"
         untried = table.healthy & ~call.tried
         link = table.select_link(call.tag, untried & ~table.list_regions(call.tried) or untried)
-        if link is None or (is_intent and now + link.round_trip_ms >= call.deadline):
+        is_backup = is_intent and call.waiting != 0
+        # The votes for an earlier copy may already wait there, so a backup needs only one way.
+        if link is None or (is_intent and now + link.round_trip_ms / (2 if is_backup else 1) >= call.deadline):
             return False
         if not call.is_live or call.charged or not self._try_charge_copy(call, link, now):
             return False
-        if is_intent and call.waiting:
+        if is_backup:
             self._queue_backup(call, link)
         else:
             self.queue_call(call, link, now)
