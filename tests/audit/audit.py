@@ -21,7 +21,7 @@ class Audit:
     def __init__(self, cluster: DevCluster, seed: int) -> None:
         self.cluster, self.names = cluster, cluster.names
         self.random = random.Random(seed)
-        self.history = History(cluster.names)
+        self.history = History(cluster.names, is_solana=cluster.is_solana)
         self.ledger = LedgerRpc(cluster)
         self.bots = Bots(cluster, self.ledger, self.history, seed)
         self.stream_readers = StreamReaders(cluster, self.history)

@@ -63,6 +63,8 @@ def to_intent_path(intent_id: str) -> str:
 class Bots:
     def __init__(self, cluster: DevCluster, ledger: LedgerRpc, history: History, seed: int) -> None:
         self.cluster, self.ledger, self.history = cluster, ledger, history
+        # Solana has no simulated market.
+        self.probe_action = create_memo_action("probe") if cluster.is_solana else LIQUIDATION
         self._random = random.Random(seed)
         self._numbers = itertools.count()
         self._pool = ThreadPoolExecutor(BACKGROUND_THREAD_COUNT)
@@ -127,7 +129,7 @@ class Bots:
     ) -> list[Exchange]:
         """Fires one new liquidation at each of `names`, and waits for the answers."""
         ids = {name: self.create_id("probe", is_slot_bound) for name in names}
-        calls = [(name, self.create_request(ids[name], LIQUIDATION, PROBE_WINDOW_MS)) for name in names]
+        calls = [(name, self.create_request(ids[name], self.probe_action, PROBE_WINDOW_MS)) for name in names]
         return self.call_intents(calls, expected)
 
     def start_load(self, intents_per_s: float) -> None:
@@ -162,7 +164,7 @@ class Bots:
         patterns = ["single", "liquidation", "unpinned", "retry", "repin", "changed", "race", "tight", "expired"]
         pattern = self._random.choice([*patterns, "settled", "settled_first", "transfer", "dry_run"])
         intent_id = self.create_id(pattern, is_slot_bound=self._random.random() < 0.25)
-        action = LIQUIDATION if pattern in ("liquidation", "repin") else create_memo_action("first")
+        action = self.probe_action if pattern in ("liquidation", "repin") else create_memo_action("first")
         request = self.create_request(intent_id, action, pin_age=None if pattern == "unpinned" else 0)
         match pattern:
             case "retry":

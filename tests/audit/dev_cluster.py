@@ -29,8 +29,8 @@ def wait_until(description: str, is_done: Callable[[], bool]) -> None:
 
 
 class DevCluster:
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, is_solana: bool) -> None:
+        self.directory, self.is_solana = directory, is_solana
         self.description = self.read_description()
         self.executors: dict[str, Json] = {executor["name"]: executor for executor in self.description["executors"]}
         self.names = list(self.executors)
@@ -141,8 +141,9 @@ def run_cluster(directory: Path, *arguments: str) -> Iterator[DevCluster]:
     command = [BINARY, "dev", "--data-dir", str(directory), "--account-count", "100", *arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
-            wait_until("cluster.json", lambda: process.poll() is not None or (directory / "cluster.json").exists())
+            while process.poll() is None and not (directory / "cluster.json").exists():
+                time.sleep(0.02)
             assert process.poll() is None, f"{command} exited with {process.returncode}"
-            yield DevCluster(directory)
+            yield DevCluster(directory, is_solana="--ledger=solana" in arguments)
         finally:
             process.terminate()

@@ -141,6 +141,8 @@ class History:
     retention: Retention | None = None
     # By executor, at the end.
     alarm_counts: dict[str, int] = field(default_factory=dict)
+    # On Solana, a transaction that was sent in time can land until its expiry.
+    is_solana: bool = False
     # Without receipts from the ledger, a pending answer may have a provisional result.
     has_receipts: bool = True
 

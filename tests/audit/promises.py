@@ -103,7 +103,7 @@ def list_cause_tests(intent: Intent, landing: Landing) -> list[tuple[str, Callab
             if period.started_at - 1 <= deadline and exchange.sent_at <= period.ended_at + 1
         )
         is_open = exchange.sent_at <= deadline + DEADLINE_TOLERANCE_S
-        return is_open and opened_after <= deadline + delay_s + SLOT_TIME_TOLERANCE_S
+        return is_open and (intent.history.is_solana or opened_after <= deadline + delay_s + SLOT_TIME_TOLERANCE_S)
 
     def is_outside(kind: str) -> Callable[[Exchange], bool]:
         return lambda exchange: (

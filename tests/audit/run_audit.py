@@ -3,6 +3,7 @@
 import argparse
 import random
 import shutil
+import socket
 import sys
 import tempfile
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 from audit import Audit
 from dev_cluster import run_cluster
 from promises import find_violations
-from scenarios import LONG_SCENARIOS, SHORT_SCENARIOS, Scenario, cut_all_power, outlast_retention
+from scenarios import LONG_SCENARIOS, SHORT_SCENARIOS, SOLANA_SCENARIOS, Scenario, cut_all_power, outlast_retention
 
 MAX_PRINTED_COUNT = 3
 
@@ -67,30 +68,36 @@ def main() -> int:
     parser.add_argument(
         "--failed-percent", type=int, default=0, help="the share of landings that fail; above 0 there are no receipts"
     )
+    parser.add_argument("--validator-binary", help="use Solana instead, under scripts/run-isolated")
     parser.add_argument("--scenario", action="append", help="run only the scenarios of these names")
     parser.add_argument("--keep", action="store_true", help="keep the directory also without a violation")
     arguments = parser.parse_args()
-    scenarios = SHORT_SCENARIOS
+    scenarios, long_scenarios = SHORT_SCENARIOS, LONG_SCENARIOS
+    ledger_arguments = [f"--ledger-argument=--failed-transaction-percent={arguments.failed_percent}"]
+    if arguments.validator_binary:
+        if [name for _, name in socket.if_nameindex()] != ["lo"]:
+            parser.error("the validator listens on every interface; run this under scripts/run-isolated")
+        scenarios = long_scenarios = SOLANA_SCENARIOS
+        ledger_arguments = ["--ledger=solana", f"--validator-binary={arguments.validator_binary}"]
+        ledger_arguments.append("--ledger-argument=--alpenglow")
     if arguments.rounds:
-        scenarios = LONG_SCENARIOS * arguments.rounds
+        scenarios = long_scenarios * arguments.rounds
         random.Random(arguments.seed).shuffle(scenarios)
     if arguments.scenario:
-        scenarios_by_name = {scenario.__name__: scenario for scenario in LONG_SCENARIOS}
+        scenarios_by_name = {scenario.__name__: scenario for scenario in long_scenarios}
         scenarios = [scenarios_by_name[name] for name in arguments.scenario]
     # Data directories need a real disk, and /tmp may be in memory.
     directory = Path(tempfile.mkdtemp(prefix="quorate-audit-", dir="/var/tmp"))
     print(f"logs and history: {directory}")
-    with run_cluster(
-        directory, f"--ledger-argument=--failed-transaction-percent={arguments.failed_percent}"
-    ) as cluster:
+    with run_cluster(directory, *ledger_arguments) as cluster:
         audit = Audit(cluster, arguments.seed)
-        audit.history.has_receipts = arguments.failed_percent == 0
+        audit.history.has_receipts = arguments.failed_percent == 0 and not cluster.is_solana
         try:
             audit.configure_caps()
             audit.stream_readers.start_reading()
             audit.exporter.start_exporting()
             run_scenarios(audit, scenarios, arguments.rate, rereads=bool(arguments.rounds))
-            if arguments.rounds:
+            if arguments.rounds and not cluster.is_solana:
                 run_scenarios(audit, [outlast_retention], arguments.rate, rereads=False)
         finally:
             audit.complete_history().save(directory / "history.json")

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from audit import Audit
-from bots import LIQUIDATION, PROBE_CAP, PROBE_WAIT_MS, PROBE_WINDOW_MS, TRANSFER_LAMPORTS, create_transfer_action
+from bots import PROBE_CAP, PROBE_WAIT_MS, PROBE_WINDOW_MS, TRANSFER_LAMPORTS, create_transfer_action
 from dev_cluster import BINARY, wait_until
 from history import Exchange, Retention
 
@@ -27,7 +27,9 @@ def partition_minority(audit: Audit) -> None:
         audit.expect_service(audit.list_others(minority))
         ids = {name: audit.bots.create_id("minority", is_slot_bound=True) for name in minority}
         for name, intent_id in ids.items():
-            audit.bots.call_intent(name, audit.bots.create_request(intent_id, LIQUIDATION, PROBE_WINDOW_MS), 0)
+            audit.bots.call_intent(
+                name, audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS), 0
+            )
         audit.ledger.wait_for_slots(audit.ledger.lifetime_slots + 2)
         for name, intent_id in ids.items():
             exchange = audit.bots.call_intent(name, intent_id, 200)
@@ -71,7 +73,9 @@ def step_clocks(audit: Audit) -> None:
 def step_clock(audit: Audit, offset_ms: int) -> None:
     [target] = audit.choose_executors(1)
     audit.cluster.apply_fault("clock_skew", [target], offset_ms=offset_ms)
-    expired = audit.bots.create_request(audit.bots.create_id("expired"), LIQUIDATION, window_ms=300, age_ms=305)
+    expired = audit.bots.create_request(
+        audit.bots.create_id("expired"), audit.bots.probe_action, window_ms=300, age_ms=305
+    )
     audit.bots.call_intents([(target, expired)], "refused")
     audit.expect_service(audit.names)
 
@@ -323,8 +327,19 @@ def submit_after_dry_runs(audit: Audit) -> None:
         response = audit.bots.send_dry_run(name, intent_id)
         assert response.get("status") == "certified", f"name={name}, response={response}"
         audit.bots.call_intents(
-            [(name, audit.bots.create_request(intent_id, LIQUIDATION, PROBE_WINDOW_MS))], "submitted"
+            [(name, audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS))], "submitted"
         )
+
+
+def disturb_solana_nodes(audit: Audit) -> None:
+    """Two nodes omit every landing, and one of their executors is cut off. A third node fails some requests."""
+    *omitting, failing = audit.choose_executors(3)
+    audit.cluster.apply_fault("node_omit", omitting)
+    audit.cluster.apply_fault("node_errors", [failing], loss_percent=20)
+    audit.bots.probe_executors(audit.names)
+    audit.cluster.apply_fault("partition", omitting[:1])
+    with audit.record_period("minority", omitting[:1]):
+        audit.ledger.wait_for_slots(audit.ledger.lifetime_slots + 2)
 
 
 def outlast_retention(audit: Audit) -> None:
@@ -338,7 +353,9 @@ def outlast_retention(audit: Audit) -> None:
     with audit.record_period("ledger_delay", audit.names, delay_s=1.2):
         ids = [audit.bots.create_id("retained", is_slot_bound=True) for _ in audit.names]
         for name, intent_id in zip(audit.names, ids, strict=True):
-            audit.bots.call_intent(name, audit.bots.create_request(intent_id, LIQUIDATION, PROBE_WINDOW_MS), 0)
+            audit.bots.call_intent(
+                name, audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS), 0
+            )
         time.sleep(0.3)
         audit.cluster.apply_fault("power_loss", [killed])
         audit.cluster.apply_fault("pause", [paused])
@@ -380,4 +397,17 @@ LONG_SCENARIOS: list[Scenario] = [
     hold_submissions_until_expiry,
     overlap_random_faults,
     overlap_random_faults,
+]
+SOLANA_SCENARIOS: list[Scenario] = [
+    partition_minority,
+    wipe_and_roll_back,
+    step_clocks,
+    pause_majority,
+    restart_one,
+    start_three_cold,
+    exhaust_spending_cap,
+    stop_and_lose_disks,
+    damage_outcomes,
+    submit_after_dry_runs,
+    disturb_solana_nodes,
 ]
