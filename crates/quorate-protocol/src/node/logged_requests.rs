@@ -35,6 +35,12 @@ impl LoggedRequests {
 }
 
 impl<D: Driver> Node<D> {
+    /// Returns the intents whose logged charges await their outcomes.
+    pub(super) fn list_reserved_keys(&self, limit: usize) -> Vec<IntentKey> {
+        let logged = self.logged_requests.lock();
+        logged.by_intent.keys().copied().filter(|&key| self.spending.has_reservation(key)).take(limit).collect()
+    }
+
     /// Counts the logged charges whose intents have an outcome by now, and then adopts the peers' counters. In the other
     /// order a landing that a peer has counted would count twice.
     pub(super) async fn recover_spending(&self) {

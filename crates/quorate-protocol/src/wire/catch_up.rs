@@ -9,10 +9,11 @@ use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, Slot, St
 
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
-/// The requester sends `Request`. In a recovery the peer sends pages, `Unfinished`, `Spending` and `Reply`.
+/// The requester sends `Request`. In a recovery the peer sends pages, `Outcomes`, `Unfinished`, `Spending` and `Reply`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpFrame {
-    Request(Box<CatchUpRequest>),
+    /// The keys are those of the reservations in a recovering requester's log.
+    Request(Box<CatchUpRequest>, Vec<IntentKey>),
     Outcomes(Vec<Outcome>),
     Unfinished(Vec<UnfinishedIntent>),
     Reply(Box<CatchUpReply>),

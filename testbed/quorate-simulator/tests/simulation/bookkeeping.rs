@@ -151,3 +151,38 @@ fn request_that_exceeded_the_cap_does_not_count_after_a_restart_past_the_retenti
     assert!(find_voters(&world).is_empty());
     assert_eq!(list_usage(&world), [(0, 0); 5]);
 }
+
+#[test]
+fn charge_outlasts_two_restarts_during_a_recovery_that_has_copied_the_outcome() {
+    let mut world = start_world(create_capped_settings(100));
+    let voters = [B, C, D, E];
+    drop_messages(&mut world, &voters, &[A]);
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    world.apply_fault(FaultKind::BlockLag { delay_us: 30 * SECOND }.with_targets(voters));
+    world.fire_trigger(&create_capped_trigger(0, B));
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(A).is_empty()));
+    for _ in 0..3 {
+        let outage = world.apply_fault(FaultKind::Kill.with_targets(voters));
+        world.undo_fault(outage);
+        world.run_for(5 * SECOND);
+        assert!(world.find_active_executors() == to_set(&[A]) && !world.list_outcomes(B).is_empty());
+    }
+    world.run_for(30 * SECOND);
+    finish_run(&mut world);
+    assert_eq!(list_usage(&world)[B..], [(sum_transfers(&world), 0); 4]);
+}
+
+#[test]
+fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
+    let mut world = start_world(create_capped_settings(100));
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([B]));
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets([B]));
+    drop_messages(&mut world, &ALL, &[B]);
+    world.fire_trigger(&create_capped_trigger(0, B));
+    world.run_for(5 * SECOND);
+    assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
+    restart_executor(&mut world, B, FaultKind::Kill);
+    await_activation(&mut world, B);
+    finish_run(&mut world);
+    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+}

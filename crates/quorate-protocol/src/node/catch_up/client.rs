@@ -50,7 +50,8 @@ impl<D: Driver> Node<D> {
         let mut copy = StateCopy::new(self, peer);
         let result = async {
             let mut stream = stream?;
-            stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
+            let reserved_keys = self.list_reserved_keys(CatchUpFrame::MAX_KEY_COUNT);
+            stream.send_frame(CatchUpFrame::Request(Box::new(request), reserved_keys)).await?;
             let result = match request.scope {
                 CatchUpScope::Refusals => self.copy_missing_outcomes(peer, &mut stream).await?,
                 _ => (copy.receive_state(&mut stream).await?, copy.counts),
@@ -113,6 +114,7 @@ impl<'a, D: Driver> StateCopy<'a, D> {
                     self.node.ask_shards(ShardInput::Flush).await;
                     self.counts.unfinished_count += intents.len();
                 }
+                CatchUpFrame::Outcomes(outcomes) => self.import_outcomes(outcomes).await?,
                 CatchUpFrame::Spending(counters) => peer_counters = Some(counters),
                 CatchUpFrame::Reply(reply) => {
                     self.fetch_unknown_outcomes(stream).await?;

@@ -24,7 +24,7 @@ impl<D: Driver> Node<D> {
             let request = self.ask_control(|reply| ControlInput::CreateGapRequest(peer, next_slot, reply)).await;
             let copy = async {
                 let mut stream = connect(peer).await?;
-                stream.send_frame(CatchUpFrame::Request(Box::new(request))).await?;
+                stream.send_frame(CatchUpFrame::Request(Box::new(request), Vec::new())).await?;
                 self.copy_missing_outcomes(peer, &mut stream).await
             };
             let Ok((reply, _)) = copy.await else { continue };

@@ -18,8 +18,8 @@ fn create_source_error() -> io::Error {
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened.
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let request = match stream.receive_frame().await? {
-            CatchUpFrame::Request(request) => request,
+        let (request, reserved_keys) = match stream.receive_frame().await? {
+            CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
             _ => return Err(io::Error::other("expected a request frame")),
         };
@@ -41,6 +41,7 @@ impl<D: Driver> Node<D> {
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
         self.send_pages(stream, &request, &mut position).await?;
+        self.send_overlooked_outcomes(stream, &request, &reserved_keys).await?;
         for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
@@ -96,6 +97,25 @@ impl<D: Driver> Node<D> {
         while self.is_ready() && self.get_view().inactive.contains(peer) && self.driver.get_monotonic_us() < end_us {
             self.driver.sleep(FOLLOW_INTERVAL_US).await;
             self.send_pages(stream, request, &mut position).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the outcomes of `keys` that the pages omit because the requester has followed their blocks. It would otherwise
+    /// count such a landing twice: with this executor's counters, and when it learns the outcome.
+    async fn send_overlooked_outcomes(
+        &self,
+        stream: &mut impl CatchUpStream,
+        request: &CatchUpRequest,
+        keys: &[IntentKey],
+    ) -> io::Result<()> {
+        for chunk in keys.chunks(CatchUpFrame::MAX_ITEM_COUNT) {
+            let mut outcomes = Vec::new();
+            for &key in chunk {
+                let stored = self.driver.read_outcome(key).await.map_err(io::Error::other)?;
+                outcomes.extend(stored.filter(|outcome| !request.needs_outcome(outcome)));
+            }
+            stream.send_frame(CatchUpFrame::Outcomes(outcomes)).await?;
         }
         Ok(())
     }
