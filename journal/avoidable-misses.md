@@ -19,6 +19,11 @@ failed on real processes ([first-submitter.md](first-submitter.md)), and [backup
 | The same code | 1,000 from 40000, 2,000/s | 2,063 | 35 | |
 | Link congestion makes an ingress slow; early votes are kept | 1,000 from 50000, 2,000/s | 225 | 85 | 1.15 |
 | The same, and deferred builds | 300 from 60000, 40,000/s | 108 | 758 | 1.13 |
+| The causes below, up to the tie | 1,000 from 80000, 2,000/s | 57 | 102 | 1.16 |
+| The same code | 300 from 90000, 40,000/s | 6 | 172 | 1.14 |
+| d46857d | 1,000 from 100000, 2,000/s | 107 | 85 | 1.15 |
+| Short holds and an immediate second round | the same | 9 | 88 | 1.16 |
+| And the extra backup | 300 from 110000, 40,000/s | 0 | 424 | 1.14 |
 
 The step from 2 to 2,063 shows why each round needs new seeds. Each of these causes came from a trace (`--seeds N --trace 50`):
 
@@ -31,6 +36,9 @@ The step from 2 to 2,063 shows why each round needs new seeds. Each of these cau
 - **When a delay ends,** votes overtake their requests by more than the 50 ms for which they were kept.
 - **No backup at all** left when every other executor was slow.
 - **A tie timed out just before its last vote,** so each side had to vote for its own version again.
+- **The only timely copy was a backup,** and waited 16 ms for a forward that could not come. The hold is now short without slack.
+- **Two equal votes excluded each other's alternative,** and then waited for a timeout. The next round now starts at once.
+- **The extra copy was withheld** unless a round trip fitted, although the votes for it were already at its destination.
 
 ## Admission
 
@@ -64,3 +72,17 @@ different requests x and y for one id.
 
 Only forbidding one of the two quorums in advance avoids this, which puts every uncontested trigger of that ingress above its floor. On the
 built-in topologies one executor is outside the nearest quorums of the others, so excluding it costs nothing.
+
+## What remains
+
+Uncontested misses remain in about one scenario of 300. These kinds were traced and left:
+
+- **An exclusion meets a second fault** (100867, 40095, 80219; three executors). A vote excludes a peer that is silent or slow, and the
+  only other peer then builds wrong bytes or pauses. The voter cannot tell that run from one with a dead peer and a rival request, which
+  needs the exclusion. The targets for contested and uncontested intents conflict here.
+- **The request is lost between regions over 100 ms apart** (40037, 80391). The remote executors ask for it, which takes three crossings.
+  The bot's extra copy would be in time, but there every answer takes over half the window, so useless copies drain its budget.
+  The ingress's neighbor could relay after a first query. That is one more mechanism, and was not built.
+- **A paused region resumes inside the window** (40743), and holds a certificate without sending it. The likely cause is that the
+  pause counts as a queue to the ledger.
+- **The measured round trip falls for 1 ms** when a delayed peer is first heard again (100142), which restores the long hold.

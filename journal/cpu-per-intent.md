@@ -65,9 +65,9 @@ deferred, the others had no backlog. The shards now share the end of the deferra
 ([signing-library.md](signing-library.md)). Copies take 8%, with no caller above 1%, and the digest 5%. A digest of the signature alone would
 save most of the last, but a vote would no longer name the bytes themselves.
 
-## Deferral fails in a sustained overload
+## Deferral in a sustained overload
 
-In the simulator at 150,000/s, the busiest executors are suspected for their backlog, and backups replace them. Seeds 41 and 7, 3 s, scale 0.25:
+In the simulator at 150,000/s, the busiest executors were suspected for their backlog, and backups replaced them. Seeds 41 and 7, 3 s, scale 0.25:
 
 | Variant | Signers per admitted intent | Landed, thousands | Admitted and missed |
 | --- | --- | --- | --- |
@@ -79,10 +79,23 @@ In the simulator at 150,000/s, the busiest executors are suspected for their bac
 
 The first four rows include the hold of 2 s. None was kept: the fourth misses admitted intents, and the last failed
 `overload_lands_most_of_the_capacity_rejects_the_rest_and_ends_with_its_load`. Admission assumes the fastest quorum, so the nearest one
-cannot keep all the work. `backups_stay_deferred_in_an_overload` states the goal, fails, and is ignored.
+cannot keep all the work.
+
+**The number of signers was the wrong measure.** An executor with spare CPU that replaces a slow one costs nothing. The harm came from the
+two in us-east, which replaced each other. An executor with a backlog now replaces only failed peers. Means of seeds 41, 7 and 9:
+
+| An executor replaces no slow peer while | Landed, thousands of 112 | Admitted and missed |
+| --- | --- | --- |
+| (never) | 64.8 | 980 |
+| Any peer suspects it | 74.1 | 2,875 |
+| Its build queue is 5 ms long | 78.4 | 295 |
+| 10 ms | 76.5 | 42 |
+| **20 ms, the definition of congestion** | 73.3 | 0 |
+
+Letting a suspected executor defer its own builds gave 65.6 and 3,149.
 
 Simulated bursts at 80,000/s (0.6 of each slot in 80 ms) had 3.24 signers and a p99 of 167 ms shortly after 9953607. After later changes to admission,
-suspicion and routing they had 4.10 and 212 ms. This was not bisected.
+suspicion and routing they had 4.10 and 212 ms, and with this rule 3.85 and 206 ms. The rest was not bisected.
 
 ## Real processes
 
