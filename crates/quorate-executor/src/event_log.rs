@@ -25,6 +25,7 @@ pub struct Counters {
     pub submitted_count: u64,
     pub failed_count: u64,
     pub refusal_counts: BTreeMap<RefusalReason, u64>,
+    /// The number of intents on which each executor has voted, in however many rounds.
     pub vote_counts: [u64; MAX_EXECUTOR_COUNT],
     pub send_count: u64,
     pub outvoted_count: u64,
@@ -37,7 +38,7 @@ impl Counters {
     /// Counts `timed`, and returns whether it is exceptional.
     fn count_event(&mut self, timed: &TimedEvent) -> bool {
         match timed.event {
-            Event::VoteCounted { voter, .. } => self.vote_counts[usize::from(voter)] += 1,
+            Event::VoteCounted { voter, is_first: true, .. } => self.vote_counts[usize::from(voter)] += 1,
             Event::Sent => self.send_count += 1,
             Event::Finished { refusal: None, has_failed, .. } => {
                 self.submitted_count += 1;
@@ -151,7 +152,19 @@ impl EventLog {
 
 #[cfg(test)]
 mod tests {
+    use quorate_protocol::{Digest, ExecutorSet, RequestHash};
+
     use super::*;
+
+    #[test]
+    fn votes_in_later_rounds_are_not_counted() {
+        let (log, key) = (EventLog::new(64), IntentKey([1; 16]));
+        let (excluded, request_hash, digest) = (ExecutorSet::EMPTY, RequestHash(1), Digest([2; 16]));
+        let create_vote =
+            |round| Event::VoteCounted { voter: 2, round, is_first: round == 1, excluded, request_hash, digest };
+        log.append(1, &mut vec![(key, create_vote(1)), (key, create_vote(2))]);
+        assert_eq!(log.get_counters().vote_counts[2], 1);
+    }
 
     #[test]
     fn mismatch_outlives_routine_events() {

@@ -28,7 +28,7 @@ pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: Inte
                     format!("from {}", if is_from_client { "a client".to_owned() } else { get_name(sender) }),
                 )
             }
-            Event::VoteCounted { voter, round, excluded, request_hash, digest } => {
+            Event::VoteCounted { voter, round, excluded, request_hash, digest, .. } => {
                 explanation.votes.push(ExplainedVote {
                     voter: get_name(voter),
                     round: round.into(),

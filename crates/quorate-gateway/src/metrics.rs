@@ -182,7 +182,7 @@ fn add_executor_metrics(scrape: &Scrape, status: &ExecutorStatus) {
         ("quorate_disk_total_bytes", "The used and the free space of that file system.", status.disk_total_bytes),
         ("quorate_submitted_intents_total", "Intents that ended as submitted.", status.submitted_count),
         ("quorate_failed_transactions_total", "Submitted intents that the ledger executed with an error.", status.failed_count),
-        ("quorate_votes_total", "Votes that this executor cast.", status.vote_count),
+        ("quorate_votes_total", "Intents on which this executor voted.", status.vote_count),
         ("quorate_ledger_sends_total", "Transactions sent to the ledger, resends included.", status.ledger_send_count),
         ("quorate_log_syncs_total", "Syncs of the log.", status.log_sync_count),
         ("quorate_outvoted_total", "Intents for which a quorum matched on other bytes than this executor built.", status.outvoted_count),

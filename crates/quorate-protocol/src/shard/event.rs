@@ -24,6 +24,8 @@ pub enum Event {
     VoteCounted {
         voter: u8,
         round: u8,
+        /// The voter has no vote in an earlier round.
+        is_first: bool,
         excluded: ExecutorSet,
         request_hash: RequestHash,
         digest: Digest,

@@ -68,7 +68,7 @@ impl LocalCluster {
         samples.into_iter().map(add_disk).collect()
     }
 
-    /// Returns the transactions that the executor has built and signed since its start, or `None` if it does not answer.
+    /// Returns the intents that the executor has signed and voted on since its start, or `None` if it does not answer.
     pub fn get_vote_count(&self, index: usize) -> Option<u64> {
         let metrics = get_page(self.configs[index].listen.api, "/metrics").ok()?;
         metrics.lines().find_map(|line| line.strip_prefix("quorate_votes_total "))?.parse().ok()
