@@ -4,16 +4,30 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Charge, FeePayerId, RefusalReason, Slot, hash_parts};
 
-/// The first 16 bytes of the SHA-256 of a signed transaction.
+/// The count byte and the fee payer's signature.
+const TRANSACTION_HEAD_BYTES: usize = 1 + size_of::<Signature>();
+
+/// The first 16 bytes of a SHA-256 that identifies a signed transaction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
 impl Digest {
+    /// Hashes the fee payer's signature and a 128-bit checksum of all of `signed_bytes`.
+    ///
+    /// Ed25519 has already hashed the message with SHA-512, so two messages have different signatures. The checksum adds
+    /// the other signatures, and any corruption of the bytes since the signing.
     pub fn from_transaction(signed_bytes: &[u8]) -> Self {
-        Self(hash_parts(&[signed_bytes]))
+        let head = &signed_bytes[..signed_bytes.len().min(TRANSACTION_HEAD_BYTES)];
+        Self(hash_parts(&[head, &xxh3_128(signed_bytes).to_le_bytes()]))
+    }
+
+    /// Hashes all of `bytes`, which need no signature.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(hash_parts(&[bytes]))
     }
 }
 
@@ -81,4 +95,23 @@ pub enum BuildError {
     /// No attempt of this executor can succeed.
     #[error("refused: {0}")]
     Refused(RefusalReason),
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn digest_depends_on_every_bit_and_on_the_length() {
+        let bytes: Vec<u8> = (0..=u8::MAX).cycle().take(1_232).collect();
+        let mut digests: HashSet<_> = (0..=bytes.len()).map(|length| Digest::from_transaction(&bytes[..length])).collect();
+        for bit_index in 0..8 * bytes.len() {
+            let mut changed = bytes.clone();
+            changed[bit_index / 8] ^= 1 << (bit_index % 8);
+            digests.insert(Digest::from_transaction(&changed));
+        }
+        assert_eq!(digests.len(), 9 * bytes.len() + 1);
+    }
 }

@@ -130,5 +130,5 @@ fn compute_digest(evaluations: &[Evaluation]) -> Digest {
             write_prefixed_bytes(&mut bytes, &instruction.data);
         }
     }
-    Digest::from_transaction(&bytes)
+    Digest::from_bytes(&bytes)
 }

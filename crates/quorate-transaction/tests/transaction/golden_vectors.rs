@@ -94,7 +94,7 @@ fn bodies_and_transactions_match_golden_vectors() {
             "body": hex::encode(&request.body),
             "transaction": hex::encode(&built.bytes),
             "fee_lamports": parse_transaction(&built.bytes).unwrap().compute_fee_lamports().unwrap(),
-            "digest": hex::encode(built.digest.0),
+            "digest": hex::encode(quorate_types::Digest::from_bytes(&built.bytes).0),
             "fingerprint": hex::encode(built.fingerprint.0.map(u16::to_be_bytes).as_flattened()),
         });
         vectors.insert(name.to_owned(), vector);
