@@ -77,6 +77,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.shared.build_queue.extend_deferral(until_us)
     }
 
+    /// Returns the monotonic time from which the queued builds justify a batch of their own.
+    pub fn find_batch_time_us(&self) -> Option<u64> {
+        self.shared.build_queue.find_batch_time_us()
+    }
+
     /// Returns the number of intents that wait for [`Shard::take_builds`].
     pub fn get_build_queue_length(&self) -> usize {
         self.shared.build_queue.get_length()
