@@ -106,7 +106,8 @@ mod tests {
     #[test]
     fn digest_depends_on_every_bit_and_on_the_length() {
         let bytes: Vec<u8> = (0..=u8::MAX).cycle().take(1_232).collect();
-        let mut digests: HashSet<_> = (0..=bytes.len()).map(|length| Digest::from_transaction(&bytes[..length])).collect();
+        let mut digests: HashSet<_> =
+            (0..=bytes.len()).map(|length| Digest::from_transaction(&bytes[..length])).collect();
         for bit_index in 0..8 * bytes.len() {
             let mut changed = bytes.clone();
             changed[bit_index / 8] ^= 1 << (bit_index % 8);

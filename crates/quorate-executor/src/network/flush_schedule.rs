@@ -1,12 +1,14 @@
 //! When the network sends its open packets. `journal/scheduling.md` has the measurements.
 //!
 //! Each packet costs its headers and two system calls, so a link sends at most one partial packet per interval. The
-//! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all.
+//! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all. After a
+//! backlog the CPU time matters more than a millisecond, so the interval is longer while backup builds are deferred.
 
 use quorate_protocol::{Cluster, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// The link's one-way delay, divided by this, is its interval.
 const DELAY_PER_INTERVAL: u64 = 200;
+const MIN_DEFERRAL_INTERVAL_US: u64 = 1_000;
 
 #[derive(Clone, Copy, Default)]
 struct Link {
@@ -48,9 +50,12 @@ impl FlushSchedule {
     }
 
     /// Returns the peers whose packets are due at `now_us`, and counts them as sent.
-    pub fn take_due_peers(&mut self, now_us: u64) -> ExecutorSet {
+    pub fn take_due_peers(&mut self, now_us: u64, is_deferring: bool) -> ExecutorSet {
         let due_peers = self.open_peers.filter(|peer| self.links[peer].next_flush_us <= now_us);
-        due_peers.iter().for_each(|peer| self.links[peer].next_flush_us = now_us + self.links[peer].interval_us);
+        let min_interval_us = if is_deferring { MIN_DEFERRAL_INTERVAL_US } else { 0 };
+        for peer in due_peers.iter() {
+            self.links[peer].next_flush_us = now_us + self.links[peer].interval_us.max(min_interval_us);
+        }
         self.open_peers = self.open_peers - due_peers;
         due_peers
     }
@@ -61,13 +66,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn deferral_lengthens_the_interval_but_does_not_delay_an_urgent_frame() {
+        let mut schedule = FlushSchedule { links: Default::default(), open_peers: ExecutorSet::EMPTY };
+        let mut is_sent = |now_us, is_urgent| {
+            schedule.add_frame(now_us, ExecutorSet::from_index(1), is_urgent);
+            !schedule.take_due_peers(now_us, true).is_empty()
+        };
+        let sends =
+            [(0, false), (999, false), (1_000, false), (1_001, true)].map(|(us, is_urgent)| is_sent(us, is_urgent));
+        assert_eq!(sends, [true, false, true, true]);
+    }
+
+    #[test]
     fn busy_link_sends_once_per_interval_and_a_quiet_one_at_once() {
         let mut schedule = FlushSchedule { links: Default::default(), open_peers: ExecutorSet::EMPTY };
         (schedule.links[1].interval_us, schedule.links[2].interval_us) = (200, 500);
         let peers = ExecutorSet::from_count(3);
         let mut add_and_flush = |now_us, is_urgent| {
             schedule.add_frame(now_us, peers, is_urgent);
-            let due_peers: Vec<_> = schedule.take_due_peers(now_us).iter().collect();
+            let due_peers: Vec<_> = schedule.take_due_peers(now_us, false).iter().collect();
             (due_peers, schedule.get_next_flush_us(), schedule.get_sent_before_us())
         };
         assert_eq!(add_and_flush(1000, false), (vec![0, 1, 2], u64::MAX, u64::MAX));

@@ -41,6 +41,11 @@ impl<W> BuildBatch<W> {
 }
 
 impl<D: Driver> Node<D> {
+    /// Returns whether a recent backlog makes the shards defer their backup builds at the monotonic time `now_us`.
+    pub fn is_deferring_builds(&self, now_us: u64) -> bool {
+        now_us < self.deferring_until_us.load(Ordering::Relaxed)
+    }
+
     /// Empties `batch`, and sends each shard its results.
     pub fn run_builds(&self, batch: &mut BuildBatch<D::Waiter>) {
         if batch.is_empty() {
