@@ -61,7 +61,7 @@ impl PeerLinks {
             // A heartbeat passes the send queue, so its round trip would hide how long votes wait there.
             for receiver in receivers.iter() {
                 let backlog_us = heartbeat.backlog_us + self.get_link(receiver).get_send_queue_delay_us(now_us);
-                let frame = Frame::Heartbeat(Heartbeat { backlog_us, ..*heartbeat });
+                let frame = Frame::Heartbeat(Box::new(Heartbeat { backlog_us, ..**heartbeat }));
                 let sink = create_packet_sink(&mut self.links, now_us);
                 self.codec.push_frame(ExecutorSet::from_index(receiver), &frame, delivery, sink);
             }

@@ -11,7 +11,8 @@ const FEE_PAYERS_TAG: u8 = 0x70;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
     Message(Message),
-    Heartbeat(Heartbeat),
+    /// Boxed, because it would double the size of every frame.
+    Heartbeat(Box<Heartbeat>),
     FeePayers(FeePayerReport),
 }
 

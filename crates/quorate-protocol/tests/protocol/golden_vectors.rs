@@ -104,7 +104,11 @@ pub fn list_frames() -> Vec<Frame> {
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
     let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
-    messages.into_iter().map(Frame::Message).chain([Frame::Heartbeat(heartbeat), Frame::FeePayers(report)]).collect()
+    messages
+        .into_iter()
+        .map(Frame::Message)
+        .chain([Frame::Heartbeat(heartbeat.into()), Frame::FeePayers(report)])
+        .collect()
 }
 
 fn list_log_records() -> [LogRecord; 6] {

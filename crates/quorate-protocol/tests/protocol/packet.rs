@@ -79,7 +79,7 @@ impl Pair {
 }
 
 fn create_heartbeat() -> Frame {
-    Frame::Heartbeat(Heartbeat::default())
+    Frame::Heartbeat(Heartbeat::default().into())
 }
 
 fn create_request(address_numbers: &[u32]) -> Frame {

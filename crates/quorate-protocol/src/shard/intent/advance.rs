@@ -1,6 +1,6 @@
 //! The steps that an intent takes after its input, and the answers to its clients.
 
-use super::{Intent, Stage};
+use super::{Client, Intent, Stage};
 use crate::shard::context::Context;
 use crate::shard::retry_budget::Urgency;
 use crate::shard::timer::Timer;
@@ -11,44 +11,37 @@ use crate::{
     Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, is_answer_durable, is_intent_unknown,
 };
 
-/// The result of an unfinished intent's steps.
-struct StepResult {
-    /// An answer that needs no stored outcome.
-    answer: Option<Answer>,
-    /// Whether the intent must stay in memory even without a waiting client.
-    is_retained: bool,
-}
-
 impl<W> Intent<W> {
     /// Takes every step that is possible now. Returns false if the intent must leave memory.
     pub fn take_steps(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
-        let mut result = StepResult { answer: None, is_retained: true };
-        if context.shared.is_active && self.is_unfinished() {
-            result = self.advance_voting(context).unwrap_or(result);
-        }
+        let mut is_retained =
+            !context.shared.is_active || !self.is_unfinished() || self.advance_voting(context, answers);
         if let Stage::Finished(finished) = &self.stage {
-            result.is_retained = !context.poll_linger() || !finished.is_synced(context);
-            result.answer = self.advance_finished(context);
+            is_retained = !context.poll_linger() || !finished.is_synced(context);
+            if let Some(answer) = self.advance_finished(context) {
+                self.answer_clients(&answer, answers);
+            }
         }
-        self.answer_clients(context, result.answer, answers);
-        let is_retained = result.is_retained || !self.clients.is_empty();
+        self.expire_clients(context, answers);
+        is_retained |= !self.clients.is_empty();
         if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
             voting.release_resources(context);
         }
         is_retained
     }
 
-    /// Returns `None` if the intent has finished.
-    fn advance_voting(&mut self, context: &mut Context) -> Option<StepResult> {
+    /// Returns whether the intent must stay in memory even without a waiting client.
+    fn advance_voting(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
         let (kind, is_known, has_clients) =
             (context.header.kind, context.header.deadline_ms.is_some(), !self.clients.is_empty());
-        let Stage::Voting(voting) = &mut self.stage else { return None };
+        let Stage::Voting(voting) = &mut self.stage else { return true };
         if let Some(outcome) = voting.match_messages(context) {
             self.learn_outcome(context, outcome, OutcomeSource::Peer);
-            return None;
+            return true;
         }
         if context.shared.coverage.is_outside_retention(kind) {
-            return Some(StepResult { answer: Some(Answer::OutsideRetention), is_retained: false });
+            self.answer_clients(&Answer::OutsideRetention, answers);
+            return false;
         }
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
@@ -56,10 +49,11 @@ impl<W> Intent<W> {
         if is_refused && kind != IntentKind::DryRun {
             let outcome = create_refusal(context, voting);
             self.learn_outcome(context, outcome, OutcomeSource::RefusalProof);
-            return None;
+            return true;
         }
         if !is_known {
-            return Some(self.advance_unknown(context));
+            self.advance_unknown(context, answers);
+            return false;
         }
         let is_retained = voting.take_steps(context, has_clients);
         self.querying_peers = ExecutorSet::EMPTY;
@@ -70,20 +64,20 @@ impl<W> Intent<W> {
             // A dry run never lands, so its refusal needs neither a proof nor a disk.
             let is_over = is_refused || !context.is_open();
             let create_answer = || Answer::Final { outcome: create_refusal(context, voting), is_conflict: false };
-            return Some(StepResult {
-                answer: voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)),
-                is_retained,
-            });
+            if let Some(answer) = voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)) {
+                self.answer_clients(&answer, answers);
+            }
+            return is_retained;
         }
         // After the deadline the termination asks the peers.
         if has_clients && context.is_open() && !std::mem::replace(&mut self.is_announced, true) {
             context.broadcast_message(voting.create_query(context, false));
         }
-        Some(StepResult { answer: None, is_retained })
+        is_retained
     }
 
     /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
-    fn advance_unknown(&mut self, context: &mut Context) -> StepResult {
+    fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
         let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         self.record_querying_peers = ExecutorSet::EMPTY;
         for peer in std::mem::take(&mut self.querying_peers).iter() {
@@ -100,8 +94,9 @@ impl<W> Intent<W> {
                 context.send_message(receivers, voting.create_query(context, true));
             }
         }
-        let is_unknown = is_intent_unknown(self.peers_without_record, &context.shared.cluster.quorums);
-        StepResult { answer: is_unknown.then_some(Answer::Unknown), is_retained: false }
+        if is_intent_unknown(self.peers_without_record, &context.shared.cluster.quorums) {
+            self.answer_clients(&Answer::Unknown, answers);
+        }
     }
 
     /// Returns the final answer once it is durable.
@@ -153,24 +148,23 @@ impl<W> Intent<W> {
         None
     }
 
-    /// Gives `answer` to every client or, without one, `Pending` to those whose wait has ended.
-    fn answer_clients(&mut self, context: &mut Context, answer: Option<Answer>, answers: &mut Vec<(W, Answer)>) {
-        let mut index = 0;
-        while let Some(client) = self.clients.get(index) {
-            let answer = match answer {
-                Some(Answer::Final { outcome, .. }) => {
-                    let is_conflict =
-                        client.action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
-                    Answer::Final { outcome, is_conflict }
-                }
-                Some(answer) => answer,
-                None if client.expiry_us <= context.now_us => Answer::Pending(self.get_pending_reason(context)),
-                None => {
-                    index += 1;
-                    continue;
-                }
-            };
-            answers.push((self.clients.swap_remove(index).waiter, answer));
+    fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Answer)>) {
+        for Client { waiter, action_hashes, .. } in self.clients.drain(..) {
+            let mut answer = *answer;
+            if let Answer::Final { outcome, is_conflict } = &mut answer {
+                *is_conflict = action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
+            }
+            answers.push((waiter, answer));
+        }
+    }
+
+    /// Gives `Pending` to the clients whose wait has ended.
+    fn expire_clients(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
+        for index in (0..self.clients.len()).rev() {
+            if self.clients[index].expiry_us <= context.now_us {
+                let answer = Answer::Pending(self.get_pending_reason(context));
+                answers.push((self.clients.swap_remove(index).waiter, answer));
+            }
         }
         let expiry_us = self.clients.iter().map(|client| client.expiry_us).min();
         context.header.timers.set(Timer::ClientWait, expiry_us.unwrap_or(u64::MAX));
