@@ -29,7 +29,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             self.early_messages.insert(prefix, compact);
         }
         for index in indexes {
-            self.update_voting(index, |voting, _| voting.handle_compact_message(compact));
+            let Some((intent, context)) = self.open_intent(index) else { continue };
+            if intent.get_voting_mut().is_some_and(|voting| voting.handle_compact_message(&context, compact)) {
+                self.update_intent(index, |_, _| ());
+            }
         }
     }
 
