@@ -32,8 +32,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             let indexes = std::iter::from_fn(|| self.shared.build_queue.pop());
             let indexes: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> =
                 indexes.take((last_number - self.build_count) as usize).collect();
-            self.prefetch_indexes(indexes.iter().copied());
-            for index in indexes {
+            for (position, &index) in indexes.iter().enumerate() {
+                self.prefetch_ahead(&indexes, position);
                 let mut build_count = self.build_count;
                 if let Some((intent, mut context)) = self.open_intent(index)
                     && let Some(voting) = intent.get_voting_mut()
@@ -51,7 +51,6 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     pub fn handle_builds(&mut self, builds: Vec<(BuildId, BuildResult)>) {
-        self.prefetch_indexes(builds.iter().map(|(id, _)| id.index));
         for (BuildId { index, number }, result) in builds {
             // A slot that arrived during the build may be the one that it lacked.
             let has_new_slot = number <= self.build_count_at_new_slot;
