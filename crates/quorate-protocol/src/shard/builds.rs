@@ -47,6 +47,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
                 self.build_count = build_count;
             }
+            self.timers.flush_entries();
         }
     }
 
