@@ -1,6 +1,7 @@
 //! The result of building a request.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,21 +9,21 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Charge, FeePayerId, RefusalReason, Slot, hash_parts};
 
-/// The count byte and the fee payer's signature.
-const TRANSACTION_HEAD_BYTES: usize = 1 + size_of::<Signature>();
+/// The position of the scalar `S` of the fee payer's signature, which follows a count byte and the point `R`.
+const SIGNATURE_SCALAR_RANGE: Range<usize> = 33..65;
 
 /// The first 16 bytes of a SHA-256 that identifies a signed transaction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
 impl Digest {
-    /// Hashes the fee payer's signature and a 128-bit checksum of all of `signed_bytes`.
+    /// Hashes the scalar of the fee payer's signature and a 128-bit checksum of all of `signed_bytes`, in one block.
     ///
-    /// Ed25519 has already hashed the message with SHA-512, so two messages have different signatures. The checksum adds
+    /// Ed25519 has already hashed the message with SHA-512, so two messages have different scalars. The checksum adds
     /// the other signatures, and any corruption of the bytes since the signing.
     pub fn from_transaction(signed_bytes: &[u8]) -> Self {
-        let head = &signed_bytes[..signed_bytes.len().min(TRANSACTION_HEAD_BYTES)];
-        Self(hash_parts(&[head, &xxh3_128(signed_bytes).to_le_bytes()]))
+        let scalar = signed_bytes.get(SIGNATURE_SCALAR_RANGE).unwrap_or_default();
+        Self(hash_parts(&[scalar, &xxh3_128(signed_bytes).to_le_bytes()]))
     }
 
     /// Hashes all of `bytes`, which need no signature.
