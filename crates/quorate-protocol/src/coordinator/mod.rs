@@ -114,6 +114,8 @@ pub struct Coordinator {
     silent: ExecutorSet,
     /// The peers with an emergency stop. A peer's silence or restart does not remove it.
     stopped_peers: ExecutorSet,
+    /// The heartbeats from this time on have the present state of this executor's stop.
+    stop_changed_us: u64,
     view: View,
     /// The last bounded value of cluster time minus the monotonic clock.
     clock_offset_us: Option<i64>,
@@ -133,6 +135,7 @@ impl Coordinator {
         Self {
             silent: cluster.peers,
             stopped_peers: ExecutorSet::EMPTY,
+            stop_changed_us: 0,
             view: View::default(),
             cluster,
             phase: Phase::Starting,
@@ -271,7 +274,9 @@ impl Coordinator {
 
     /// Updates the view and the recovery, and sends heartbeats if they are due.
     pub fn take_steps(&mut self, now_us: u64, local: &LocalStatus) {
-        self.local = *local;
+        if std::mem::replace(&mut self.local, *local).is_stopped != local.is_stopped {
+            self.stop_changed_us = now_us;
+        }
         self.raise_outcome_count(local.outcome_count);
         // The block scanner passes over a landing that is in the store, where an import may have put it without a sync.
         if local.is_activated {

@@ -25,7 +25,11 @@ impl Coordinator {
         let heartbeats = active.iter().map(|peer| &self.peers[peer].heartbeat);
         heartbeats
             .filter(|heartbeat| !heartbeat.silent.contains(own_index))
-            .all(|heartbeat| heartbeat.stopped.contains(own_index) == self.local.is_stopped)
+            // An older heartbeat may acknowledge an earlier stop, whose end the peer has yet to hear of.
+            .all(|heartbeat| {
+                heartbeat.clock.echo.is_some_and(|(sent_us, _)| sent_us >= self.stop_changed_us)
+                    && heartbeat.stopped.contains(own_index) == self.local.is_stopped
+            })
             .then_some(self.local.is_stopped)
     }
 

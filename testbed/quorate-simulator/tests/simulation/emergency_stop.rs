@@ -1,7 +1,7 @@
 //! A stop that a majority has confirmed is final.
 
 use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason};
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World, create_topology};
 
 use crate::fixture::*;
 
@@ -39,6 +39,17 @@ fn stopped_cluster_answers_a_resent_request_after_its_deadline() {
     assert_eq!(await_outcome(&mut world, call).status, expected);
     assert!(find_voters(&world).is_empty());
     finish_run(&mut world);
+}
+
+#[test]
+fn acknowledgement_of_an_earlier_stop_confirms_no_later_one() {
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 5], |_, _| 200)));
+    stop_executors(&mut world, &[A]);
+    world.set_stopped(to_set(&[A]), false);
+    world.run_for(50 * MS);
+    let start_us = world.get_time_us();
+    stop_executors(&mut world, &[A]);
+    assert!(world.get_time_us() >= start_us + 200 * MS, "elapsed_us={}", world.get_time_us() - start_us);
 }
 
 #[test]
