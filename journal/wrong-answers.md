@@ -79,9 +79,42 @@ The variations found six more defects.
 | A URL without a scheme under `ledger.kind` was quoted. | A word with a query is hidden too. | `no_error_quotes_a_url` |
 | Seed 61 failed without any patch, and `check-mutations` reported it as the catch of 8 of 15 patches. | The seed must pass without the patch. | The script |
 
-**Left open.** A crash between the removal of a corrupt log and the sync of its salvaged records loses them, and so does not
-count as a complete disk. Neither does a log whose damage precedes its first progress record. Both are safe, but three such
-disks at once stop the cluster. The simulator has no mutation for failed sends, which the core only reports.
+**Left open.** A log whose damage precedes its first progress record does not count as a complete disk. That is safe, but three
+such disks at once stop the cluster.
 
 **Seed 61 was a defect of the product, not of its checker.** Since b629853 the shards read the spending meter without updating its
 time, so a period ended only when somebody read the status or the metrics. `cap_opens_in_each_period` holds the right value.
+
+## Fresh seeds, and the checkers that were relaxed
+
+The fixed seeds passed while one to four of 10,000 fresh seeds failed. A seed holds only for the code of its moment, so each
+defect has a script.
+
+| Seed | Defect | Fix | Test |
+| --- | --- | --- | --- |
+| 391 | A request that exceeded a cap is logged with its charge. A restart reserved that, and the end of the retention spent it. | The replay keeps a charge only with a vote. | `request_that_exceeded_the_cap` |
+| 700837 | A gap hid the reset of the progress, and the disk took back its earlier followed slot. | Any incomplete progress after the gap counts as a reset. | `gap_that_hides_a_reset` |
+| 700919, 703065, 704589 | A source had a damaged outcome that its active peers no longer retained. It needed three active peers to drop it, and the recovering ones needed it as a source. | Recovering peers count once every peer has replied. | `two_executors_recover_although` |
+| 1005343 | A checkpoint during a recovery discarded the vote of a copied outcome before its charge was counted. | No truncation before the activation | `charge_outlasts_two_restarts` |
+| 1014370 | A voter had overlooked a landing. It got that in its peers' counters, but not among their outcomes, and counted it twice. | The request names its reservations. | `voter_that_overlooks_a_landing_and_restarts` |
+| 2015926 | After a stop, a resume and a stop within one round trip, the first stop's acknowledgements confirmed the second. | An acknowledgement must echo a later heartbeat. | `acknowledgement_of_an_earlier_stop` |
+| Reading | The start deleted a corrupt log while the store was still opening. A crash or an error then lost its intact records. No answer was wrong, but three such disks stopped the cluster. | The log stays as `log.corrupt` until its records are synced. | `crash_before_the_end_of_a_replacement` |
+| Reading, after one `InDoubt` in the test of the stop | A call is in doubt if its executor exits or its backup gets no reply. A stopped cluster rejected every resend until the SDK's timeout. | A stopped executor takes an expired request. | `stopped_cluster_answers_a_resent_request` |
+| Reading | The admission multiplied a backup's unvalidated deadline, which overflows. | The deadline is clamped. | None |
+
+Counting any recovering peer toward the drop of a damaged outcome would be simpler. One unnoticed rollback and one unreachable peer
+could then delete the last trace of a refusal, so the rule waits for every peer. With one peer down for good, the others' recovery
+still waits.
+
+For the double count, subtracting the open reservations from the peers' counters needs no message. It counts too little whenever a
+vote reached nobody before the crash, which is the common case.
+
+**The check of refunds was too lax.** For each intent that any voter lacked at the end of the retention, it allowed the largest amount
+at every executor, on top of the landing and for any token. It now allows the intent's own amount in place of the landing's, at that
+voter or at an executor that has restarted and so adopted its counters.
+
+**The check of details was relaxed correctly.** With the strict form, 1 of 30,000 seeds fails (2028153). All voters there drop the
+slot-bound intent at the end of the retention, and learn of the landing afterwards. The gateway answers 410 for that id.
+
+**Mutations.** Random seeds did not catch `no-incarnations` in 19,000 runs, so it now names the schedule that does; the model check
+catches it too. A failed send costs only liveness, so its mutation also names a test.
