@@ -223,3 +223,37 @@ One of the 14 cold starts of five in the long audits took 5.25 s, above the targ
 | `slewed_us` in `check_deadline` | No weaker: it is zero without a slew, which is a new fault that random schedules apply to one executor only. It is looser than the documented 10 ms, because it sums that executor's slews and never ends. |
 | `needs_quorum` in `check_durable_answers` | Stricter. All calls for one key have the same flags, so the quorum is required of the same intents, and a 404 after a final answer now also counts for slot-bound ids. Dry runs are exempt, and `NoSpuriousOutcome` requires that they store nothing. |
 | `list_landings` ignores an index entry whose block lacks the signature | As strict. A confirmed block decides what landed, the filter removes no entry that is in one, and the recipient's balance is compared separately. |
+
+## The check after b289f67
+
+A model that had written none of `b289f67..d46857d` read the recovery, the replay, the catch-up and its repair, the block scanner,
+the spending meter, the retention, the upgrade and the export. It did not read the voting rules, the transport or the SDKs' routers.
+
+### Promises that the audit lacked
+
+| Promise | Check | On the binary of b289f67 |
+| --- | --- | --- |
+| A confirmed emergency stop is final. | `stop_and_lose_disks` | 10 landings under the stop |
+| An export with exit code 0 is complete and true. | An export every 2 s, through all faults | 156 violations in one scenario |
+| A cap's count survives a power loss of all, and three wipes in turn. | `restart_with_exhausted_cap` | A transfer passed the cap after the wipes. |
+| Any number of disks may have damaged outcomes. | `damage_outcomes`, and full segments in `run_sdk_audit.py` | Not run |
+| A failed transaction is shown, and spends only its fee. | `--failed-percent 20`, which also turns receipts off | Not run |
+| A dry run sends nothing and leaves its id unused; a new fee payer changes no answer; an alarm has a cause. | The load, `submit_after_dry_runs`, `change_fee_payer` | Not run |
+| The SDK extends no deadline, its rejection has no effect, and the retention drops only slot-bound outcomes. | `run_sdk_audit.py` | Not run |
+| The same promises hold on Solana, apart from the time of a landing. | `--validator-binary` | Not run |
+| An upgrade keeps every answer, token and cursor. | `run_upgrade_audit.py` | |
+
+### Defects
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| A power loss of all, with a flipped bit in the open segment of three disks, stopped the cluster for good. The copy of the key hashes was never synced, so the damaged records could not be named. The first form of `damage_outcomes` passed, because SIGKILL keeps the page cache. | `run_sdk_audit.py` | The key hashes are synced. |
+| A pause of 3 s at 6,000 intents/s raised 159 alarms for a stolen key. The monitor judged the first blocks after the pause before it had noticed the pause. | The log of the same run; no check read the alarms then | The monitor reads the clock for each event. Only the audit's check of the alarms guards it. |
+| An executor with a directory of 0.1.0 exited and called the ledger replaced, if it started within the slot of its newest landing. A second start would have succeeded. | `run_upgrade_audit.py --crash` from fdfd5ff | It expects only the slot before that landing. |
+| The long audit had failed since the redesign of the repair, on a reworded log message. | Its first run | The expected text |
+| `docs/transactions.md` said that a lost disk forgets only its open reservations. It also forgets landings that none of its sources counted. | Read | The page. The bound of a third per lost disk holds. |
+
+**Not fixed.** A recovery takes each outcome from one peer, even if another peer's copy has more details. In one run, two executors
+knew the token of one landing among 2,468, and both were wiped in turn. Every later export of that period exits with 3 and says
+so. The audit first demanded exit code 0 there, which no page promises. It now accepts that one message after a lost disk, and
+still checks the rows.
