@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use quorate_ledger::wire::{Datagram, FeedFrame, Hello, Ping, SUBMISSION_BYTES, read_frame};
 use quorate_ledger::*;
+use quorate_transaction::{SlotUpdate, Snapshot};
 use quorate_types::IntentKey;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -114,4 +115,28 @@ fn feed_whose_delay_exceeds_the_timeout_is_followed() {
     serve_blocks(listener, &[5, 6], Duration::from_millis(500));
     let blocks = ledger.subscribe_blocks(5, Duration::from_millis(200)).unwrap();
     assert_eq!(blocks.take(2).map(|block| block.unwrap().slot).collect::<Vec<_>>(), [5, 6]);
+}
+
+#[test]
+fn trickling_update_ends_the_subscription_but_a_trickling_snapshot_does_not() {
+    let (ledger, _, listener) = connect_to_mock();
+    std::thread::spawn(move || -> std::io::Result<()> {
+        let (mut stream, _) = listener.accept()?;
+        stream.set_nodelay(true)?;
+        assert_eq!(read_frame(&mut stream, 64)?, FeedFrame::SubscribeState);
+        let identity = LedgerIdentity { genesis_hash: Default::default(), max_blockhash_age: 150 };
+        let hello = Hello { identity, newest_slot: 8, finality_slots: 0, has_receipts: true };
+        stream.write_all(&FeedFrame::Hello(hello).encode())?;
+        let snapshot = Snapshot { slot: 7, blockhashes: vec![Default::default()], ..Snapshot::default() };
+        let update = SlotUpdate { slot: 8, ..SlotUpdate::default() };
+        // Each frame has over 50 bytes, and so takes over 2.5 s.
+        for byte in [FeedFrame::Snapshot(snapshot), FeedFrame::Update(update)].iter().flat_map(FeedFrame::encode) {
+            std::thread::sleep(Duration::from_millis(50));
+            stream.write_all(&[byte])?;
+        }
+        Ok(())
+    });
+    let mut messages = ledger.subscribe_state(Duration::from_secs(1)).unwrap();
+    assert!(matches!(messages.next(), Some(Ok(StateMessage::Snapshot(_)))));
+    assert_eq!(messages.next().unwrap().unwrap_err().kind(), std::io::ErrorKind::TimedOut);
 }

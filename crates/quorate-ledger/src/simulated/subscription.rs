@@ -1,6 +1,6 @@
 //! The subscriber's end of the feed. It verifies that no slot is missing.
 
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
@@ -20,11 +20,34 @@ pub enum StateMessage {
     Update(SlotUpdate),
 }
 
+/// A connection whose reads can also have a limit on their total time.
+struct TimedStream {
+    stream: TcpStream,
+    remaining_time: Option<Duration>,
+}
+
+impl Read for TimedStream {
+    /// A stop of the process interrupts the read, and so does not count.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let started_at = Instant::now();
+        let byte_count = self.stream.read(buffer)?;
+        if let Some(time) = &mut self.remaining_time {
+            let create_error =
+                || io::Error::new(io::ErrorKind::TimedOut, "a slot's update exceeded the feed's timeout");
+            *time = time.checked_sub(started_at.elapsed()).ok_or_else(create_error)?;
+        }
+        Ok(byte_count)
+    }
+}
+
 /// A blocking stream of feed messages. It yields one error (a read timeout, a closed connection, a malformed frame or
 /// a gap in the slots) and then ends.
 pub struct FeedStream<T> {
     pub hello: Hello,
-    reader: Option<BufReader<TcpStream>>,
+    reader: Option<BufReader<TimedStream>>,
+    /// The limit for the whole of each frame after the first. After congestion, a connection can deliver a few bytes
+    /// at a time for many seconds, although a new one has the link's full rate.
+    frame_timeout: Option<Duration>,
     convert_frame: Box<dyn FnMut(FeedFrame) -> io::Result<T> + Send>,
 }
 
@@ -32,7 +55,9 @@ impl<T> Iterator for FeedStream<T> {
     type Item = io::Result<T>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let result = read_frame(self.reader.as_mut()?, MAX_FRAME_BYTES).and_then(&mut self.convert_frame);
+        let reader = self.reader.as_mut()?;
+        let result = read_frame(reader, MAX_FRAME_BYTES).and_then(&mut self.convert_frame);
+        reader.get_mut().remaining_time = self.frame_timeout;
         if result.is_err() {
             self.reader = None;
         }
@@ -86,9 +111,12 @@ fn subscribe_frames<T>(
         return Err(create_protocol_error("expected a hello frame; the ledger's version is older than the executor's"));
     };
     // A link that delays the first frame can delay any other as much.
-    stream.set_read_timeout(Some(timeout + requested_at.elapsed()))?;
-    let reader = Some(BufReader::with_capacity(1 << 16, stream));
-    Ok(FeedStream { hello, reader, convert_frame: Box::new(convert_frame) })
+    let timeout = timeout + requested_at.elapsed();
+    stream.set_read_timeout(Some(timeout))?;
+    let reader = Some(BufReader::with_capacity(1 << 16, TimedStream { stream, remaining_time: None }));
+    // A late update is useless, whereas a snapshot or a block is needed however slowly it arrives.
+    let frame_timeout = matches!(request, FeedFrame::SubscribeState).then_some(timeout);
+    Ok(FeedStream { hello, reader, frame_timeout, convert_frame: Box::new(convert_frame) })
 }
 
 fn check_slot(expected_slot: Slot, actual_slot: Slot) -> io::Result<()> {
