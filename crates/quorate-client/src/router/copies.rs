@@ -11,6 +11,8 @@ use super::link::Health;
 
 /// How many healthy executors have a copy of each live intent.
 const COPY_COUNT: usize = 2;
+/// The same if the first call counts as no copy. Two datagrams are both lost for one intent in a million at 0.1% loss.
+const DATAGRAM_COPY_COUNT: usize = 3;
 /// The nearest region still gets a backup for this long after it has failed. A step of the delay silences its peers
 /// for a while, and it may then be the only ingress whose path fits the window.
 const FAILURE_GRACE_US: u64 = 1_000_000;
@@ -37,9 +39,11 @@ impl<C> Router<C> {
         if !call.is_live || !call.is_intent() || call.tried.is_empty() {
             return;
         }
+        let healthy_count = if call.relies_on_datagrams { DATAGRAM_COPY_COUNT } else { COPY_COUNT };
         // Slow executors take the copies for which healthy ones are lacking.
-        for endpoints in [Health::Healthy, Health::Slow].map(|health| self.list_endpoints(health)) {
-            for _ in (self.calls[&tag].counted & endpoints).len()..COPY_COUNT {
+        for (health, copy_count) in [(Health::Healthy, healthy_count), (Health::Slow, COPY_COUNT)] {
+            let endpoints = self.list_endpoints(health);
+            for _ in (self.calls[&tag].counted & endpoints).len()..copy_count {
                 if let Some(index) = self.select_endpoint(tag, endpoints - self.calls[&tag].counted) {
                     self.queue_backup(tag, index);
                 }
@@ -98,6 +102,7 @@ impl<C> Router<C> {
         if !link.prefers_datagrams(self.regions[index].len() == 1, now_us) || !fits_datagram(&call.call.operation) {
             call.counted.insert(index);
         }
+        call.relies_on_datagrams |= call.counted.is_empty();
         if call.is_intent() {
             link.expect_acknowledgement(now_us);
         }

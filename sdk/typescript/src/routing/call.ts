@@ -21,8 +21,10 @@ export class Call {
   backups: EndpointMask = 0;
   /** The endpoints that got the call or a backup since the last backoff. */
   tried: EndpointMask = 0;
-  /** Those of `tried` whose copy counts toward the two that a live intent needs. */
+  /** Those of `tried` whose copy counts toward those that a live intent needs. */
   counted: EndpointMask = 0;
+  /** The first call may be delayed on its stream, and counts as no copy. */
+  reliesOnDatagrams = false;
   /** The endpoints whose copy was charged to the retry budget. */
   charged: EndpointMask = 0;
   /** The intent's pin, named or not. It tells an invalid pin from an executor that lags. */

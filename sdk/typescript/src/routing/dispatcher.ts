@@ -10,6 +10,8 @@ import type { LinkTable } from "./link-table.js";
 
 /** How many healthy executors have a copy of each live intent. */
 const COPY_COUNT = 2;
+/** The same if the first call counts as no copy. Two datagrams are both lost for one intent in a million at 0.1% loss. */
+const DATAGRAM_COPY_COUNT = 3;
 /**
  * The nearest region still gets a backup for this long after it has failed. A step of the delay silences its peers for a
  * while, and it may then be the only ingress whose path fits the window.
@@ -76,13 +78,9 @@ export class Dispatcher {
   sendBackups(call: Call, now: number): void {
     if (!call.isLive || call.kind !== "submit" || call.tried === 0) return;
     const { table } = this;
+    this.#addBackups(call, Health.Healthy, call.reliesOnDatagrams ? DATAGRAM_COPY_COUNT : COPY_COUNT);
     // Slow executors take the copies for which healthy ones are lacking.
-    for (const endpoints of [table.getEndpoints(Health.Healthy), table.getEndpoints(Health.Slow)]) {
-      for (let count = countBits(call.counted & endpoints); count < COPY_COUNT; count++) {
-        const link = table.selectLink(call.tag, endpoints & ~call.counted);
-        if (link) this.#queueBackup(call, link);
-      }
-    }
+    this.#addBackups(call, Health.Slow, COPY_COUNT);
     if (call.tried & table.nearestRegion) return;
     const link = table.selectLink(call.tag, table.getEndpoints(Health.Failed) & table.nearestRegion);
     if (link && (link.health < Health.Failed || now < link.changedAt + FAILURE_GRACE_MS)) this.#queueBackup(call, link);
@@ -112,9 +110,19 @@ export class Dispatcher {
     call.resendAt = undefined;
     const isAlone = this.table.regions.includes(link.mask);
     if (!link.prefersDatagram(call, isAlone, now)) call.counted |= link.mask;
+    call.reliesOnDatagrams ||= call.counted === 0;
     if (call.kind === "submit") link.expectAcknowledgement(now);
     link.outbox.pushCall(call);
     this.listener.onBatch(link);
+  }
+
+  /** Adds backups until `copyCount` executors of `worstHealth` or better have a copy. */
+  #addBackups(call: Call, worstHealth: Health, copyCount: number): void {
+    const endpoints = this.table.getEndpoints(worstHealth);
+    for (let count = countBits(call.counted & endpoints); count < copyCount; count++) {
+      const link = this.table.selectLink(call.tag, endpoints & ~call.counted);
+      if (link) this.#queueBackup(call, link);
+    }
   }
 
   #queueBackup(call: Call, link: Link): void {

@@ -39,7 +39,9 @@ class Call:
     tried: int = 0
     """The endpoints that got the call or a backup since the last backoff."""
     counted: int = 0
-    """Those of `tried` whose copy counts toward the two that a live intent needs."""
+    """Those of `tried` whose copy counts toward those that a live intent needs."""
+    relies_on_datagrams: bool = False
+    """The first call may be delayed on its stream, and counts as no copy."""
     charged: int = 0
     """The endpoints whose copy was charged to the retry budget."""
     overdue_at: float = inf

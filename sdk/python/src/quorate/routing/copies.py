@@ -14,6 +14,8 @@ from .link_table import LinkTable
 
 # How many healthy executors have a copy of each live intent.
 COPY_COUNT = 2
+# The same if the first call counts as no copy. Two datagrams are both lost for one intent in a million at 0.1% loss.
+DATAGRAM_COPY_COUNT = 3
 # The nearest region still gets a backup for this long after it has failed. A step of the delay silences its peers for
 # a while, and it may then be the only ingress whose path fits the window.
 FAILURE_GRACE_MS = 1_000
@@ -65,9 +67,10 @@ class Dispatcher:
         if not call.is_live or call.kind != "submit" or not call.tried:
             return
         table = self._table
+        healthy_count = DATAGRAM_COPY_COUNT if call.relies_on_datagrams else COPY_COUNT
         # Slow executors take the copies for which healthy ones are lacking.
-        for endpoints in (table.healthy, table.working):
-            for _ in range((call.counted & endpoints).bit_count(), COPY_COUNT):
+        for endpoints, copy_count in ((table.healthy, healthy_count), (table.working, COPY_COUNT)):
+            for _ in range((call.counted & endpoints).bit_count(), copy_count):
                 if (link := table.select_link(call.tag, endpoints & ~call.counted)) is not None:
                     self._queue_backup(call, link)
         if call.tried & table.nearest_region or (link := table.select_link(call.tag, table.nearest_region)) is None:
@@ -100,6 +103,7 @@ class Dispatcher:
         is_alone = self._table.regions[link.index] == link.mask
         if not link.prefers_datagrams(is_alone, now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
             call.counted |= link.mask
+        call.relies_on_datagrams |= not call.counted
         if call.kind == "submit":
             link.expect_acknowledgement(now)
         if not link.outbox:
