@@ -71,3 +71,43 @@ The programs `ledger_link` and `paused_sender` are in commit fdfd5ff, under `cra
 With every receipt lost for 3 s, the simulator misses 48 of 60,000 intents at a scale of 0.25. In the one that was traced, four
 executors had the certificate and none sent a copy. By reading: the repeats give the ledger a queue, which holds back every
 copy but the first submitter's, and executors with different tolerances can each take the other for the first submitter.
+
+## A full link
+
+Admission came to reject only for a backlog at a CPU or on a peer link ([avoidable-misses.md](avoidable-misses.md)), which left the
+ledger's link out. On [separate machines](separate-machines.md) that link fills first. At 1acfeed, 90,000/s landed 69,520 intents late,
+where b289f67 had landed 170 late. The simulator had no such link. With one (`load --ledger-link-rate`) that carries 60,000 copies/s and
+buffers 500 ms, 70,000 to 200,000/s landed about 9,000/s in time and 30,000/s late. There were three causes:
+
+- Nothing was rejected.
+- A queue that stood for 4 s without loss became the base round trip, of which only half counts toward the send margin.
+- A pong describes the queue of one round trip ago. At twice the link's rate, the present queue is twice as long.
+
+The old rule cannot return: it took a longer route, or one region's cut link, for an overload. A route or a stall raises the round trip in
+one step, whereas a backlog keeps rising. So the estimator subtracts the largest step, and calls the link congested if over 20 ms remain. It
+then keeps the base round trip and extrapolates the slope. Heartbeats carry the backlog, and admission counts the median of the able
+submitters. The minimum would not do, because Tokyo sends few copies and measured 44 ms while the others measured 142 to 342. During such
+congestion a request is in flight until its outcome, so the existing controller sees the queue.
+
+That was enough for the simulator, but not for the machines. Their tunnel starves single senders for 300 to 500 ms when it is full. Each row
+is one run of 200,000/s for 10 s, and the hosts' noise is as large as most differences. The simulator ran 120,000/s.
+
+| Variant | Machines: landed per second, late landings | Simulator: share of the link that lands, late landings |
+| --- | --- | --- |
+| b289f67 | 84,000; 6,033 | |
+| d46857d | 84,000; 57,674 | 15%; in every second |
+| The backlog starts an overload | 87,000; 28,138 | 90%; 177 at the start |
+| The maximum backlog instead of the median, doubled | 86,000; 23,549 | |
+| A third of the target queue, and an overload that holds for 1 s | 97,000; 7,674 | |
+| A sixth of the target | 76,000; 10,231 | |
+| Half of the target, and six times the backlog in the send margin | 100,000; 1,407. Then 95,000; 5,048 | 62%; 3,000 |
+| Three times the backlog, which does not advance the last chance | | 80%; 2,681 at the start |
+| The same, with sends paced at 1.5 times their recent rate | 78,000; 2,718 | 89%; 0 |
+| Three times the recent peak of the backlog instead | 72,000; 1,863 | 94% after a poor first second; 0 |
+
+- **A larger margin first made things worse.** It also moved every holder's last chance to the present, so all sent a first copy.
+- **Held copies left together** when the queue had drained, and were late in the queue that they formed.
+- **Pacing** was dropped, although it did best in the simulator. By calculation it would slow a burst for 1 s after any short backlog.
+
+The final rule takes the present backlog for a new copy, and the recent peak for one that has been held.
+In the simulator it lands 89% of the link's rate, and none late. At 200,000/s, 874 land late, nearly all in the first second.

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use quorate_protocol::LedgerDelay;
+use quorate_protocol::{CONGESTION_DELAY_US, LedgerDelay};
 
 /// The round trip with empty queues is the minimum over the present period and the one before. A route that has
 /// become longer counts as a queue for up to two periods.
 const BASE_PERIOD_US: u64 = 2_000_000;
-/// A full queue has a constant delay too, but it drops pings. Periods with more losses than this keep the earlier
-/// minimums, up to `MAX_PERIOD_COUNT` periods.
+/// A full queue has a constant delay too, but it drops pings. Periods with more losses than this, or with a backlog,
+/// keep the earlier minimums, up to `MAX_PERIOD_COUNT` periods.
 const MAX_LOST_PING_COUNT: usize = 4;
 const MAX_PERIOD_COUNT: usize = 16;
 const PEAK_HALF_LIFE_US: f64 = 100_000.0;
@@ -16,12 +16,27 @@ const PEAK_HALF_LIFE_US: f64 = 100_000.0;
 const MAX_PEAK_US: u64 = 200_000;
 const MAX_UNANSWERED_COUNT: usize = 1024;
 
+/// An answered ping.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    sent_us: u64,
+    round_trip_us: u64,
+    /// The queue delay without `DelayEstimator::step_us`.
+    backlog_us: u64,
+}
+
 /// All times are on one monotonic clock.
 pub struct DelayEstimator {
     configured_round_trip_us: u64,
-    /// The send times of the pings after the newest answered one.
-    unanswered_times_us: VecDeque<u64>,
-    newest_round_trip_us: u64,
+    /// The pings after the newest answered one: their send times, and the newest sample at those times.
+    unanswered_pings: VecDeque<(u64, Sample)>,
+    newest: Sample,
+    /// The largest rise from one pong to the next that the queue delay still includes. A longer route or a stall causes
+    /// one such step, whereas a backlog keeps rising.
+    step_us: u64,
+    /// How much the backlog has probably grown since the newest answered ping left.
+    growth_us: u64,
+    congested_until_us: u64,
     /// The minimum of each recent period, oldest first.
     min_round_trips_us: VecDeque<u64>,
     period_end_us: u64,
@@ -34,8 +49,11 @@ impl DelayEstimator {
     pub fn new(configured_round_trip_us: u64) -> Self {
         Self {
             configured_round_trip_us,
-            unanswered_times_us: VecDeque::new(),
-            newest_round_trip_us: 0,
+            unanswered_pings: VecDeque::new(),
+            newest: Sample::default(),
+            step_us: 0,
+            growth_us: 0,
+            congested_until_us: 0,
             min_round_trips_us: VecDeque::new(),
             lost_ping_count: 0,
             period_end_us: 0,
@@ -46,40 +64,58 @@ impl DelayEstimator {
 
     /// Call it before the ping is sent.
     pub fn record_ping(&mut self, now_us: u64) {
-        if self.unanswered_times_us.len() < MAX_UNANSWERED_COUNT {
-            self.unanswered_times_us.push_back(now_us);
+        if self.unanswered_pings.len() < MAX_UNANSWERED_COUNT {
+            self.unanswered_pings.push_back((now_us, self.newest));
         }
     }
 
     /// Records the pong of the ping that was sent at `sent_us`. Earlier pings count as lost.
     pub fn record_pong(&mut self, sent_us: u64, round_trip_us: u64) {
-        let ended_count = self.unanswered_times_us.partition_point(|&time_us| time_us <= sent_us);
-        self.unanswered_times_us.drain(..ended_count);
+        let ended_count = self.unanswered_pings.partition_point(|ping| ping.0 <= sent_us);
+        let earlier = self.unanswered_pings.drain(..ended_count).next_back().map_or(self.newest, |ping| ping.1);
         self.lost_ping_count += ended_count.saturating_sub(1);
+        self.record_minimum(sent_us, round_trip_us);
+        let queue_us = round_trip_us.saturating_sub(self.get_base_round_trip_us());
+        self.step_us = self.step_us.max(round_trip_us.saturating_sub(self.newest.round_trip_us)).min(queue_us);
+        let backlog_us = queue_us - self.step_us;
+        // A pong describes the queue of one round trip ago. The slope of the round trip before that is extrapolated.
+        let interval_us = sent_us.saturating_sub(earlier.sent_us).max(CONGESTION_DELAY_US);
+        self.growth_us = backlog_us.saturating_sub(earlier.backlog_us) * round_trip_us / interval_us;
+        if backlog_us > CONGESTION_DELAY_US {
+            self.congested_until_us = sent_us + round_trip_us + LedgerDelay::CONGESTION_HOLD_US;
+        }
+        self.newest = Sample { sent_us, round_trip_us, backlog_us };
+    }
+
+    fn record_minimum(&mut self, sent_us: u64, round_trip_us: u64) {
         let minimums_us = &mut self.min_round_trips_us;
         if sent_us >= self.period_end_us {
-            let is_lossy = std::mem::take(&mut self.lost_ping_count) > MAX_LOST_PING_COUNT;
+            let is_congested = std::mem::take(&mut self.lost_ping_count) > MAX_LOST_PING_COUNT
+                || self.newest.backlog_us > CONGESTION_DELAY_US;
             minimums_us.push_back(round_trip_us);
-            minimums_us.drain(..minimums_us.len().saturating_sub(if is_lossy { MAX_PERIOD_COUNT } else { 2 }));
+            minimums_us.drain(..minimums_us.len().saturating_sub(if is_congested { MAX_PERIOD_COUNT } else { 2 }));
             self.period_end_us = sent_us + BASE_PERIOD_US;
         }
         minimums_us.back_mut().into_iter().for_each(|minimum_us| *minimum_us = round_trip_us.min(*minimum_us));
-        self.newest_round_trip_us = round_trip_us;
+    }
+
+    fn get_base_round_trip_us(&self) -> u64 {
+        self.min_round_trips_us.iter().copied().min().unwrap_or(0).max(self.configured_round_trip_us)
     }
 
     /// An overdue ping counts with its age, so a stalled link shows before its pongs arrive.
     pub fn update_estimate(&mut self, now_us: u64) -> LedgerDelay {
-        let measured_us = self.min_round_trips_us.iter().copied().min().unwrap_or(0);
-        let round_trip_us = measured_us.max(self.configured_round_trip_us);
-        let unanswered_us = self.unanswered_times_us.front().map_or(0, |&sent_us| now_us.saturating_sub(sent_us));
-        let queue_us = unanswered_us.max(self.newest_round_trip_us).saturating_sub(round_trip_us);
+        let round_trip_us = self.get_base_round_trip_us();
+        let unanswered_us = self.unanswered_pings.front().map_or(0, |ping| now_us.saturating_sub(ping.0));
+        let queue_us = unanswered_us.max(self.newest.round_trip_us).saturating_sub(round_trip_us) + self.growth_us;
         let half_life_count = (now_us - self.peak_time_us) as f64 / PEAK_HALF_LIFE_US;
         let mut peak_queue_us = (self.peak_us as f64 * (-half_life_count).exp2()) as u64;
         if queue_us >= peak_queue_us {
             peak_queue_us = queue_us.min(MAX_PEAK_US);
             (self.peak_us, self.peak_time_us) = (peak_queue_us, now_us);
         }
-        LedgerDelay { round_trip_us, queue_us, peak_queue_us, lacks_receipts: false }
+        let is_congested = now_us < self.congested_until_us;
+        LedgerDelay { round_trip_us, queue_us, peak_queue_us, is_congested, lacks_receipts: false }
     }
 }
 
@@ -134,6 +170,42 @@ mod tests {
         let queues_us: Vec<_> = (1..=170).map(lose_every_other_ping).collect();
         assert!(queues_us[..150].iter().all(|&queue_us| queue_us == 100_000), "{queues_us:?}");
         assert_eq!(queues_us[169], 0);
+    }
+
+    /// Pings every 4 ms, and returns the estimate at the last pong before `end_us`.
+    fn simulate_link(end_us: u64, get_round_trip_us: impl Fn(u64) -> u64) -> LedgerDelay {
+        let (mut estimator, mut unanswered_times_us) = (DelayEstimator::new(2_000), VecDeque::new());
+        let mut delay = LedgerDelay::default();
+        for now_us in (0..end_us).step_by(4_000) {
+            while let Some(sent_us) = unanswered_times_us.pop_front_if(|us| *us + get_round_trip_us(*us) <= now_us) {
+                estimator.record_pong(sent_us, get_round_trip_us(sent_us));
+                delay = estimator.update_estimate(now_us);
+            }
+            estimator.record_ping(now_us);
+            unanswered_times_us.push_back(now_us);
+        }
+        delay
+    }
+
+    #[test]
+    fn longer_route_and_single_stall_are_no_backlog() {
+        let delay = simulate_link(500_000, |sent_us| if sent_us < 100_000 { 2_000 } else { 202_000 });
+        assert_eq!((delay.queue_us, delay.is_congested), (200_000, false));
+        let get_stalled_us = |sent_us| if (100_000..300_000).contains(&sent_us) { 302_000 - sent_us } else { 2_000 };
+        assert!(!simulate_link(500_000, get_stalled_us).is_congested);
+    }
+
+    #[test]
+    fn growing_backlog_is_extrapolated_to_the_present() {
+        // At twice the link's rate, a packet that leaves after 400 ms waits 400 ms, and the newest pong shows 200 ms.
+        let backlog_us = simulate_link(404_000, |sent_us| 2_000 + sent_us).get_backlog_us();
+        assert!(backlog_us.abs_diff(400_000) < 10_000, "backlog_us={backlog_us}");
+    }
+
+    #[test]
+    fn standing_backlog_does_not_become_the_base_round_trip() {
+        let delay = simulate_link(20_000_000, |sent_us| 2_000 + sent_us.min(80_000));
+        assert_eq!((delay.round_trip_us, delay.get_backlog_us()), (2_000, 80_000));
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub struct Heartbeat {
     pub backlog_us: u64,
     /// The part of `backlog_us` that is spent waiting for a sync.
     pub disk_backlog_us: u64,
+    /// See [`LedgerDelay::get_backlog_us`](crate::LedgerDelay::get_backlog_us).
+    pub ledger_backlog_us: u64,
     pub can_submit: bool,
     pub health: HealthReport,
     /// The peers that the sender suspects.

@@ -92,6 +92,8 @@ pub struct LocalStatus {
     pub backlog_us: u64,
     /// The part of `backlog_us` that is spent waiting for a sync.
     pub disk_backlog_us: u64,
+    /// See [`LedgerDelay::get_backlog_us`](crate::LedgerDelay::get_backlog_us).
+    pub ledger_backlog_us: u64,
     /// The number of outcomes that the store has synced.
     pub outcome_count: u64,
     /// At least the highest slot in which one of them landed.
@@ -323,6 +325,7 @@ impl Coordinator {
             incomplete_slots: self.local.incomplete_slots,
             backlog_us: self.local.backlog_us,
             disk_backlog_us: self.local.disk_backlog_us,
+            ledger_backlog_us: self.local.ledger_backlog_us,
             can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded && !self.local.is_stopped,
             health: self.health,
             suspected: self.view.suspected,

@@ -17,6 +17,8 @@ pub struct Figures {
     pub rejected_count: usize,
     /// The missed triggers whose id was fired with two different requests inside its window.
     pub contested_count: usize,
+    /// The missed triggers that landed after their window.
+    pub late_count: usize,
     /// From the trigger to the ledger, for each trigger that landed inside its window.
     latencies_us: Vec<u64>,
 }
@@ -41,6 +43,7 @@ impl Figures {
             sum.intent_count += part.intent_count;
             sum.rejected_count += part.rejected_count;
             sum.contested_count += part.contested_count;
+            sum.late_count += part.late_count;
             sum.latencies_us.extend(&part.latencies_us);
             sum
         })
@@ -79,6 +82,7 @@ impl LoadReport {
             (intent_count, copy_count) = (intent_count + 1, copy_count + intent.sends.len());
             figures.intent_count += 1;
             let latency_us = history.iter_landings(*key).next().map(|landing| landing.arrived_us - first.started_us);
+            figures.late_count += usize::from(latency_us.is_some_and(|latency_us| latency_us > window_us));
             match latency_us.filter(|&latency_us| latency_us <= window_us) {
                 Some(latency_us) => figures.latencies_us.push(latency_us),
                 None if rejected_keys.contains(key) => figures.rejected_count += 1,
@@ -109,12 +113,12 @@ impl LoadReport {
 
 impl fmt::Display for Figures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { intent_count, rejected_count, contested_count, .. } = self;
+        let Self { intent_count, rejected_count, contested_count, late_count, .. } = self;
         let (landed_count, lost_count) =
             (self.get_landed_count(), self.get_missed_count() - rejected_count - contested_count);
         write!(
             formatter,
-            "offered={intent_count} landed={landed_count} rejected={rejected_count} contested={contested_count} other_missed={lost_count}"
+            "offered={intent_count} landed={landed_count} rejected={rejected_count} contested={contested_count} other_missed={lost_count} landed_late={late_count}"
         )
     }
 }

@@ -6,18 +6,28 @@ use quorate_bench::load::workload::Workload;
 use quorate_simulator::MS;
 use quorate_simulator::load::{Figures, LoadReport, LoadSettings, run_workload};
 
-const SETTINGS: LoadSettings = LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3 };
+const SETTINGS: LoadSettings = LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3, ledger_link_rate: None };
 
 pub fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
     run_scaled_timeline(SETTINGS.scale, topology, duration_s, timeline)
 }
 
 fn run_scaled_timeline(scale: f64, topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
+    run_seeded_timeline(41, LoadSettings { scale, ..SETTINGS }, topology, duration_s, timeline)
+}
+
+fn run_seeded_timeline(
+    seed: u64,
+    settings: LoadSettings,
+    topology: &str,
+    duration_s: u64,
+    timeline: &str,
+) -> LoadReport {
     let text = format!(
-        "name = 'test'\nseed = 41\nwarmup_s = 1\nduration_s = {duration_s}\ntopology = '{topology}'\n\
+        "name = 'test'\nseed = {seed}\nwarmup_s = 1\nduration_s = {duration_s}\ntopology = '{topology}'\n\
          [load]\nclients_per_region = 8\nretry_fraction = 0.02\n{timeline}"
     );
-    let report = run_workload(&Workload::parse(&text, Path::new(".")).unwrap(), LoadSettings { scale, ..SETTINGS });
+    let report = run_workload(&Workload::parse(&text, Path::new(".")).unwrap(), settings);
     assert_eq!(report.violations, [], "{report}");
     report
 }
@@ -106,4 +116,18 @@ fn run_is_deterministic_and_near_the_floor() {
 fn bots_leave_a_region_whose_uplinks_are_all_capped() {
     let report = run_fault("global", "kind = 'bandwidth'\nmbit_s = 15\ntargets = ['us-east']");
     assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
+}
+
+#[test]
+fn full_ledger_link_causes_rejections_instead_of_late_landings() {
+    let settings = LoadSettings { cost_factor: 0.3, ledger_link_rate: Some(60_000.0), ..SETTINGS };
+    let phases = "[[phase]]\nrate = 40000\n[[phase]]\nstart_s = 1\nrate = 120000\n[[phase]]\nstart_s = 7\nrate = 40000";
+    // With an even seed the link buffers 500 ms, which is more than a window. The overload outlasts two base periods.
+    let report = run_seeded_timeline(42, settings, "global", 10, phases);
+    let steady = Figures::sum(report.seconds[2..7].iter().flatten());
+    assert!(steady.get_landed_count() as f64 > 5.0 * 0.8 * 60_000.0 * settings.scale, "{report}");
+    let total = report.sum_figures();
+    assert!(total.late_count * 10_000 < total.get_landed_count(), "{report}");
+    assert!(steady.rejected_count * 100 > steady.get_missed_count() * 98, "{report}");
+    assert_eq!(Figures::sum(&report.seconds[9]).get_missed_count(), 0, "{report}");
 }

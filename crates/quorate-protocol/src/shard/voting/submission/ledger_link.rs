@@ -8,6 +8,9 @@ use crate::{CONGESTION_DELAY_US, IntentKey};
 /// preemption inside the system call.
 pub const FIRST_MARGIN_US: u64 = 3_000;
 const REPEAT_MARGIN_US: u64 = 8_000;
+/// A copy cannot be recalled from the link's queue, and on a full link that queue can grow this many times over before
+/// a pong shows it. Copies therefore wait in the executor. `journal/ledger-link.md` compares other values.
+const BACKLOG_MARGIN_FACTOR: u64 = 3;
 /// At most one copy per interval is timed.
 const SAMPLE_INTERVAL_US: u64 = 1_000;
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -19,12 +22,25 @@ const PROBE_INTERVAL_US: u64 = 10_000;
 pub struct LedgerDelay {
     /// The round trip with empty queues.
     pub round_trip_us: u64,
-    /// The time by which the present round trip exceeds `round_trip_us`.
+    /// The time by which the round trip of a packet that leaves now is predicted to exceed `round_trip_us`.
     pub queue_us: u64,
     /// The recent maximum of `queue_us`.
     pub peak_queue_us: u64,
+    /// A queue has built up gradually within the last `CONGESTION_HOLD_US`, which neither a longer route nor a single
+    /// stall does.
+    pub is_congested: bool,
     /// Only a block shows a landing.
     pub lacks_receipts: bool,
+}
+
+impl LedgerDelay {
+    /// A full link's queue empties for moments, and its load takes several windows to respond.
+    pub const CONGESTION_HOLD_US: u64 = 1_000_000;
+
+    /// Returns the queue delay if fewer copies would shorten it, and otherwise zero.
+    pub fn get_backlog_us(&self) -> u64 {
+        if self.is_congested { self.queue_us } else { 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +91,13 @@ impl LedgerLink {
         }
     }
 
+    /// Returns the further margin that a congested link requires. A copy that `was_held` allows for the recent peak:
+    /// otherwise all such copies would leave at once when the queue has drained, and be late in the queue that they form.
+    pub(super) fn compute_backlog_margin_us(&self, was_held: bool) -> u64 {
+        let peak_us = if was_held && self.delay.is_congested { self.delay.peak_queue_us } else { 0 };
+        BACKLOG_MARGIN_FACTOR * self.delay.get_backlog_us().max(peak_us)
+    }
+
     /// Returns whether to repeat a copy whose outcome, without a queue, was due at `overdue_us`.
     ///
     /// A timeout alone takes a slow ledger for a lossy one, and every repeat makes it slower. The copy counts as lost only
@@ -82,7 +105,8 @@ impl LedgerLink {
     pub(super) fn try_admit_repeat(&mut self, now_us: u64, overdue_us: u64, round_trip_us: u64) -> bool {
         let unanswered_us = self.samples.front().map_or(0, |sample| now_us - sample.1);
         let queue_us = self.receipt_time_us.max(unanswered_us).saturating_sub(round_trip_us);
-        if now_us >= overdue_us + queue_us + queue_us / 2 && self.delay.queue_us <= CONGESTION_DELAY_US {
+        let link_queue_us = if self.delay.is_congested { self.delay.peak_queue_us } else { self.delay.queue_us };
+        if now_us >= overdue_us + queue_us + queue_us / 2 && link_queue_us <= CONGESTION_DELAY_US {
             return true;
         }
         let is_probe = now_us >= self.next_probe_us;
@@ -100,7 +124,7 @@ mod tests {
     const ROUND_TRIP_US: u64 = 2_000;
 
     fn create_link(queue_us: u64, peak_queue_us: u64) -> LedgerLink {
-        let delay = LedgerDelay { round_trip_us: ROUND_TRIP_US, queue_us, peak_queue_us, lacks_receipts: false };
+        let delay = LedgerDelay { round_trip_us: ROUND_TRIP_US, queue_us, peak_queue_us, ..LedgerDelay::default() };
         LedgerLink { delay, ..LedgerLink::default() }
     }
 
@@ -133,6 +157,19 @@ mod tests {
     fn congested_link_takes_only_probes() {
         assert_eq!(count_admitted_repeats(&mut create_link(5_000, 30_000), 7_000, 7_000), 1_000);
         assert_eq!(count_admitted_repeats(&mut create_link(30_000, 30_000), 7_000, 7_000), 1);
+    }
+
+    #[test]
+    fn backlog_holds_a_first_copy_and_repeats_that_a_longer_route_does_not() {
+        let mut link = create_link(50_000, 50_000);
+        let list_margins_us =
+            |link: &LedgerLink| [false, true].map(|was_held| link.compute_backlog_margin_us(was_held));
+        assert_eq!(list_margins_us(&link), [0, 0]);
+        link.delay.is_congested = true;
+        assert_eq!(list_margins_us(&link), [150_000, 150_000]);
+        link.delay.queue_us = 0;
+        assert_eq!(list_margins_us(&link), [0, 150_000]);
+        assert_eq!(count_admitted_repeats(&mut link, 7_000, 7_000), 1);
     }
 
     #[test]

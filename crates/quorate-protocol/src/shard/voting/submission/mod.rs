@@ -40,6 +40,8 @@ pub struct Submission {
     /// This executor's newest copy, or else the first that a peer has announced.
     known_copy: Option<KnownCopy>,
     send_count: u64,
+    /// A copy was due, but was not predicted to arrive in time.
+    was_held: bool,
 }
 
 impl Submission {
@@ -79,10 +81,13 @@ impl Submission {
         let window = SendWindow {
             time_us: context.shared.view.is_clock_bounded.then(|| context.get_cluster_time_us()),
             deadline_ms: context.header.get_terms().deadline_ms,
-            transit_us: compute_transit_us(context, kind),
+            // This margin does not advance the turns, or every holder would send a first copy.
+            transit_us: compute_transit_us(context, kind)
+                + context.shared.ledger_link.compute_backlog_margin_us(self.was_held),
         };
         let request = (&candidate.request, candidate.request_hash);
         let Some(transaction) = CertifiedTransaction::new(certificate, request, built, window) else {
+            self.was_held = true;
             return context.header.timers.set(Timer::Send, now_us + HELD_COPY_INTERVAL_US);
         };
         context.effects.transactions.push(transaction);
