@@ -53,6 +53,10 @@ impl Figures {
 pub struct LoadReport {
     /// By second after the warm-up, then by region.
     pub seconds: Vec<Vec<Figures>>,
+    /// The times after the warm-up at which a restarted executor became ready.
+    pub ready_times_us: Vec<u64>,
+    /// The times after the warm-up at which the missed triggers fired.
+    missed_times_us: Vec<u64>,
     pub inter_region_bytes_per_intent: u64,
     pub ledger_copies_per_intent: f64,
     /// With hedges and retries.
@@ -75,6 +79,7 @@ impl LoadReport {
         let mut seconds =
             vec![vec![Figures::default(); workload.get_region_count()]; workload.duration_s.ceil() as usize];
         let (window_us, mut intent_count, mut copy_count) = (u64::from(workload.load.window_ms) * MS, 0, 0);
+        let mut missed_times_us = Vec::new();
         for (key, intent) in &history.intents {
             let first = &intent.calls[0];
             let Some(time_us) = first.started_us.checked_sub(origin_us) else { continue };
@@ -83,7 +88,9 @@ impl LoadReport {
             figures.intent_count += 1;
             let latency_us = history.iter_landings(*key).next().map(|landing| landing.arrived_us - first.started_us);
             figures.late_count += usize::from(latency_us.is_some_and(|latency_us| latency_us > window_us));
-            match latency_us.filter(|&latency_us| latency_us <= window_us) {
+            let latency_us = latency_us.filter(|&latency_us| latency_us <= window_us);
+            missed_times_us.extend(latency_us.is_none().then_some(time_us));
+            match latency_us {
                 Some(latency_us) => figures.latencies_us.push(latency_us),
                 None if rejected_keys.contains(key) => figures.rejected_count += 1,
                 None => figures.contested_count += usize::from(intent.is_contested(window_us)),
@@ -92,6 +99,8 @@ impl LoadReport {
         let landed_count = Figures::sum(seconds.iter().flatten()).get_landed_count();
         Self {
             seconds,
+            ready_times_us: history.ready_times_us.iter().filter_map(|us| us.checked_sub(origin_us)).collect(),
+            missed_times_us,
             inter_region_bytes_per_intent: history.work.inter_region_bytes / intent_count.max(1),
             calls_per_intent: history.work.call_count as f64 / intent_count as f64,
             signers_per_intent: history.work.signature_count as f64 / intent_count as f64,
@@ -103,6 +112,11 @@ impl LoadReport {
 
     pub fn sum_figures(&self) -> Figures {
         Figures::sum(self.seconds.iter().flatten())
+    }
+
+    /// Returns the number of missed triggers that fired from `time_us` after the warm-up on.
+    pub fn count_misses_from(&self, time_us: u64) -> usize {
+        self.missed_times_us.iter().filter(|&&missed_us| missed_us >= time_us).count()
     }
 
     /// Returns the highest p99 of any second and region.
@@ -133,6 +147,9 @@ impl fmt::Display for LoadReport {
                 "second={second} {} missed={missed_counts:?} p99_ms={p99s_ms:?}",
                 Figures::sum(regions)
             )?;
+        }
+        for &time_us in &self.ready_times_us {
+            writeln!(formatter, "ready_ms={} later_missed={}", time_us / MS, self.count_misses_from(time_us))?;
         }
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "{violation}"))?;
         write!(
