@@ -21,6 +21,8 @@ pub struct Costs {
     pub backup_ns: u64,
     /// One copy at the ledger, over all of its cores.
     pub submission_ns: u64,
+    /// One outcome that a recovery imports. At zero each import takes a long random time instead, whatever its size.
+    pub import_ns: u64,
     /// The least time between the starts of two passes of one thread.
     pub pass_ns: u64,
 }
@@ -37,6 +39,7 @@ impl Costs {
         call_ns: 0,
         backup_ns: 0,
         submission_ns: 0,
+        import_ns: 0,
         pass_ns: 0,
     };
 
@@ -51,6 +54,7 @@ impl Costs {
         call_ns: 8_000,
         backup_ns: 2_000,
         submission_ns: 4_000,
+        import_ns: 2_000,
         pass_ns: 200_000,
     };
 
@@ -67,6 +71,7 @@ impl Costs {
             backup_ns: multiply(self.backup_ns),
             submission_ns: multiply(self.submission_ns),
             datagram_ns: multiply(self.datagram_ns),
+            import_ns: multiply(self.import_ns),
             pass_ns: multiply(self.pass_ns),
         }
     }
