@@ -57,9 +57,10 @@ pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: Inte
                 explanation.mismatches.push(Mismatch { executor: get_name(executor), field: field.to_owned() });
                 ("mismatch", format!("{} differs in {field}", get_name(executor)))
             }
-            Event::PeersAgreed { voters } => {
-                ("peers_agreed", format!("{} voted for bytes that this executor lacks", get_names(voters).join(", ")))
-            }
+            Event::QuorumVoted { voters } => (
+                "quorum_voted",
+                format!("{} voted, but gave this executor no certificate", get_names(voters).join(", ")),
+            ),
             Event::Outvoted => ("outvoted", "the bytes that landed differ from this executor's".to_owned()),
             Event::SplitVote => ("collision", "votes name different requests".to_owned()),
             Event::UnknownLanding { slot } => ("landed", format!("in slot {slot}, before any request was known")),

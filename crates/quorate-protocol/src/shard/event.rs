@@ -42,8 +42,8 @@ pub enum Event {
         round: u8,
         voters: ExecutorSet,
     },
-    /// A quorum of peers has voted for equal bytes that this executor did not build, so it sees no certificate.
-    PeersAgreed {
+    /// A quorum has a record, but this executor sees no certificate: their bytes, requests or exclusions differ.
+    QuorumVoted {
         voters: ExecutorSet,
     },
     Sent,

@@ -2,6 +2,9 @@
 //!
 //! A measured delay alone is too late: it describes a request that entered the queue one delay ago. The prediction
 //! therefore applies Little's law to the requests that are still in flight, whose number responds at once.
+//!
+//! A queue keeps moving. If no request completes during the whole window of one, the cluster has an outage instead, and
+//! the requests that waited in it say nothing about the wait after it.
 
 use std::collections::VecDeque;
 
@@ -28,11 +31,13 @@ pub struct QueueEstimator {
     /// How long recent requests were in flight, and when the last one ended.
     mean_delay_us: u64,
     sampled_us: u64,
+    /// Set from the expiry of a request during whose flight none completed, until the next completion.
+    is_outage: bool,
 }
 
 impl QueueEstimator {
     fn is_loaded(&self) -> bool {
-        self.in_flight.len() as u64 > MIN_IN_FLIGHT_COUNT
+        !self.is_outage && self.in_flight.len() as u64 > MIN_IN_FLIGHT_COUNT
     }
 
     /// The request counts as in flight for `timeout_us` at most.
@@ -43,7 +48,10 @@ impl QueueEstimator {
 
     /// Reports that `key`, which may be any intent, has a certificate or an outcome.
     pub fn record_completion(&mut self, now_us: u64, key: IntentKey) {
-        if self.end_flight(now_us, key) {
+        if self.end_flight(now_us, key).is_some() {
+            if self.is_outage {
+                *self = Self::default();
+            }
             self.completion_times_us.push_back(now_us);
         }
     }
@@ -52,7 +60,9 @@ impl QueueEstimator {
     /// queues.
     pub fn measure_queue_us(&mut self, now_us: u64, round_trip_us: u64) -> u64 {
         while let Some((_, key)) = self.expiries.pop_front_if(|expiry| expiry.0 <= now_us) {
-            self.end_flight(now_us, key);
+            if let Some(admitted_us) = self.end_flight(now_us, key) {
+                self.is_outage |= self.completion_times_us.back().is_none_or(|&time_us| time_us < admitted_us);
+            }
         }
         while self.completion_times_us.pop_front_if(|time_us| now_us - *time_us > MAX_AGE_US).is_some() {}
         let is_current = self.is_loaded() && now_us - self.sampled_us <= self.mean_delay_us;
@@ -68,14 +78,14 @@ impl QueueEstimator {
         if self.is_loaded() { delay_us.saturating_sub(round_trip_us) } else { 0 }
     }
 
-    /// Returns whether the request was in flight.
-    fn end_flight(&mut self, now_us: u64, key: IntentKey) -> bool {
-        let Some(admitted_us) = self.in_flight.remove(&key) else { return false };
+    /// Returns the request's time of admission if it was in flight.
+    fn end_flight(&mut self, now_us: u64, key: IntentKey) -> Option<u64> {
+        let admitted_us = self.in_flight.remove(&key)?;
         let delay_us = now_us - admitted_us;
         if now_us - std::mem::replace(&mut self.sampled_us, now_us) > self.mean_delay_us {
             self.mean_delay_us = delay_us;
         }
         self.mean_delay_us = ((SAMPLE_COUNT - 1) * self.mean_delay_us + delay_us) / SAMPLE_COUNT;
-        true
+        Some(admitted_us)
     }
 }
