@@ -90,6 +90,8 @@ export class LinkTable {
     const best = this.#listBest(this.getEndpoints(Health.Stopped));
     const findNewest = (links: Link[]) => Math.max(...links.map((link) => link.pinSlot));
     if (best.length > 0) this.pinSlot = Math.max(findNewest(best), findNewest(this.listReady()) - 1);
+    // Recovering executors follow the ledger too, and a quorum can be ready before this client hears of it.
+    else this.pinSlot = Math.max(this.pinSlot, findNewest(this.links));
   }
 
   hasTriedAllEndpoints(): boolean {

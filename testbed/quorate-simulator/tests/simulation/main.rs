@@ -16,5 +16,6 @@ mod operator_failures;
 mod overlooked_landings;
 mod recovery_schedules;
 mod regressions;
+mod restarts;
 mod seeds;
 mod sweep;

@@ -45,6 +45,9 @@ class LinkTable:
             # responds before it has caught up, so the pin trails the newest that any executor reports by one at most.
             best_pin = max(link.state.pin_slot for link in self._list_best(self.ready))
             self.pin_slot = max(best_pin, max(link.state.pin_slot for link in self._list_links(self.ready)) - 1)
+        else:
+            # Recovering executors follow the ledger too, and a quorum can be ready before this client hears of it.
+            self.pin_slot = max([self.pin_slot, *(link.state.pin_slot for link in self.links.values())])
 
     def list_ready(self) -> list[Link]:
         """Returns the ready executors, the healthiest and nearest first."""

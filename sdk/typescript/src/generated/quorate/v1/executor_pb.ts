@@ -244,7 +244,8 @@ export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
  */
 export type ServerState = Message<"quorate.v1.ServerState"> & {
   /**
-   * The newest slot that the fastest quorum holds: the default for Intent.pinned_slot. Valid if is_ready.
+   * The newest slot that the fastest quorum holds: the default for Intent.pinned_slot. During a recovery it may be
+   * only this executor's newest slot, or 0.
    *
    * @generated from field: uint64 pin_slot = 1;
    */
