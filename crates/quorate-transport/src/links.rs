@@ -1,7 +1,7 @@
 //! One executor's links to all its peers, from frames to datagrams and back, without I/O or clock.
 
 use quorate_protocol::wire::{Frame, PacketCodec};
-use quorate_protocol::{Delivery, ExecutorIndex, ExecutorSet, Heartbeat, Incarnations};
+use quorate_protocol::{Delivery, ExecutorIndex, ExecutorSet, Incarnations};
 use rand::RngCore;
 
 use crate::link::{PeerLink, SegmentBatch};
@@ -57,15 +57,7 @@ impl PeerLinks {
 
     /// Adds `frame` to each receiver's open packet of its priority, unless it has expired.
     pub fn send_frame(&mut self, now_us: u64, receivers: ExecutorSet, frame: &Frame, delivery: Delivery) {
-        if let Frame::Heartbeat(heartbeat) = frame {
-            // A heartbeat passes the send queue, so its round trip would hide how long votes wait there.
-            for receiver in receivers.iter() {
-                let backlog_us = heartbeat.backlog_us + self.get_link(receiver).get_send_queue_delay_us(now_us);
-                let frame = Frame::Heartbeat(Box::new(Heartbeat { backlog_us, ..**heartbeat }));
-                let sink = create_packet_sink(&mut self.links, now_us);
-                self.codec.push_frame(ExecutorSet::from_index(receiver), &frame, delivery, sink);
-            }
-        } else if now_us <= delivery.expires_us {
+        if now_us <= delivery.expires_us {
             self.codec.push_frame(receivers, frame, delivery, create_packet_sink(&mut self.links, now_us));
         }
     }

@@ -13,7 +13,7 @@ pub struct LinkStatistics {
     pub is_duplicating: bool,
     /// The link has recently reached its capacity, so repair traffic and duplicates are limited.
     pub is_congested: bool,
-    /// How long a live payload now waits, in this executor's queue and in the network's.
+    /// How long a datagram to the peer now waits in the network's queues.
     pub queue_delay_us: u64,
     /// While disconnected: how the peer's last handshake differed from this executor's configuration.
     pub rejection: Option<String>,
@@ -24,12 +24,12 @@ pub struct LinkStatistics {
     pub sent_duplicate_count: u64,
     /// Payloads discarded for lack of a session or because of their size.
     pub unsent_payload_count: u64,
-    /// Payloads discarded because they expired before the link had capacity for them.
+    /// Repair payloads discarded because they expired before the link had capacity for them.
     pub expired_payload_count: u64,
     pub received_datagram_count: u64,
     pub received_bytes: u64,
     pub received_duplicate_count: u64,
-    /// Datagrams of which no copy has arrived, and live payloads that expired at the peer. A late arrival lowers it.
+    /// Datagrams of which no copy has arrived. A late arrival lowers it.
     pub lost_datagram_count: u64,
     /// Datagrams from the peer's address that were malformed or failed authentication, as after a restart.
     pub invalid_datagram_count: u64,

@@ -11,10 +11,10 @@ fn datagrams_match_the_golden_vectors() {
     let header = DataHeader { is_copy: true, timestamp: 0x0405, session_tag: 9, truncated_sequence: 0x010203 };
     let message = "11".repeat(48);
     let cases = [
-        (Datagram::Initiation { message: &[0x11; 48], descriptor: &[0x22] }, format!("0102{message}22")),
+        (Datagram::Initiation { message: &[0x11; 48], descriptor: &[0x22] }, format!("0103{message}22")),
         (
             Datagram::Response { handshake_id: &[0x33; 8], message: &[0x11; 48] },
-            format!("02023333333333333333{message}"),
+            format!("02033333333333333333{message}"),
         ),
         (Datagram::Data { header, ciphertext: &[0x11; 48] }, format!("81090102030405{message}")),
         (Datagram::OtherVersion(1), "0101".to_owned()),
@@ -31,11 +31,10 @@ fn frames_match_the_golden_vector() {
     Frame::Payload { bytes: b"ab" }.encode(&mut bytes);
     Frame::Fragment { header: FragmentHeader { payload_id: 0x0102, index: 3, count: 4 }, bytes: b"c" }
         .encode(&mut bytes);
-    let report =
-        Report { loss_state: LossState::Correlated, queue_delay_us: 5, received_bytes_per_s: 6, expired_count: 7 };
+    let report = Report { loss_state: LossState::Correlated, queue_delay_us: 5, received_bytes_per_s: 6 };
     Frame::Report(report).encode(&mut bytes);
     assert_eq!(parse_frames(&bytes).last(), Some(Frame::Report(report)));
-    assert_eq!(hex::encode(bytes), "4002616280010102030463c00200000005000000060007");
+    assert_eq!(hex::encode(bytes), "4002616280010102030463c0020000000500000006");
 }
 
 #[test]

@@ -41,8 +41,8 @@ impl PeerChannel<Waiter> for ReplayChannel {
         self.links.send_frame(now_us, receivers, frame, delivery);
     }
 
-    fn get_send_queue_us(&self, now_us: u64, peer: ExecutorIndex) -> u64 {
-        self.links.get_link(peer).get_send_queue_delay_us(now_us)
+    fn get_link_queue_us(&self, now_us: u64, peer: ExecutorIndex) -> u64 {
+        self.links.get_link(peer).get_queue_delay_us(now_us)
     }
 
     fn send_reply(&mut self, _: u64, waiter: Waiter, reply: Reply) {

@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | jitter | some datagrams still arrive early | a sample is the minimum of several datagrams |
 //! | a stalled process, or a much longer route | nothing arrives while the delay grows | the silence raises the baseline |
-//! | a slightly longer route, or clock drift | the delay stays constant although the sender slows down | a constant delay becomes the baseline |
+//! | a slightly longer route, or clock drift | the delay stays constant, and is short or causes no loss | such a delay becomes the baseline |
 
 use crate::wire::DataHeader;
 
@@ -42,12 +42,17 @@ pub struct DelayEstimator {
     period_start_us: u64,
     period_min_us: u64,
     previous_period_min_us: u64,
+    has_period_loss: bool,
 }
 
 impl DelayEstimator {
     /// Counts the bytes of a datagram whose timestamp is not authenticated.
     pub fn add_duplicate(&mut self, byte_count: usize) {
         self.sample.byte_count += byte_count as u64;
+    }
+
+    pub fn note_loss(&mut self) {
+        self.has_period_loss = true;
     }
 
     pub fn add_datagram(&mut self, now_us: u64, timestamp: u16, byte_count: usize) {
@@ -81,7 +86,9 @@ impl DelayEstimator {
 
         self.period_min_us = self.period_min_us.min(self.queue_delay_us);
         if end_us >= self.period_start_us + PERIOD_US {
-            if self.period_min_us.abs_diff(self.previous_period_min_us) <= CONSTANT_DELAY_TOLERANCE_US {
+            // A queue that live traffic keeps full is constant too. A route that adds as much begins with a silence.
+            let is_full = std::mem::take(&mut self.has_period_loss) && self.period_min_us > MIN_SILENCE_US;
+            if !is_full && self.period_min_us.abs_diff(self.previous_period_min_us) <= CONSTANT_DELAY_TOLERANCE_US {
                 self.queue_delay_us -= std::mem::take(&mut self.period_min_us);
             }
             self.previous_period_min_us = std::mem::replace(&mut self.period_min_us, u64::MAX);

@@ -65,6 +65,10 @@ impl Outbox {
         self.lengths.len()
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.frames.len()
+    }
+
     pub fn push_payload(&mut self, payload: &[u8]) {
         if payload.len() <= self.get_max_payload_bytes() {
             return self.push_frame(Frame::Payload { bytes: payload }, true);

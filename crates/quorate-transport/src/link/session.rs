@@ -15,8 +15,8 @@ pub struct Session {
     pub sent_count: u64,
     pub window: ReceiveWindow,
     pub reassembly: Reassembly,
-    /// The sequence and the `expired_count` of the newest report.
-    pub newest_report: Option<(u64, u16)>,
+    /// The sequence of the newest report.
+    pub newest_report: Option<u64>,
     send_key: LessSafeKey,
     receive_key: LessSafeKey,
 }

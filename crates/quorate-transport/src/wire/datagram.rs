@@ -9,7 +9,7 @@
 //! `c` marks the second copy of a datagram. The copies are otherwise equal, so `c` is not authenticated; it feeds only
 //! the loss statistics. The handshake fixes the version of a session's data.
 
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 const INITIATION: u8 = 1;
 const RESPONSE: u8 = 2;

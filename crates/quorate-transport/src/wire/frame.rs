@@ -3,7 +3,7 @@
 //! ```text
 //! payload:  0x4000 | length (2), bytes
 //! fragment: 0x8000 | length (2), payload id (2), index, count, bytes
-//! report:   0xc000 | loss state (2), queue delay (4), received bytes per second (4), expired count (2)
+//! report:   0xc000 | loss state (2), queue delay (4), received bytes per second (4)
 //! ```
 //!
 //! Zero bytes after the last frame are padding.
@@ -39,8 +39,6 @@ pub struct Report {
     /// The part of the one-way delay that is spent in queues.
     pub queue_delay_us: u32,
     pub received_bytes_per_s: u32,
-    /// The low bits of the number of live payloads that expired in the reporter's own send queue.
-    pub expired_count: u16,
 }
 
 /// `bytes` has at most 16,383 bytes.
@@ -54,7 +52,7 @@ pub enum Frame<'a> {
 impl Frame<'_> {
     pub const PAYLOAD_HEADER_BYTES: usize = 2;
     pub const FRAGMENT_HEADER_BYTES: usize = 6;
-    const REPORT_BYTES: usize = 12;
+    const REPORT_BYTES: usize = 10;
 
     pub fn get_encoded_length(&self) -> usize {
         match self {
@@ -84,7 +82,6 @@ impl Frame<'_> {
                 output.put_u16(REPORT | report.loss_state as u16);
                 output.put_u32(report.queue_delay_us);
                 output.put_u32(report.received_bytes_per_s);
-                output.put_u16(report.expired_count);
             }
         }
     }
@@ -109,7 +106,6 @@ pub fn parse_frames(mut plaintext: &[u8]) -> impl Iterator<Item = Frame<'_>> {
                 loss_state: *[LossState::Clean, LossState::Random, LossState::Correlated].get(value)?,
                 queue_delay_us: plaintext.try_get_u32().ok()?,
                 received_bytes_per_s: plaintext.try_get_u32().ok()?,
-                expired_count: plaintext.try_get_u16().ok()?,
             })),
             _ => None,
         }

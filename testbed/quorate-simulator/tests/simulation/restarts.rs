@@ -22,7 +22,8 @@ fn restart_without_margin_ends_the_misses_within_its_target() {
 
 #[test]
 fn cold_start_ends_the_misses_of_every_region() {
-    let fault = "[[fault]]\nat_s = 0\nduration_s = 1\nkind = 'power_loss'\ntargets = ['us-east', 'eu-central', 'ap-northeast']";
+    let fault =
+        "[[fault]]\nat_s = 0\nduration_s = 1\nkind = 'power_loss'\ntargets = ['us-east', 'eu-central', 'ap-northeast']";
     let report = run_timeline("global", 6, &format!("{LOAD}{fault}"));
     assert!(report.ready_times_us[2] < 5_500 * MS, "{report}");
     assert_eq!(report.count_misses_from(report.ready_times_us[2]), 0, "{report}");

@@ -128,7 +128,7 @@ fn duplicates_yield_to_a_policer() {
 }
 
 #[test]
-fn an_overloaded_link_stays_timely_and_recovers_within_a_second() {
+fn an_overloaded_link_adds_only_the_allowance_to_live_traffic_and_recovers_within_a_second() {
     for (capacity, max_queue_ms, extra_delay_ms) in
         [(0.5, 100.0, 0), (2.0, 100.0, 75), (2.0, 2000.0, 0), (2.7, 500.0, 0)]
     {
@@ -136,20 +136,20 @@ fn an_overloaded_link_stays_timely_and_recovers_within_a_second() {
         simulation.paths.iter_mut().for_each(|path| path.extra_delay_ms = extra_delay_ms);
         simulation.paths[0].bottleneck = Some(Bottleneck::new(capacity, max_queue_ms));
         run_traffic(&mut simulation, 2000, 3, 1);
+        let earlier = simulation.get_statistics(0);
         let overload = run_traffic(&mut simulation, 8000, 3, 1);
-        run_traffic(&mut simulation, 1000, 3, 1);
-        assert!(simulation.get_statistics(0).queue_delay_us >= 50_000, "admission can see the overload");
+        let statistics = simulation.get_statistics(0);
+        let sent_per_ms = (statistics.sent_datagram_count - earlier.sent_datagram_count) as f64 / 8000.0;
+        assert!((3.15..3.6).contains(&sent_per_ms), "capacity={capacity}: sent_per_ms={sent_per_ms}");
+        assert!(statistics.queue_delay_us >= 50_000, "capacity={capacity}: {statistics:?}");
         assert!(simulation.get_statistics(1).lost_datagram_count > 1000, "the receiver knows what it has missed");
         simulation.paths[0].bottleneck = None;
         run_traffic(&mut simulation, 1000, 3, 0);
         let recovery = run_traffic(&mut simulation, 500, 12, 0);
 
-        let [heartbeat, live, repair] = [Priority::Heartbeat, Priority::Live, Priority::Repair]
-            .map(|priority| measure_delivery(&mut simulation, &overload, priority));
-        assert!(heartbeat.delivered_per_ms >= 0.098 && heartbeat.mean_delay_ms <= extra_delay_ms + 50, "{heartbeat:?}");
+        let [live, repair] =
+            [Priority::Live, Priority::Repair].map(|priority| measure_delivery(&mut simulation, &overload, priority));
         assert!(live.delivered_per_ms + repair.delivered_per_ms >= 0.85 * capacity, "capacity={capacity}");
-        assert!((0.05..0.2).contains(&(repair.delivered_per_ms / live.delivered_per_ms)), "{repair:?}");
-        assert!(live.mean_delay_ms <= extra_delay_ms + 140, "{live:?}");
         let live = measure_delivery(&mut simulation, &recovery, Priority::Live);
         assert_eq!((live.delivered_per_ms, live.max_delay_ms), (12.0, extra_delay_ms));
     }
@@ -180,14 +180,13 @@ fn repair_on_one_link_yields_to_live_traffic_on_others_that_share_the_uplink() {
 }
 
 #[test]
-fn a_payload_is_never_sent_after_its_expiry() {
+fn a_repair_payload_is_never_sent_after_its_expiry() {
     let mut simulation = create_simulation();
     simulation.paths[0].bottleneck = Some(Bottleneck::new(1.0, 100.0));
-    run_traffic(&mut simulation, 2000, 3, 0);
-    simulation.run_idle(10);
+    run_traffic(&mut simulation, 2000, 3, 1);
     let expired_count = simulation.get_statistics(0).expired_payload_count;
     let expires_us = simulation.get_time_us(0) + 20_000;
-    simulation.links[0].send(expires_us - 20_000, &[0xee; 17], Delivery { expires_us, ..Delivery::LIVE });
+    simulation.links[0].send(expires_us - 20_000, &[0xee; 17], Delivery { expires_us, ..Delivery::REPAIR });
     run_traffic(&mut simulation, 500, 0, 0);
     assert!(simulation.delivered[1].iter().all(|(_, payload)| payload[16] != 0xee));
     assert!(simulation.get_statistics(0).expired_payload_count > expired_count);

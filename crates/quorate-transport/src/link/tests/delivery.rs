@@ -59,7 +59,7 @@ fn datagrams_of_similar_length_share_one_batch() {
     }
     let (now_us, mut batches) = (simulation.get_time_us(0), Vec::new());
     simulation.links[0].flush(now_us, |batch| batches.push((batch.segment_bytes, batch.bytes.len())));
-    assert_eq!(batches, [(1365, 4 * 1365 + 825), (1325 + 12, 1325 + 12)], "the last datagram has a report too");
+    assert_eq!(batches, [(1365, 4 * 1365 + 825), (1325 + 10, 1325 + 10)], "the last datagram has a report too");
 }
 
 #[test]
