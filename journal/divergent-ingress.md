@@ -41,10 +41,4 @@ other changes, among them the first option above.
 | Missed from 2 s after the restart | 49,785; 66,915; 71,764 | 0; 0; 0 |
 | Ready after, s | 0.78; 1.02; 0.90 | 1.15; 1.13; 1.20 |
 
-## What remains
-
-The last misses with a quorum are about 50 ms of triggers. They probably follow the activation, when the executor holds the
-outage's unfinished intents, but were not traced. Fewer rejections leave more of those, which may also explain the later return.
-
-At the full scale, the simulated cluster lands nothing for 5 s or more after the restart, in three variants of the workload
-(another seed, other executors, the topology `global`). At a scale of 0.2 it takes 1 s. This was not traced.
+[restart-without-margin.md](restart-without-margin.md) traces the remaining misses, and replaces the rule of equal checks.

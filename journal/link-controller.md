@@ -21,9 +21,33 @@ all four uplinks of us-east and eu-central for 4 s at 40,000/s; the first at a s
 
 The shared threshold of 20 ms costs nothing. Duplicates stay: at 10% loss the worst p99 is 87 ms with them and 130 ms without.
 
-**The limit on live traffic is the next thing to delete**, with the allowance. It is still there because its send queue is
-what lets admission reject under a cap, and because it keeps heartbeats timely behind a deep buffer. Without it almost all
-misses are timeouts that use up their ids. Its removal has not run on real processes.
+## The limit on live traffic is gone
+
+Commit d630c13 still has it. One simulated run per figure, at a scale of 0.3 and 40,000/s, with caps for 4 s. Each cell has
+the triggers of 72,000 that landed with the limit, and without it.
+
+| Capped uplinks | 30 Mbit/s | 20 | 12 |
+| --- | --- | --- | --- |
+| Four, 100 ms buffer | 52,936; 71,686 | 48,506; 69,703 | 46,690; 60,808 |
+| All five, 100 ms buffer | 51,552; 67,701 | 43,292; 66,197 | 37,308; 57,983 |
+| Four, 500 ms buffer | 45,970; 37,911 | 39,027; 35,343 | 39,602; 34,517 |
+
+This is a trade-off. Behind a deep buffer the limit landed 4,000 to 8,000 more, kept heartbeats timely, and rejected a third of
+its misses, which left their ids unused. Behind the shorter one it lost 14,000 to 23,000. Why it lost so much was not traced.
+Removing it changed no miss in 300 scenarios of the sweep (from seed 70000, up to 4,000/s: 0 uncontested and 29 contested).
+
+Two things had relied on it:
+
+- **The delay estimator** took a constant delay for a longer route, because a sender with a queue always slowed down. A full
+  queue is constant too. It became the baseline after 0.6 s, and the link then sent duplicates into it: 25,440 in the unit test.
+  A constant delay above 25 ms now stays a queue while datagrams are lost.
+- **`is_slow`** read the send queue. We first deleted that signal, because the sweep did not need it. One of the sweep's fixed
+  seeds then missed a trigger, 96 ms after a region's cap began. The send queue had never been the early signal, as the limit
+  began only after 250 ms. The receiver's report is: 16 runs with both uplinks of a region capped missed 2,135 with the limit,
+  2,114 without any signal, and 161 with a reported queue above 20 ms.
+
+Admission does not use that report. With it, the runs above rejected up to 1,361 triggers, and landed between 2,158 fewer and
+1,271 more. The allowance for repair stays: a receiver whose CPU is behind also reports a queue, and answers would then starve.
 
 ## Catch-up
 
