@@ -13,7 +13,7 @@ const PREFAULT_BYTES_PER_CORE: usize = 96 << 20;
 const MAX_PREFAULT_BYTES: usize = 384 << 20;
 
 /// Keeps page faults off the path of a request: the first touch of a huge page can take 10 ms in a virtual machine.
-/// Freed memory stays mapped from now on, a background thread touches the start of the heap, and the rest of it
+/// Freed memory stays mapped from now on, background threads touch the start of the heap, and the rest of it
 /// gets small pages.
 pub fn prefault_heap() -> anyhow::Result<()> {
     let byte_count = (std::thread::available_parallelism()?.get() * PREFAULT_BYTES_PER_CORE).min(MAX_PREFAULT_BYTES);
@@ -25,16 +25,26 @@ pub fn prefault_heap() -> anyhow::Result<()> {
         dealloc(block, layout);
         block.expose_provenance().next_multiple_of(HUGE_PAGE_BYTES)
     };
+    let page_addresses = (start_address..start_address + byte_count).step_by(HUGE_PAGE_BYTES);
+    let thread_count = byte_count / PREFAULT_BYTES_PER_CORE;
     std::thread::Builder::new().name("prefault".into()).spawn(move || {
         // SAFETY: the call takes no pointers. It undoes what a parent process has set below.
         unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0) };
-        for address in (start_address..start_address + byte_count).step_by(HUGE_PAGE_BYTES) {
-            let page = std::ptr::with_exposed_provenance_mut(address);
-            // SAFETY: populating changes no byte, and fails harmlessly on an address that is not mapped.
-            unsafe { libc::madvise(page, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
-        }
+        // A recovery uses memory faster than one thread can touch it.
+        std::thread::scope(|scope| {
+            for thread_index in 0..thread_count {
+                let addresses = page_addresses.clone().skip(thread_index).step_by(thread_count);
+                scope.spawn(|| addresses.for_each(touch_huge_page));
+            }
+        });
         // SAFETY: the call takes no pointers. The pages above stay huge.
         unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
     })?;
     Ok(())
+}
+
+fn touch_huge_page(address: usize) {
+    let page = std::ptr::with_exposed_provenance_mut(address);
+    // SAFETY: populating changes no byte, and fails harmlessly on an address that is not mapped.
+    unsafe { libc::madvise(page, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
 }
