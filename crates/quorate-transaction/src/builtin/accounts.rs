@@ -78,6 +78,7 @@ impl<'a> AssetRegistry<'a> {
         Some(Self { lookup_table, records })
     }
 
+    #[inline(always)]
     pub fn get_asset(&self, asset_index: u8) -> Option<Asset> {
         let mut reader = Reader(self.records.get(usize::from(asset_index))?);
         Some(Asset {

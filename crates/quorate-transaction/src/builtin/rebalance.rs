@@ -78,7 +78,7 @@ impl Strategy for RebalanceStrategy {
         let portfolio = Portfolio::from_account(state.read_account(&address)?).ok_or(RefusalReason::InvalidAccount)?;
         let registry = read_registry(state)?;
 
-        let mut allocations = Vec::<Allocation>::with_capacity(targets.len());
+        let mut allocations = SmallVec::<[Allocation; MAX_BALANCE_COUNT]>::new();
         let mut total_value = 0;
         let mut add_to_allocation = |asset_index, amount, weight_bps| {
             let index = allocations.iter().position(|allocation| allocation.asset_index == asset_index);
@@ -86,7 +86,8 @@ impl Strategy for RebalanceStrategy {
                 Some(index) => &mut allocations[index],
                 None => {
                     let priced = PricedAsset::read(state, &registry, asset_index)?;
-                    allocations.push_mut(Allocation { asset_index, priced, value: 0, weight_bps, target_value: 0 })
+                    allocations.push(Allocation { asset_index, priced, value: 0, weight_bps, target_value: 0 });
+                    allocations.last_mut().expect("an allocation was added")
                 }
             };
             let value = allocation.priced.compute_value(amount)?;

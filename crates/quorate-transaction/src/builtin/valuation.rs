@@ -44,6 +44,7 @@ pub struct PricedAsset {
 }
 
 impl PricedAsset {
+    #[inline(always)]
     pub fn read(state: &PinnedState<'_>, registry: &AssetRegistry<'_>, asset_index: u8) -> Result<Self, RefusalReason> {
         let asset = registry.get_asset(asset_index).ok_or(InvalidAccount)?;
         let price = OraclePrice::from_account(state.read_price_account(&asset.oracle)?).ok_or(InvalidAccount)?;

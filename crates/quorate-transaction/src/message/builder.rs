@@ -225,6 +225,7 @@ impl MessageBuilder {
 
     /// Collects the keys of `instructions`, checks their signers, adds the compute budget where no program can observe
     /// it, and returns the budget that the ledger will apply.
+    #[inline(always)]
     fn prepare_message<'a>(
         &self,
         resolved: &'a ResolvedBody<'_>,

@@ -12,6 +12,7 @@ use solana_address::Address;
 use solana_hash::Hash;
 use solana_instruction::Instruction;
 
+use super::buffer_pool::{release_buffer, take_buffer};
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG};
 use super::intent_address::reject_intent_addresses;
 use super::{
@@ -58,6 +59,7 @@ struct TableLookup {
 
 impl<'a> MessageCompiler<'a> {
     /// Collects the keys. Fails if there are too many keys or instructions.
+    #[inline(always)]
     pub fn new(fee_payer: &'a Address, instructions: &'a [Instruction]) -> Result<Self, ValidationError> {
         if instructions.is_empty() {
             return Err(ValidationError::from_invalid_action("instructions is empty"));
@@ -121,7 +123,9 @@ impl<'a> MessageCompiler<'a> {
 
     /// Fails if the transaction is too large whatever its lookup tables contain.
     pub fn check_minimum_size(&self, has_lookup_tables: bool) -> Result<(), ValidationError> {
-        let compile = |tables: &[LookupTable<'_>]| self.compile(&Hash::default(), IntentKey([0; 16]), tables).map(drop);
+        let compile = |tables: &[LookupTable<'_>]| {
+            self.compile(&Hash::default(), IntentKey([0; 16]), tables).map(|compiled| release_buffer(compiled.bytes))
+        };
         if !has_lookup_tables {
             return compile(&[]);
         }
@@ -144,7 +148,7 @@ impl<'a> MessageCompiler<'a> {
         let name = "the number of distinct accounts, the intent address included,";
         ValidationError::check_size(name, keys.len() + 1, MAX_ACCOUNT_COUNT)?;
         let mut static_keys = self.sort_keys();
-        let mut lookups = Vec::new();
+        let mut lookups = SmallVec::<[_; 1]>::new();
         for table in tables {
             lookups.extend(self.extract_lookup(table, &mut static_keys));
         }
@@ -159,7 +163,7 @@ impl<'a> MessageCompiler<'a> {
             message_indexes[usize::from(*key_index)] = message_index;
         });
 
-        let mut bytes = Vec::with_capacity(MAX_TRANSACTION_BYTES);
+        let mut bytes = take_buffer();
         let signer_count = self.count_signers();
         let message_offset = 1 + signer_count * SIGNATURE_BYTES;
         bytes.push(signer_count as u8);
