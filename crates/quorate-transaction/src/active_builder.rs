@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use quorate_types::{BuildError, BuiltTransaction, IntentKey, RefusalReason, Request};
+use quorate_types::{BuildError, BuiltTransaction, IntentKey, RefusalReason, Request, prefetch_value};
 use smallvec::SmallVec;
 
 use crate::body::get_first_address;
@@ -47,6 +47,7 @@ impl ActiveBuilder {
     ) -> Batch<Result<BuiltTransaction, BuildError>> {
         let builder = self.builder.load();
         if requests.len() > 1 {
+            requests.iter().for_each(|request| prefetch_value(&request.body[..]));
             // The first address of a strategy's input is usually the one account that no other request reads.
             SlotState::prefetch_accounts(requests.iter().filter_map(|request| {
                 Some((window.get_pinned_state(request.pinned_slot).ok()?, get_first_address(&request.body)?))

@@ -31,7 +31,34 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `output`.
 pub fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a vector cannot fail");
+    postcard::serialize_with_flavor(value, VectorOutput(output)).expect("writing to a vector cannot fail");
+}
+
+/// Most writes are varints of a few bytes, for which `postcard::to_io` calls `memmove`.
+struct VectorOutput<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for VectorOutput<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() < size_of::<u64>() {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes one value from the start of `input`, and advances `input` past it.
