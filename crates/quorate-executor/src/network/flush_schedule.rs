@@ -1,14 +1,14 @@
 //! When the network sends its open packets. `journal/scheduling.md` has the measurements.
 //!
 //! Each packet costs its headers and two system calls, so a link sends at most one partial packet per interval. The
-//! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all. After a
-//! backlog the CPU time matters more than a millisecond, so the interval is longer while backup builds are deferred.
+//! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all. Under a
+//! recurring backlog the CPU time matters more than a millisecond, so the interval is longer.
 
 use quorate_protocol::{Cluster, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// The link's one-way delay, divided by this, is its interval.
 const DELAY_PER_INTERVAL: u64 = 200;
-const MIN_DEFERRAL_INTERVAL_US: u64 = 1_000;
+const MIN_BATCHING_INTERVAL_US: u64 = 1_000;
 
 #[derive(Clone, Copy, Default)]
 struct Link {
@@ -50,9 +50,9 @@ impl FlushSchedule {
     }
 
     /// Returns the peers whose packets are due at `now_us`, and counts them as sent.
-    pub fn take_due_peers(&mut self, now_us: u64, is_deferring: bool) -> ExecutorSet {
+    pub fn take_due_peers(&mut self, now_us: u64, is_batching: bool) -> ExecutorSet {
         let due_peers = self.open_peers.filter(|peer| self.links[peer].next_flush_us <= now_us);
-        let min_interval_us = if is_deferring { MIN_DEFERRAL_INTERVAL_US } else { 0 };
+        let min_interval_us = if is_batching { MIN_BATCHING_INTERVAL_US } else { 0 };
         for peer in due_peers.iter() {
             self.links[peer].next_flush_us = now_us + self.links[peer].interval_us.max(min_interval_us);
         }
@@ -66,7 +66,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn deferral_lengthens_the_interval_but_does_not_delay_an_urgent_frame() {
+    fn batching_lengthens_the_interval_but_does_not_delay_an_urgent_frame() {
         let mut schedule = FlushSchedule { links: Default::default(), open_peers: ExecutorSet::EMPTY };
         let mut is_sent = |now_us, is_urgent| {
             schedule.add_frame(now_us, ExecutorSet::from_index(1), is_urgent);

@@ -41,9 +41,9 @@ impl<W> BuildBatch<W> {
 }
 
 impl<D: Driver> Node<D> {
-    /// Returns whether a recent backlog makes the shards defer their backup builds at the monotonic time `now_us`.
-    pub fn is_deferring_builds(&self, now_us: u64) -> bool {
-        now_us < self.deferring_until_us.load(Ordering::Relaxed)
+    /// Returns whether a recurring backlog makes full packets worth a wait at the monotonic time `now_us`.
+    pub fn is_batching(&self, now_us: u64) -> bool {
+        now_us < self.batching_until_us.load(Ordering::Relaxed)
     }
 
     /// Empties `batch`, and sends each shard its results.

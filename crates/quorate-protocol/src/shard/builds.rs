@@ -77,6 +77,11 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         self.shared.build_queue.extend_deferral(until_us)
     }
 
+    /// Returns the monotonic time until which a recurring backlog makes builds and packets wait for full batches.
+    pub fn get_batching_end_us(&self) -> u64 {
+        self.shared.build_queue.get_batching_end_us()
+    }
+
     /// Returns the monotonic time from which the queued builds justify a batch of their own.
     pub fn find_batch_time_us(&self) -> Option<u64> {
         self.shared.build_queue.find_batch_time_us()
