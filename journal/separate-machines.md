@@ -367,3 +367,66 @@ the checker did not test a minority's submissions against the partition.
 
 Where a copy arrived late, no capture was taken this time. Some executors logged sends that stalled in their own kernel, by 11 ms in
 one case, so not all late sends can be blamed on the network.
+
+## After b289f67
+
+The machines are as before, with an MTU of 1,500 and 4 cores per generator. The tunnel's thread used 70 to 90% of a core on every executor,
+even at the peak. No run had a violation other than `late_send`, and none left an intent pending. A *capture* is a packet socket on every
+executor that times each copy as it leaves; it is joined with the intent's deadline.
+
+### At 1acfeed
+
+Only the summaries of these runs were kept. Twenty faults with BBR and no loss missed 16 of 5.4 million intents, at the end of us-east-2's
+cap. An executor was ready 1.7 to 3.0 s after its restart, and Tokyo's after 4.1 to 5.9 s; once it took 14.9 s, before the pacer was fixed. The
+capacity was 72,000 to 102,000/s, and the peak had 1.30 to 1.34 copies. At 90,000/s, 69,520 intents landed late, and a surge to 200,000/s landed
+16,512 late with 1.7 copies. [ledger-link.md](ledger-link.md#a-full-link) has that regression, and [backups.md](backups.md) the comparison of
+datagrams with the stream.
+
+### Twenty faults
+
+Each run is 152 s of `peak.toml`, or 6,082,785 intents. Each executor in turn is killed for 2 s, then each is paused for 2.5 s, then each loses
+power for about 2 s, and then each is capped for 3 s at 30 Mbit/s (Tokyo's at 8). Loss applies between regions, in both directions. The guide's
+`sysctl.conf` selects BBR. No intent landed late.
+
+| commit | TCP | loss | missed | copies | ready in s: us and eu; ap | late sends | left late, by capture |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d46857d | BBR | none | 0 | 1.19 | 1.7 to 2.6; 3.6, 4.4 | 0 | 0 |
+| d46857d | BBR | 0.1% | 1 | 1.22 | 1.8 to 3.0; 3.8, 4.7 | 1 | 0 |
+| d46857d | CUBIC on the bots | 0.1% | 18 | 1.20 | 2.1 to 2.9; 4.4, 4.6 | 2,093 | no capture |
+| d46857d | CUBIC on the bots | 1% | 27 | 1.23 | 2.4 to 3.3; 4.3, 5.0 | 22 | 0 |
+| 3b053da with an earlier send margin | CUBIC everywhere | none | 0 | 1.31 | 1.9 to 2.6; 3.6, 4.0 | 11 | no capture |
+| 3b053da | CUBIC on the bots | 0.1% | 0 | 1.25 | 2.1 to 3.0; 3.4, 4.0 | 0 | 0 |
+| 3b053da | BBR | 0.1% | 0 | 1.20 | 1.8 to 2.8; 3.8, 4.6 | 2 | 0 |
+
+- **The 18 misses were a second fault that we had not injected.** After its own cap, us-east-1 got no state for another 10 s, and did not vote.
+  No read timed out, so bytes must have kept arriving. When us-east-2 was capped, the only quorum included Tokyo. The timeout now applies to a
+  whole update (955523c). The 16 misses at 1acfeed were at the same fault.
+- **24 of the 27 misses** were requests from Tokyo that reached no executor in time while the local one was out. Their number matches the loss of
+  both datagrams, so there are now three (e19d1fd). The other three were during Tokyo's cap, and were not traced.
+- **The single miss** was such a request too, 1 s after Tokyo's cap. Its call arrived after 340 ms, and neither datagram was promoted.
+- **Tokyo's return** is mostly its copy of 200,000 to 260,000 outcomes, which takes 2.5 to 3.2 s on a 150 ms path. After a power loss its process also
+  needs 0.7 s to begin.
+- **Copies** stay above the target of 1.1. In one run at 1.40, half of the duplicates came from the first sender's neighbour, mostly within 10 ms,
+  and most others from the next region. The 2 ms turn and the 5 ms wait for a receipt are within this network's jitter.
+
+### Capacity and overload
+
+*Surge N* is 2 s at 40,000/s, 10 s at N, and the peak again. *Relay* runs carry the copies over one compressed TCP stream per executor,
+because the tunnel into the ledger is full at about 160,000 copies/s. The relay is a measuring aid, and can itself delay a copy.
+
+| commit | load | missed | rejected | landed per second | copies | late sends | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d46857d | peak | 0 | 0 | 40,000 | 1.22 | 0 | 0 |
+| d46857d | surge 200,000 | 1,166,907 | 703,416 | 84,000 | | 234,713; none by capture | 57,674 |
+| b289f67 | surge 200,000 | 1,164,229 | 1,024,975 | 84,000 | | 14,447 | 6,033 |
+| b289f67 | 90,000 | 78,047 | 59,720 | 80,000 | 1.53 | 12,372 | 980 |
+| *Other machines:* b289f67 | surge 200,000 | 984,354 | 917,407 | 102,000 | | 3,546 | 1,347 |
+| 3b053da | surge 200,000 | 941,995 | 894,625 | 106,000 | | 6,206; none by capture | 2,017 |
+| 3b053da | 90,000 | 3,778 | 3,690 | 89,500 | 1.43 | 10,168 | 3 |
+| 3b053da | `cascade.toml` | 79,389 | 74,344 | 88,000 of 100,000 | 1.34 | 20,223 | 2,765 |
+| 3b053da | 120,000; relay | 19,935 | 19,049 | 117,500 | 1.47 | 35 | 0 |
+| 3b053da | 140,000; relay | 256,496 | 246,047 | 108,000 | 1.24 | 547 | 0 |
+| 3b053da | surge 240,000; relay | 1,320,022 | 1,054,930 | 108,500 | | 1,398 | 85 |
+
+Most late landings of a surge are in its first second, before any pong has shown the queue. The runs with variants of the admission rule are in
+[ledger-link.md](ledger-link.md#a-full-link).
