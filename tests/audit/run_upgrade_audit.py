@@ -132,7 +132,7 @@ def check_answers(deployment: Deployment, answers: dict[str, Json | None]) -> No
         list(pool.map(check_answer, list(answers)))
 
 
-def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool) -> None:
+def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool, keeps_ledger: bool) -> None:
     answers: dict[str, Json | None] = {}
     first, second = random.sample(list(HOSTS), 2)
     for name in ["ledger", *HOSTS]:
@@ -153,10 +153,12 @@ def check_upgrade(deployment: Deployment, old_binary: str, is_crash: bool) -> No
         deployment.stop_processes(list(HOSTS), is_crash=False)
     print(f"before the upgrade: {Counter(answer and answer['status'] for answer in answers.values())}")
 
-    deployment.stop_processes(["ledger"], is_crash)
+    if not keeps_ledger:
+        deployment.stop_processes(["ledger"], is_crash)
+        deployment.start_process("ledger", BINARY)
     for path in map(deployment.get_config_path, HOSTS):
         path.write_text(re.sub(r"(?m)^collision_policy = .*\n", "", path.read_text()))
-    for name in ["ledger", *HOSTS]:
+    for name in HOSTS:
         deployment.start_process(name, BINARY)
     deployment.wait_until_idle()
     with run_load(deployment, "third", answers):
@@ -186,12 +188,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_binary")
     parser.add_argument("--crash", action="store_true", help="kill the executors under load instead of draining them")
+    parser.add_argument("--keep-ledger", action="store_true", help="leave the earlier release's ledger running")
     arguments = parser.parse_args()
-    directory, old_binary = Path(tempfile.mkdtemp(prefix="quorate-upgrade-", dir="/var/tmp")), arguments.old_binary
+    old_binary = str(Path(arguments.old_binary).resolve())
+    directory = Path(tempfile.mkdtemp(prefix="quorate-upgrade-", dir="/var/tmp"))
     print(f"logs: {directory}")
-    deployment = Deployment(directory, str(Path(old_binary).resolve()))
+    deployment = Deployment(directory, old_binary)
     try:
-        check_upgrade(deployment, str(Path(old_binary).resolve()), arguments.crash)
+        check_upgrade(deployment, old_binary, arguments.crash, arguments.keep_ledger)
     finally:
         deployment.stop_processes(list(deployment.processes), is_crash=True)
     shutil.rmtree(directory)
