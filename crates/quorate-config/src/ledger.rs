@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use quorate_protocol::{MAX_PIN_AGE_SLOTS, SOLANA_MAX_PIN_AGE_SLOTS};
 use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM};
 use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
 use quorate_transaction::{Address, Limits};
@@ -17,7 +18,7 @@ use crate::settings::Settings;
 /// The value of `settings.max_blockhash_age` that the Solana connection accepts.
 const SOLANA_MAX_BLOCKHASH_AGE: u64 = 151;
 const SOLANA_SLOT_MS: u64 = 200;
-/// A pin may be four blocks old, a window of 2 s takes ten, and each leader that drops a transaction has four more.
+/// A pin may be eight blocks old, a window of 2 s takes ten, and each leader that drops a transaction has four more.
 const SOLANA_LIFETIME_SLOTS: u64 = 32;
 const MAX_WATCHED_ACCOUNT_COUNT: usize = 99;
 const MAX_PRICE_ACCOUNT_COUNT: usize = 128;
@@ -138,6 +139,13 @@ impl LedgerConfig {
                 check_destination("ledger.feed_address", addresses.feed_address)
             }
             Self::Solana(solana) => solana.validate(settings),
+        }
+    }
+
+    pub fn get_max_pin_age_slots(&self) -> u64 {
+        match self {
+            Self::Simulated(_) => MAX_PIN_AGE_SLOTS,
+            Self::Solana(_) => SOLANA_MAX_PIN_AGE_SLOTS,
         }
     }
 

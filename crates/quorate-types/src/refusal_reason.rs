@@ -21,7 +21,7 @@ define_refusal_reasons! {
     LedgerTimeout = 3, "ledger_timeout", "A quorum matched, but the ledger did not accept the bytes before they expired.";
     DigestMismatch = 4, "digest_mismatch", "Executors built different bytes for one request, and no quorum matched.";
     Collision = 5, "collision", "Different requests for one intent id split the vote until the deadline.";
-    StalePin = 6, "stale_pin", "The pinned slot is more than 4 slots behind the newest slot.";
+    StalePin = 6, "stale_pin", "The pinned slot is more than 4 slots behind the newest slot, or 8 on Solana.";
     PinUnavailable = 7, "pin_unavailable", "The pinned slot did not reach a quorum before the deadline.";
     Stopped = 8, "stopped", "An operator has applied the emergency stop.";
     DryRun = 9, "dry_run", "Only in outcomes of release 0.1.0: the request was a dry run.";

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quorate_transaction::{Address, MAX_PIN_AGE_SLOTS, SlotState, SlotWindow, Snapshot, WatchedState};
-use quorate_types::Slot;
+use quorate_transaction::{Address, SlotState, SlotWindow, Snapshot, WatchedState};
+use quorate_types::{SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use tokio::sync::watch;
 
 use super::tables::TableCache;
@@ -42,7 +42,7 @@ impl StateReader {
         // Without watched accounts a block lacks only its slot, which is known unless one was skipped.
         let previous_slot = std::mem::replace(&mut self.solana_slot, bank.position.solana_slot);
         let is_complete = self.watched_addresses.is_empty() && previous_slot + new_count == self.solana_slot;
-        for age in (0..new_count.min(MAX_PIN_AGE_SLOTS + 1)).rev() {
+        for age in (0..new_count.min(SOLANA_MAX_PIN_AGE_SLOTS + 1)).rev() {
             let accounts = if age == 0 { &bank.accounts[..] } else { &[] };
             let snapshot = Snapshot {
                 slot: bank.position.height - age,

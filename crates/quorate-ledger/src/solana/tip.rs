@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_transaction::{Account, Address, Hash, MAX_PIN_AGE_SLOTS};
-use quorate_types::Slot;
+use quorate_transaction::{Account, Address, Hash};
+use quorate_types::{SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::watch;
@@ -27,7 +27,7 @@ const RECENT_BLOCKHASH_COUNT: usize = 150;
 /// The sysvar is a count (8 bytes), then per entry a blockhash and a fee (8).
 const SYSVAR_HEADER_BYTES: usize = 8;
 const SYSVAR_ENTRY_BYTES: usize = 40;
-const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + MAX_PIN_AGE_SLOTS) as usize;
+const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS) as usize;
 const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// The Solana slot and the height of one block.

@@ -208,6 +208,18 @@ fn node_of_another_cluster_gives_no_block_and_is_unusable() {
 }
 
 #[test]
+fn pin_is_stale_after_eight_blocks() {
+    let fixture = Fixture::start();
+    let mut windows = fixture.connection.subscribe_state().unwrap().messages;
+    assert_eq!(windows.next().unwrap().unwrap().get_newest_slot(), 332);
+    fixture.chain.lock().confirmed_height = 345;
+    let window = windows.next().unwrap().unwrap();
+    let oldest_state = window.get_pinned_state(337).unwrap();
+    assert_eq!(oldest_state.get_blockhash(337 - 149), Some(&fixture.chain.lock().get_hash(337 - 149)));
+    assert!(window.get_pinned_state(336).is_err());
+}
+
+#[test]
 fn block_between_two_polls_has_blockhashes_and_no_accounts() {
     let fixture = Fixture::start();
     let mut windows = fixture.connection.subscribe_state().unwrap().messages;

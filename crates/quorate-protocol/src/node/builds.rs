@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use smallvec::SmallVec;
 
 use super::{Driver, Node, ShardInput};
-use crate::{BuildError, BuildId, BuildResults, MAX_BUILD_BATCH_COUNT, MAX_PIN_AGE_SLOTS, RefusalReason, Request};
+use crate::{BuildError, BuildId, BuildResults, MAX_BUILD_BATCH_COUNT, RefusalReason, Request};
 
 struct Build {
     shard_index: usize,
@@ -67,7 +67,7 @@ impl<D: Driver> Node<D> {
             return requests.iter().map(|_| Err(BuildError::Refused(RefusalReason::Stopped))).collect();
         }
         // The builder measures a pin's age against the feed, which may itself be behind the ledger.
-        let oldest_slot = self.ledger_slot.load(Ordering::Relaxed).saturating_sub(MAX_PIN_AGE_SLOTS);
+        let oldest_slot = self.ledger_slot.load(Ordering::Relaxed).saturating_sub(self.settings.max_pin_age_slots);
         let mut results = self.driver.build_transactions(requests);
         let fee_payers = self.fee_payers.load();
         for (result, request) in results.iter_mut().zip(requests) {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quorate_types::Slot;
+use quorate_types::{MAX_PIN_AGE_SLOTS, SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use solana_address::Address;
 use solana_hash::Hash;
 
@@ -60,6 +60,10 @@ impl SlotState {
 
     pub fn get_watched_state(&self) -> Option<&WatchedState> {
         self.watched.as_ref()
+    }
+
+    pub(crate) fn get_max_pin_age_slots(&self) -> Slot {
+        if self.watched.is_some() { SOLANA_MAX_PIN_AGE_SLOTS } else { MAX_PIN_AGE_SLOTS }
     }
 
     /// Returns the state of the next slot, in time proportional to the number of changed accounts.

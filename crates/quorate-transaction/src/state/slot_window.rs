@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use quorate_types::{BuildError, MAX_PIN_AGE_SLOTS, RefusalReason, Slot};
+use quorate_types::{BuildError, RefusalReason, Slot};
 
 use super::{SlotGapError, SlotState, SlotUpdate, Snapshot};
 
-/// The states of the newest slot and up to [`MAX_PIN_AGE_SLOTS`] before it. Cloning copies one pointer.
+/// The states of the newest slot and of the earlier ones that are not stale. Cloning copies one pointer.
 #[derive(Clone, Debug)]
 pub struct SlotWindow {
     /// Indexed by age; never empty.
@@ -21,8 +21,8 @@ impl SlotWindow {
     /// Returns the window that ends with `state`. It keeps the states of `previous` if that ends one slot earlier.
     pub fn from_state(state: SlotState, previous: Option<&Self>) -> Self {
         let previous = previous.filter(|window| window.get_newest_slot() + 1 == state.get_slot());
-        let older_states =
-            previous.into_iter().flat_map(|window| window.states.iter().take(MAX_PIN_AGE_SLOTS as usize));
+        let max_older_count = state.get_max_pin_age_slots() as usize;
+        let older_states = previous.into_iter().flat_map(|window| window.states.iter().take(max_older_count));
         Self { states: [state].into_iter().chain(older_states.cloned()).collect() }
     }
 
