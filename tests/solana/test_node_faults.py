@@ -1,6 +1,8 @@
 """Short runs of the conditions of `run_conditions.py`, and what an executor says while it cannot land an intent."""
 
+import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from run_conditions import apply_gap, run_condition
@@ -46,6 +48,24 @@ def test_id_stays_unused_while_every_node_fails(cluster: Cluster, fault: list[st
     cluster.wait_until_healthy()
     assert cluster.read_outcome(1, request["intent_id"])["status"] == "unknown"
     assert cluster.submit_intent(action)["status"] == "submitted"
+
+
+@pytest.mark.parametrize("pause_s", [1, 2.5])
+def test_paused_ingress_does_not_pin_a_block_from_before_its_pause(cluster: Cluster, pause_s: float) -> None:
+    def submit_transfer() -> tuple[int, Json]:
+        action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL // 1000)])
+        request = {"intent_id": uuid.uuid4().hex, "window_ms": 5000, "action": action}
+        return cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
+
+    cluster.wait_until_healthy()
+    with ThreadPoolExecutor(10) as pool:
+        cluster.run_command("fault", "pause", cluster.list_names()[0])
+        calls = [pool.submit(submit_transfer) for _ in range(10)]
+        time.sleep(pause_s)
+        cluster.run_command("heal")
+    for status, answer in (call.result() for call in calls):
+        assert status == 503 or answer["status"] == "submitted", answer
+    cluster.wait_until_healthy()
 
 
 def test_three_executors_get_past_a_gap_that_two_peers_have_scanned(cluster: Cluster) -> None:

@@ -6,6 +6,7 @@
 
 mod condition;
 mod monitor;
+mod pin_expiry;
 mod status;
 
 pub use condition::{Condition, Conditions};

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::pin_expiry::PinExpiry;
 use super::{Condition, Conditions, HealthStatus, MemberHealth, evaluate_health};
 use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, MAX_PIN_AGE_SLOTS, Phase, Slot};
 
@@ -73,6 +74,7 @@ pub struct HealthInput {
 }
 
 pub struct HealthMonitor {
+    pub(crate) pin_expiry: PinExpiry,
     slot_us: u64,
     input: HealthInput,
     /// The last times at which the ledger replied, replied in time, and produced a slot.
@@ -89,6 +91,7 @@ pub struct HealthMonitor {
 impl HealthMonitor {
     pub fn new(slot_us: u64) -> Self {
         Self {
+            pin_expiry: PinExpiry::new(slot_us),
             slot_us,
             input: HealthInput::default(),
             ledger_reachable_us: None,
