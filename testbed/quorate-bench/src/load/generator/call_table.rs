@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use super::Progress;
+use super::LoadProgress;
 use crate::load::clock::Clock;
 use crate::load::history::{Attempt, HistorySender, Purpose, Record, Response};
 
@@ -22,7 +22,7 @@ impl CallId {
 #[derive(Default)]
 struct State {
     waiting: HashMap<CallId, Attempt>,
-    progress: Progress,
+    progress: LoadProgress,
 }
 
 /// The SDK's timeout and its limit on waiting calls bound the table.
@@ -77,7 +77,7 @@ impl CallTable {
             .for_each(|(_, attempt)| self.record_attempt(attempt, Response::Unanswered, None));
     }
 
-    pub fn add_progress(&self, total: &mut Progress) {
+    pub fn add_progress(&self, total: &mut LoadProgress) {
         let state = self.state.lock();
         total.waiting_count += state.waiting.len() as u64;
         total.submitted_count += state.progress.submitted_count;

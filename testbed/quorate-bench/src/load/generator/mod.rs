@@ -153,7 +153,7 @@ fn choose_thread_count(workload: &Workload, bot_count: usize) -> anyhow::Result<
 
 /// Counts since the start of a run.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Progress {
+pub struct LoadProgress {
     pub waiting_count: u64,
     pub submitted_count: u64,
     pub refused_count: u64,
@@ -161,7 +161,7 @@ pub struct Progress {
     pub failed_count: u64,
 }
 
-impl std::fmt::Display for Progress {
+impl std::fmt::Display for LoadProgress {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { waiting_count, submitted_count, refused_count, failed_count } = self;
         write!(formatter, "{submitted_count} submitted, {refused_count} refused, ")?;
@@ -174,8 +174,8 @@ impl Run {
         self.writer.get_sender()
     }
 
-    pub fn get_progress(&self) -> Progress {
-        let mut progress = Progress::default();
+    pub fn get_progress(&self) -> LoadProgress {
+        let mut progress = LoadProgress::default();
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.add_progress(&mut progress));
         progress
     }
