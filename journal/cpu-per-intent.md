@@ -92,7 +92,7 @@ two in us-east, which replaced each other. An executor with a backlog now replac
 | 10 ms | 76.5 | 42 |
 | **20 ms, the definition of congestion** | 73.3 | 0 |
 
-Letting a suspected executor defer its own builds gave 65.6 and 3,149.
+Letting a suspected executor defer its own builds gave 65.6 and 3,149. With the chosen rule 4.5 executors sign an admitted intent, and no test bounds that.
 
 Simulated bursts at 80,000/s (0.6 of each slot in 80 ms) had 3.24 signers and a p99 of 167 ms shortly after 9953607. After later changes to admission,
 suspicion and routing they had 4.10 and 212 ms, and with this rule 3.85 and 206 ms. The rest was not bisected.
