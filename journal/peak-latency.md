@@ -1,6 +1,6 @@
 # The last 3 ms at the peak
 
-**Problem.** At 40,000/s the p99 is 2.3 to 2.7 ms above the floor on a Xeon, but Tokyo's is 3.2 to 3.5 ms above it on two EPYC
+**Problem.** At 40,000/s the p99 is 2.3 to 2.7 ms above the floor on a Xeon, but Tokyo's is 3.2 to 4.1 ms above it on several EPYC
 machines. Its certificate needs the votes of both executors in us-east, so it waits for the slower of two syncs and for a hop between them.
 
 ## Where the time goes
@@ -36,5 +36,5 @@ median p99 of Tokyo above its floor.
 | The store's background threads on one CPU; on the workers' CPUs | 3.9; 3.9 |
 | The log's writer at a real-time priority | 3.8 |
 
-In that machine's three runs without stolen time, every row was within 0.2 ms of the first, so nothing was changed. A disk for each
+In that machine's three runs without stolen time, no row was more than 0.1 ms below the first, so nothing was changed. A disk for each
 executor, or one write that needs no separate flush, is the next thing to try.
