@@ -43,27 +43,84 @@ wake-ups and fill batches across shards, and this configuration sees neither.
 
 ## Deferral belongs to the executor
 
-With four shards at 100,000/s, 3.40 executors signed, and the time was 69 to 70% of b289f67's. That baseline runs one of the four
-shards at 25,000/s, so its working set is a quarter as large.
+With four shards at 100,000/s, 3.40 executors signed.
 
 **Wrong guess: the hold of 500 ms expires between bursts.** A hold of 2 s after a recurring backlog left the 3.40 unchanged. In
 simulated bursts at the threshold of a backlog it saved up to 0.4 signers and about 1 ms, and was not kept.
 
 One shard at 100,000/s gave 3.00, which pointed to the cause. Each shard decided alone, but they share their workers, so once some had
-deferred, the others had no backlog. The shards now share the end of the deferral: 3.00 signers, 2.72 allocations, and 63.6, 64.1 and
-64.1% of b289f67's time.
+deferred, the others had no backlog. The shards now share the end of the deferral: 3.00 signers and 2.72 allocations.
 
-| Stage, ns | b289f67 | Now |
+**A wrong figure.** That build was reported at 64% of b289f67's time. The benchmark passed only explicit arguments to its baseline, so four
+shards at 100,000/s were compared with one at 25,000/s. It now passes every value, and its defaults are again those of the baseline's
+definition. On an equal workload the build took 71.7 and 74.1% on the EPYC below.
+
+## From 72% to 56%
+
+The default workload (one shard, 25,000/s, a backlog in every slot), on an EPYC of family 26 with crypto_mb and a load average of 25 to 270.
+Each build alternates with the one before it, three times. Differences under 2% are within the noise.
+
+| Change | Commit | Time, % of the build before: median (range) |
 | --- | --- | --- |
-| Build, signature and digest | 15,968 | 8,973 |
-| Shard | 7,408 | 5,697 |
-| Peer packets | 2,320 | 1,626 |
-| Validation and tasks | 728 | 500 |
-| Total | 26,424 | 16,795 |
+| The digest hashes the signature and a checksum, not 1,150 bytes | 2322e2a | 98.3 (98.0 to 99.1) |
+| A build waits up to 1 ms for a full batch | ea41c3f | 88.9 (88.0 to 89.8) |
+| One partial packet per millisecond and link | 1aa0a7b | 95.5 (95.4 to 95.8) |
+| No copy of an answer per step; frames of 88 bytes, not 160 | 7fcdab1 | 98.4 (95.1 to 98.8) |
+| A vote does not advance a deferred intent | e5dd21a | 97.8 (97.7 to 98.7) |
+| Prefetching the store's buckets for a block | ea2198a | 99.9 (99.4 to 100.4) |
+| Prefetching two intents ahead, not 64 at once | abd89fc | 99.1 (97.9 to 99.2) |
+| Timer entries added in batches | 891b54c | 98.9 (98.6 to 99.3) |
+| The intent table a quarter full; the next timer by one subtraction each | 800aeb8 | 99.4 (96.8 to 99.9) |
+| One code generation unit for five crates | f118ac2 | 98.8 (98.0 to 99.0) |
+| One SHA-256 block per digest, measured with an XXH3 request hash that was not kept | d630c13 | 97.0 (96.3 to 97.9) |
+| The wait for a batch is a hundredth of the slack, at most 2.5 ms | fc45713 | 97.7 (96.9 to 98.6) |
+| Separate, reused arena chunks for bodies and transactions | c6d0182 | 98.5 (96.1 to 100.1) |
+| No lingering after a block has finished an intent | 702dd56 | 98.5 (98.4 to 99.8) |
+| The chunks are freed again; a block is scanned in batches | e22f116 | 100.0 (99.8 to 100.1) |
+| Reused transaction buffers, inlined asset reads: 0.8 fewer allocations | 750c89f | 99.3 (99.2 to 99.7) |
+| Prefetch instructions for a batch's accounts; varints without `memmove` | 547f720 | 97.4 (96.6 to 100.0) |
 
-**The target of 55% is missed.** crypto_mb takes about 35% of the user time, and two thirds of that is its one-lane SHA-512
-([signing-library.md](signing-library.md)). Copies take 8%, with no caller above 1%, and the digest 5%. A digest of the signature alone would
-save most of the last, but a vote would no longer name the bytes themselves.
+The gain of full batches was the surprise. Between bursts a pass had about two builds, so a quarter of the signatures went to aws-lc-rs and
+many others had empty lanes. Both waits first applied during any deferral. One stall of a worker starts a deferral too, and 500 ms of longer waits
+would show in the p99 at the peak. They now need a backlog that lasts or recurs for 100 ms (0fcd7ff). That harm was reasoned, not measured.
+
+| Tried and not kept | Time, % of the build before |
+| --- | --- |
+| Compiling in one buffer, and signing from the arena | 101.3 (99.7 to 101.9) |
+| Boxing answers, to halve the control's inputs (with the varints) | 99.9 (98.7 to 100.9) |
+| Inlining the path of a compact message; prefetching for 32 inputs | 100.2 (99.5 to 100.3) |
+| Prefetching only the first 176 of an entry's 520 bytes | 101.1 (99.7 to 102.4) |
+| Fat LTO: before and after the single units | 95.1 (94.7 to 97.7); 100.0 (98.3 to 100.5) |
+
+A ring of reused arena chunks grows behind every long-lived string, and removing it cost nothing. Filling the event ring at the start would
+move its page faults, up to 3% of the time, out of the measured slots. That removes no work, so it was not done.
+
+### The target of 55% is missed narrowly
+
+| Against b289f67, with 2.2 allocations against 12.2 | Runs | Median (range), % |
+| --- | --- | --- |
+| **The default workload, 62695a9, load average 30** | 6 | **56.6 (54.8 to 58.7)** |
+| The same at 547f720, load average 75 to 100 | 9 | 54.4 (51.5 to 56.0) |
+| 12 measured slots | 3 | 56.2 (54.4 to 57.6) |
+| 50,000/s | 3 | 53.9 (53.4 to 54.4) |
+| `--scenario steady`, in which all five sign | 3 | 86.0 (83.9 to 88.8) |
+
+The ratio is lowest in the slowest runs, so a quiet machine probably gives the upper end.
+
+| Stage | b289f67, ns | Now, ns | Roofline with a warm cache, estimated |
+| --- | --- | --- | --- |
+| Build, signature and digest | 15,055 | 7,607 | 6,000 |
+| Shard | 7,474 | 4,880 | 2,400 |
+| Peer packets, without system calls | 2,318 | 1,774 | |
+| Validation and tasks | 777 | 682 | |
+| Total, in the run with the least contention | 25,624 | 14,943 | |
+
+crypto_mb takes 40% of the time: 29% for its one-lane SHA-512 and 11% for the curve. Three signers are the minimum, and
+OpenSSL's SHA-512 was about as slow here (480 MB/s), so only an eight-lane SHA-512 inside the library would lower that
+([signing-library.md](signing-library.md)). The rest is flat: prefetches take 4%, copies 5%, and no other source line over 1.1%.
+
+The largest step left is to send no votes or notices to an executor that defers its build, estimated at 3%. The sender would have to know
+its peer's decision, and a backup that wakes would lack the first votes.
 
 ## Deferral in a sustained overload
 
@@ -113,11 +170,15 @@ Four of 15 runs on the second machine reported violations, whose kind was not re
 from eu-central, 40 ms later. Runs on separate machines showed one way to lose it: a forward that is over 4 ms late promotes the bot's backup in us-east,
 whose votes then exclude ap-northeast. b289f67 had such seconds without backups, and those were not traced.
 
-## The tuned build is not shipped
+## The tuned build
 
-A build with `-C target-cpu=native` and profile-guided optimization took 484 to 488% of the plain build's time in the replay benchmark, in
-three runs on the Xeon. The cause was not profiled. A guess is the mix of AVX with the legacy encoding of the SHA instructions, so try
-the profile without `target-cpu=native` next.
+| Build | Machine | Replay benchmark, % of the plain build's time |
+| --- | --- | --- |
+| Profile-guided optimization and `-C target-cpu=native` | Xeon | 484 to 488 |
+| **Profile-guided optimization alone: `scripts/build-tuned`** | EPYC | 92.6, 93.6, 95.0 |
+
+The cause of the first figure was not profiled. A guess is the mix of AVX with the legacy encoding of the SHA instructions. The second is
+optimistic, because the benchmark is part of the training.
 
 It was trained on `cascade.toml` at 20,000/s and on the replay benchmark. With `%c` in `LLVM_PROFILE_FILE`, a killed process leaves its
 profile. That mode needs the LLVM arguments `-runtime-counter-relocation` and `-disable-vp`; without the second, every profile was truncated.

@@ -29,7 +29,7 @@ three runs, fastest batch, in microseconds per call:
 | crypto_mb, 8 | 59.5 | 58.3 | 58.9 | 7.4 |
 
 A call costs about 22 µs plus 4.6 µs per message, so three messages would take 36 µs, and the library is used from four
-on. A shard never waits to fill a batch, so an idle executor signs as before, and the gain comes when requests queue.
+on. A shard waits to fill a batch only under a recurring backlog, so an idle executor signs as before, and the gain comes when requests queue.
 
 On a whole cluster, one binary (commit `f53ed75`) ran `capacity.toml` for 6 s without and with the library, alternately,
 on an otherwise idle machine with 32 vCPUs:
