@@ -8,6 +8,7 @@ mod identity;
 mod link;
 mod state_feed;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
@@ -21,7 +22,8 @@ use quorate_storage::{DataDirectory, OutcomeStore};
 pub use self::connect::connect_ledger;
 use self::identity::IdentityCheck;
 use self::link::LedgerReport;
-use self::state_feed::Feed;
+pub use self::state_feed::SubscribingConnection;
+use self::state_feed::{Feed, FirstSubscription};
 
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 /// The search for a block that no node has takes several calls.
@@ -30,7 +32,8 @@ const GAP_RETRY_DELAY: Duration = Duration::from_secs(2);
 pub struct LedgerState {
     pub feed: ArcSwapOption<Feed>,
     pub delay: ArcSwap<LedgerDelay>,
-    connection: Box<dyn LedgerConnection>,
+    connection: Arc<dyn LedgerConnection>,
+    first_subscription: Mutex<Option<FirstSubscription>>,
     identity: IdentityCheck,
     report: Mutex<LedgerReport>,
     /// The ledger's newest slot in its first reply, plus one; zero before it.
@@ -41,7 +44,7 @@ pub struct LedgerState {
 impl LedgerState {
     /// `max_blockhash_age` is the limit for which the executor builds its transactions.
     pub fn new(
-        connection: Box<dyn LedgerConnection>,
+        SubscribingConnection { connection, first_subscription }: SubscribingConnection,
         directory: DataDirectory,
         max_blockhash_age: Slot,
     ) -> anyhow::Result<Self> {
@@ -50,6 +53,7 @@ impl LedgerState {
             delay: ArcSwap::default(),
             identity: IdentityCheck::open(directory, max_blockhash_age)?,
             connection,
+            first_subscription: Mutex::new(Some(first_subscription)),
             report: Mutex::default(),
             start_slot_number: AtomicU64::new(0),
             ledger_slot: AtomicU64::new(0),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
 
+use quorate_ledger::{LedgerConnection, LedgerError, Subscription};
 use quorate_protocol::Slot;
 use quorate_transaction::SlotWindow;
 
@@ -14,6 +16,27 @@ pub struct Feed {
     pub window: SlotWindow,
     /// When the newest slot arrived.
     pub updated_us: u64,
+}
+
+pub(super) type FirstSubscription = JoinHandle<Result<Subscription<SlotWindow>, LedgerError>>;
+
+/// A connection that reads its first state in the background. That takes about as long as opening the data directory.
+pub struct SubscribingConnection {
+    pub(super) connection: Arc<dyn LedgerConnection>,
+    pub(super) first_subscription: FirstSubscription,
+}
+
+impl SubscribingConnection {
+    pub fn new(connection: Box<dyn LedgerConnection>) -> Self {
+        let connection: Arc<dyn LedgerConnection> = connection.into();
+        let thread_connection = Arc::clone(&connection);
+        let first_subscription = std::thread::spawn(move || {
+            let Subscription { identity, mut messages } = thread_connection.subscribe_state()?;
+            let first_message = messages.next();
+            Ok(Subscription { identity, messages: Box::new(first_message.into_iter().chain(messages)) })
+        });
+        Self { connection, first_subscription }
+    }
 }
 
 impl LedgerState {
@@ -34,6 +57,13 @@ impl LedgerState {
             handle_input();
             Ok(None)
         };
-        self.run_subscription("state", |_| self.connection.subscribe_state(), handle_message)
+        let subscribe = |_| {
+            let first_subscription = self.first_subscription.lock().take();
+            first_subscription.map_or_else(
+                || self.connection.subscribe_state(),
+                |thread| thread.join().expect("a subscription does not panic"),
+            )
+        };
+        self.run_subscription("state", subscribe, handle_message)
     }
 }
