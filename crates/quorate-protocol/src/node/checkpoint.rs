@@ -14,12 +14,12 @@ impl<D: Driver> Node<D> {
             self.append_spending_counters();
             let outcome_count = self.driver.sync_store().await;
             let retention_floor = self.store_progress(outcome_count, 0).await;
-            // No shard renews the vote of an intent whose outcome the recovery has copied, and only the activation counts
-            // that vote's charge.
-            if let Some(ticket) = previous_log_end.replace(log_end).filter(|_| self.is_ready()) {
-                self.driver.truncate_log(ticket);
+            let truncation_ticket = previous_log_end.replace(log_end);
+            // Only the activation counts the logged charges, and it needs both their votes and their copied outcomes.
+            if self.is_ready() {
+                truncation_ticket.into_iter().for_each(|ticket| self.driver.truncate_log(ticket));
+                self.driver.set_retention_floor(retention_floor);
             }
-            self.driver.set_retention_floor(retention_floor);
         }
     }
 

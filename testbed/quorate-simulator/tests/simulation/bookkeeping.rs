@@ -186,3 +186,26 @@ fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
     finish_run(&mut world);
     assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
 }
+
+#[test]
+fn refusal_that_leaves_the_retention_during_a_recovery_refunds_its_charge() {
+    let settings = create_capped_settings(100);
+    let (retention_slots, slot_us) = (settings.lifetime_slots + 10, settings.slot_us);
+    let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let call = world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
+    world.run_for(100 * MS);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([B]));
+    assert!(await_outcome(&mut world, call).get_signature().is_none() && find_voters(&world).contains(B));
+    // B copies the refusal, and cannot complete its recovery. Its second start adopts the peers' retention floor.
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([B]));
+    world.apply_fault(FaultKind::BlockLag { delay_us: 30 * SECOND }.with_targets([B]));
+    world.undo_fault(outage);
+    world.run_for(20 * slot_us);
+    assert_eq!(world.list_outcomes(B).len(), 1);
+    restart_executor(&mut world, B, FaultKind::Kill);
+    world.run_for(3 * SECOND);
+    finish_run(&mut world);
+    assert_eq!(list_usage(&world), [(0, 0); 5]);
+}
