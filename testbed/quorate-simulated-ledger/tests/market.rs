@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use quorate_protocol::{BuildError, BuiltTransaction, IntentKey, RefusalReason, Request, RequestFlags};
+use quorate_protocol::{BuildError, BuiltTransaction, Digest, IntentKey, RefusalReason, Request, RequestFlags};
 use quorate_simulated_ledger::market::{
     AccountClass, ActionKind, Market, SAMPLE_POSITION_COUNT, corrupt_prices, get_lookup_table_address,
     get_testbed_limits,
@@ -130,8 +130,8 @@ fn lookup_table_shortens_generated_instructions() {
 fn state_and_documented_addresses_match_golden_values() {
     let market = Market::new(1, 10);
     let window = SlotWindow::from_snapshot(&market.get_snapshot(SLOT));
-    let digests =
-        ActionKind::ALL.map(|kind| build_action(&market.generate_action(kind, 3, SLOT), &window).unwrap().digest);
+    let digests = ActionKind::ALL
+        .map(|kind| Digest::from_bytes(&build_action(&market.generate_action(kind, 3, SLOT), &window).unwrap().bytes));
     assert_eq!(
         format!("{digests:?}"),
         "[c3fcf47a8eab2b2b73b08d6bf26c5379, b9da82e7346e364962ce421c8f1ca872, 3e77f57a4b2b98d8593284b3054ca726]"
