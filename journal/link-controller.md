@@ -63,3 +63,20 @@ The link's test shares 50 Mbit/s between live traffic and a stream, and permits 
 A slow start doubles the queue within a round trip, so the stream must react below the link's threshold. It therefore keeps
 its own pacer, whose thresholds derive from the shared one. Under jitter of up to 12 ms, the pacer now schedules 20 MB in
 3.2 s. The aim was 2 s.
+
+## What remains of the 18 groups
+
+The review of b289f67 counted 18 groups of mechanisms against overload, and proposed six. Peer links, CPUs and the ledger's link now share
+one threshold, `CONGESTION_DELAY_US`. The count is not six.
+
+| Proposed | Present | Left over |
+| --- | --- | --- |
+| One deadline-ordered queue, with a lower class for expired work | Build order | Deferred input and the pacing of terminations are two lower classes, each with a 1 ms threshold. Deferred builds have one of 5 ms. |
+| Admission by real backlog and token share | Admission | It begins at a measured queue of 150 ms. |
+| One retry bucket | The shard's bucket | The link limits repair traffic again, and ledger copies have their own rule. |
+| One link controller that includes catch-up | One limit, for repair and duplicates | The stream's pacer, whose threshold is a quarter of the shared one. |
+| One failure detector | Suspicion | The ledger's delay estimator, the stall discard and the stale feed. |
+| The SDK's rules | Backups and one budget | |
+
+Capacity limits, quotas, Solana's senders, block pacing and batching are plain bounds or pacing. Of the left-over mechanisms, only those of the
+link were measured without each one.

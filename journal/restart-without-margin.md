@@ -1,0 +1,64 @@
+# The last misses after a restart without margin
+
+## Problem
+
+`restart-without-margin.toml` missed 1,700 to 2,300 triggers with a quorum. The checker counts a miss from the first success of
+`/readyz` on, so all were fired after that.
+
+## The cause: admission took an outage for a queue
+
+We guessed that the restarted executor stalled on the outage's 120,000 unfinished intents. A print of each miss showed otherwise: all
+3,744 of one run were *rejected*, in the 200 ms after the executor was ready.
+
+During the outage no request gets a certificate, so the measured queue is the whole window. One burst that congests a quorum then
+begins an overload, which had rejected 80,728 triggers in that run. Its prediction stays at the maximum until the outage's requests expire.
+The simulator showed this only when two executors were dead and a third lost power (139 rejections).
+
+| Option | Result |
+| --- | --- |
+| Reset the estimator when a peer becomes active. | Not built. A distant ingress hears of that up to 115 ms later, and rejects until then. |
+| Measure only while the path is congested. | Not built. On a busy machine it always is. |
+| **A window without any completion discards the measurements.** | 139 to 0 in the simulator, by itself. |
+| **A request completes when a quorum has voted, whatever for.** | Not measured by itself. It replaces the rule of equal checks, and covers an outage of only the actions that read prices. |
+
+Restored intents now also take their first step in turns, instead of all in the pass after the activation. That follows from the wrong
+guess, and was not measured by itself.
+
+## The time to ready
+
+Without those rejections the outage leaves 123,000 unfinished intents instead of 60,000. The first quiet run had no miss with a quorum,
+but was ready only after 1.93 s: 0.88 s to open the directory, 0.44 s for the ledger's snapshot, 0.58 s for the copy, and 0.02 s to activate.
+
+- **Page faults** were 70% of the opening. One thread touched the heap, at up to 7 ms per huge page in a virtual machine. Four threads
+  take 0.40 s instead of 0.85 s for the 384 MB (medians of six alternating runs of a separate program, on a busy machine).
+- **The snapshot** is now read while the directory opens. The copy starts 27 ms after the opening, instead of 440 to 640 ms.
+  Choosing the incarnation without the feed would gain the same, but changes the rule that a cold start's safety rests on.
+
+Not done: a restored intent takes about 2.5 KB, like a live one, although it needs only a key, an expiry and a summary.
+
+## Variations in the simulator
+
+Three variants had landed nothing for 5 s or more after the restart. That was the simulator's own disk: it took up to 200 ms for every
+imported page, which is the rate at which outcomes arise. Under load an outcome now costs 2 µs.
+
+Each row is one run at `--scale 1`.
+
+| Topology, rate | No margin because | Restart | Ready after, s | Missed afterwards |
+| --- | --- | --- | --- | --- |
+| `atlantic`, 40,000/s | eu-central has wrong prices | eu-west-2 | 0.75 | 0 |
+| `atlantic`, 60,000/s | the same | eu-west-1 | 1.21 | 0 |
+| `atlantic`, 40,000/s | eu-west has wrong prices | us-east-1 | 0.97 | 0 |
+| `global`, 40,000/s | us-east has wrong prices | eu-central-1 | 0.76 | 0 |
+| `global`, 40,000/s | eu-central has wrong prices | us-east-2, wiped | 1.06 | 0 |
+| `atlantic`, 40,000/s | eu-central is dead | eu-west-1, a cold start | 3.35 | 0 |
+| `global`, 20,000/s | us-east has lost the ledger | ap-northeast-1 | 1.68 | **567** |
+
+**The last row is open, and avoidable.** While Tokyo is not active, the newest slot that a quorum holds is that of the cut feeds. The
+default pin stays there until each ingress hears of the return, which takes 75 ms to us-east and 115 ms to eu-central. Until then
+us-east's triggers name a stale slot, and eu-central rejects its own. Counting a recovering peer's feed for the pin would end that.
+
+## After a cold start
+
+In the simulated `two-executors-fail.toml`, the only misses after a quorum was ready were Tokyo's, in the first milliseconds after the power
+loss's recovery. An SDK took its pin only from ready executors, so a bot that had not yet heard of one named a slot from before the outage. It
+now follows the recovering executors while none is ready.
