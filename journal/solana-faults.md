@@ -48,10 +48,7 @@ Two values are two runs: at 37ca53f, and with both corrections above. CPU, reque
 | gap | 322, 317 | 0 | 5, 6 | 3.60, 0.91 | 8.3, 6.9 | 39.8, 39.3 | 36, 35 | 6, 103 |
 | throttle | 301 | 0 | 61 | 0.90 | 7.6 | 39.6 | 150 | 17 |
 
-The only complete 10-minute run misses the target of no refusal: 11 intents got `stale_pin`. The machine was overloaded
-sixfold, and executors reported each other as unreachable, so CPU starvation is the likely cause. That is not proved, and a
-run on a quiet machine is still needed. A pin lasts four blocks, which is only 800 ms with these slots. In two other attempts
-the validator died while the disk was full.
+In two other attempts at 10 minutes the validator died while the disk was full. The next section explains the 11 refusals.
 
 The median time to a signature in ms, of 20 intents each, in two runs:
 
@@ -61,6 +58,38 @@ The median time to a signature in ms, of 20 intents each, in two runs:
 | 20 ms | 83.1, 83.9 | 128.3, 130.5 | 83.8, 84.8 |
 
 The ingress reads the table before it forwards the request, and its peers read it afterwards.
+
+## `stale_pin` after a stall
+
+The first guess for the 11 refusals was that two reads of a new table use up a pin of four blocks. It was wrong: with 200 ms
+on every call, or with 20% errors, three runs of 30 s each refused nothing. Pausing the ingress did reproduce them. It gave the
+requests in its sockets the pin from before the pause, and its peers refused those although their window of 5 s was open.
+
+| pause, 15 intents each | four blocks | eight blocks | eight blocks, and the pin expires |
+| --- | --- | --- | --- |
+| 0.5 s | 0 refused | 0 | 0 |
+| 1.0 s | 15 | 0 | 0; all got 503 |
+| 1.4 s | 15 | 0 | 0; all got 503 |
+| 2.5 s | 8 | 15 | 0; all got 503 |
+
+Both changes remain. Eight blocks are the 1.6 s of the simulated ledger, and cover a stall after the admission. The expiry
+(`health/pin_expiry.rs`) covers one of any length before it, at the price of a 503 where eight blocks would have sufficed. Its first
+version added up its estimates, so with slots of 20 ms it rejected for good; the simulator's fixed seeds found that. Not built:
+rejecting by the gateway's estimate of the ledger's slot, which cannot tell a stalled executor from absent leaders.
+
+| 10 minutes of `mainnet` | load average | landed | refused | 503s | slowest answer, s | CPU, % | requests/s | lag, blocks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| four blocks, debug build | up to 255 | 4,795 | 623, of them 96 `stale_pin` | 35,607 | 57.3 | 26.6 | 23.3 | 334 |
+| eight blocks, debug build | up to 255 | no result: one intent was pending for 60 s | | | | | | |
+| both changes | 58 to 135 | 5,875 | 5: 3 `window_passed`, 1 `pin_unavailable`, 1 `stale_pin` | 1,699 | 10.6 | 29.1 | 36.6 | 50 |
+| both changes, `nice -n -10` | 20 to 64 | 5,966 | 0 | 14 | 1.97 | 32.1 | 41.5 | 20 |
+
+In the third run all five executors reported a slow or unreachable node at the same moments, so the one validator or proxy
+behind them had stalled. The last two runs had the first version of the expiry. In the first run one executor once reported its
+funded fee payer as unfunded, which is unexplained.
+
+With both changes, the conditions `hang`, `trail`, `omit`, `gap`, `throttle`, `errors` and `distant` each landed all of 296 to
+322 intents, with a slowest answer of 1.24 s.
 
 ## Five validators with forks
 
@@ -81,3 +110,21 @@ confirmed no block for over 2 s. Repeats cost stream credit, so they stop while 
 
 Two other variants have no result: repeats to the current leader only, and copies to later leaders only in the last 300 ms.
 Three clusters at once overloaded the machine, and the disk was full.
+
+## The size of the code
+
+The goal was fewer than the 39,291 lines of `crates/*/src` at b289f67, and it is missed. Without inline tests the count grew
+from 37,579 to 43,952, and inline tests from 1,712 to 2,322.
+
+| part | growth without tests |
+| --- | --- |
+| protocol | 2,325 |
+| Solana connection | 1,318 |
+| executor | 702 |
+| storage | 656 |
+| gateway | 641 |
+| all others | 731 |
+
+A search for repeated runs of six lines found only declarations. The public items without a caller in the product serve the SDK's
+users, the testbed or tests. Moving the simulated ledger's connection and the built-in strategies to `testbed/` would take
+out about 2,300 lines, delete none, and still miss the goal.
