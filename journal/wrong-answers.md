@@ -87,8 +87,9 @@ time, so a period ended only when somebody read the status or the metrics. `cap_
 
 ## Fresh seeds, and the checkers that were relaxed
 
-The fixed seeds passed while one to four of 10,000 fresh seeds failed. A seed holds only for the code of its moment, so each
-defect has a script.
+Seed 391 is one of the fixed seeds. Of the fresh ones, 3 of 8,000 failed at first, then 2 of 40,000, 1 of 30,000 and 1 of 75,000 as
+the fixes arrived, and none of 36,000 at e9e2bfd. That count cannot exclude a defect as rare as the last one. A seed holds only for the
+code of its moment, so the tests are scripts.
 
 | Seed | Defect | Fix | Test |
 | --- | --- | --- | --- |
@@ -97,6 +98,7 @@ defect has a script.
 | 700919, 703065, 704589 | A source had a damaged outcome that its active peers no longer retained. It needed three active peers to drop it, and the recovering ones needed it as a source. | Recovering peers count once every peer has replied. | `two_executors_recover_although` |
 | 1005343 | A checkpoint during a recovery discarded the vote of a copied outcome before its charge was counted. | No truncation before the activation | `charge_outlasts_two_restarts` |
 | 1014370 | A voter had overlooked a landing. It got that in its peers' counters, but not among their outcomes, and counted it twice. | The request names its reservations. | `voter_that_overlooks_a_landing_and_restarts` |
+| 3029935 | A recovery copied a refusal, and the retention dropped it before the activation, so its reservation was spent. | The store applies the retention only after the activation. | `refusal_that_leaves_the_retention` |
 | 2015926 | After a stop, a resume and a stop within one round trip, the first stop's acknowledgements confirmed the second. | An acknowledgement must echo a later heartbeat. | `acknowledgement_of_an_earlier_stop` |
 | Reading | The start deleted a corrupt log while the store was still opening. A crash or an error then lost its intact records. No answer was wrong, but three such disks stopped the cluster. | The log stays as `log.corrupt` until its records are synced. | `crash_before_the_end_of_a_replacement` |
 | Reading, after one `InDoubt` in the test of the stop | A call is in doubt if its executor exits or its backup gets no reply. A stopped cluster rejected every resend until the SDK's timeout. | A stopped executor takes an expired request. | `stopped_cluster_answers_a_resent_request` |
@@ -117,4 +119,5 @@ voter or at an executor that has restarted and so adopted its counters.
 slot-bound intent at the end of the retention, and learn of the landing afterwards. The gateway answers 410 for that id.
 
 **Mutations.** Random seeds did not catch `no-incarnations` in 19,000 runs, so it now names the schedule that does; the model check
-catches it too. A failed send costs only liveness, so its mutation also names a test.
+catches it too. A failed send costs only liveness, so its mutation also names a test. All 26 mutations were caught, in
+three runs on different commits; those without a test by a seed below 1,400.
