@@ -51,11 +51,10 @@ simulated bursts at the threshold of a backlog it saved up to 0.4 signers and ab
 One shard at 100,000/s gave 3.00, which pointed to the cause. Each shard decided alone, but they share their workers, so once some had
 deferred, the others had no backlog. The shards now share the end of the deferral: 3.00 signers and 2.72 allocations.
 
-The baseline is b289f67 built with `testbed/quorate-replay` of 736dec0, in a target directory of its own.
-
 **A wrong figure.** That build was reported at 64% of b289f67's time. The benchmark passed only explicit arguments to its baseline, so four
 shards at 100,000/s were compared with one at 25,000/s. It now passes every value, and its defaults are again those of the baseline's
 definition. On an equal workload the build took 71.7 and 74.1% on the EPYC below.
+The baseline is b289f67 built with `testbed/quorate-replay` of 736dec0, in a target directory of its own.
 
 ## From 72% to 56%
 
