@@ -62,3 +62,17 @@ us-east's triggers name a stale slot, and eu-central rejects its own. Counting a
 In the simulated `two-executors-fail.toml`, the only misses after a quorum was ready were Tokyo's, in the first milliseconds after the power
 loss's recovery. An SDK took its pin only from ready executors, so a bot that had not yet heard of one named a slot from before the outage. It
 now follows the recovering executors while none is ready.
+
+## Real processes
+
+Three runs at 6716c77 on 32 cores. The host took 3.8 CPUs from the first, whose generator and emulator were saturated.
+
+| Stolen CPUs | 3.81 | 0.03 | 0.01 |
+| --- | --- | --- | --- |
+| Missed with a quorum | 1,886 | 0 | 0 |
+| Missed from 2 s after the restart | about 25,000 | 0 | 0 |
+| Ready after, s | 2.75 | 1.31 | 1.12 |
+
+**`two-executors-fail.toml` is still open.** One run, with 0.75 stolen CPUs, missed 1,842 with a quorum. Eight were at the kill of
+eu-central. The other 1,834 were in the second in which the cold start ended, in all three regions, and equal 46 ms of triggers. They were
+not traced. The simulator misses none there, so the stale pin was not their only cause.
