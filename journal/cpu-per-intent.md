@@ -100,13 +100,14 @@ move its page faults, up to 3% of the time, out of the measured slots. That remo
 
 | Against b289f67, with 2.2 allocations against 12.2 | Runs | Median (range), % |
 | --- | --- | --- |
-| **The default workload, 62695a9, load average 30** | 6 | **56.6 (54.8 to 58.7)** |
+| **The default workload, 62695a9, load average 30 to 46** | 9 | **56.3 (54.8 to 58.7)** |
+| The same with no other job on the machine | 1 | 56.3 |
 | The same at 547f720, load average 75 to 100 | 9 | 54.4 (51.5 to 56.0) |
 | 12 measured slots | 3 | 56.2 (54.4 to 57.6) |
 | 50,000/s | 3 | 53.9 (53.4 to 54.4) |
 | `--scenario steady`, in which all five sign | 3 | 86.0 (83.9 to 88.8) |
 
-The ratio is lowest in the slowest runs, so a quiet machine probably gives the upper end.
+The ratio tends to be lowest in the slowest runs.
 
 | Stage | b289f67, ns | Now, ns | Roofline with a warm cache, estimated |
 | --- | --- | --- | --- |
@@ -164,6 +165,12 @@ suspicion and routing they had 4.10 and 212 ms, and with this rule 3.85 and 206 
 | | `cascade.toml` | 7.9% rejected, with the workers 88% busy |
 | EPYC with 6 to 13 vCPUs stolen, 6c7bc0f | `peak.toml`, three runs | 0, 0 and 9.8% missed; 60 to 78 us |
 | | `cascade.toml`, three runs | 29, 41 and 51% missed |
+| EPYC with crypto_mb and no other job, 6716c77 | `peak.toml`, three runs | 38 and 39 us with 4.9 signers and 0 missed; 48 us and 116 missed with 7 vCPUs stolen. b289f67: 56 to 76 us |
+| | `cascade.toml`, three runs | 0 missed; 38, 38 and 44 us |
+| | `capacity.toml`, one run | 32 us with 4.0 signers; 0.3% missed, all in the first second |
+
+Those last rows include every other change up to that commit. Runs before and after the batching shared the machine with compilers, and
+identical runs landed from 4 to 90% of 100,000/s, so its own gain on real processes is unknown.
 
 Four of 15 runs on the second machine reported violations, whose kind was not recorded. Each had over 7 vCPUs stolen.
 
