@@ -430,3 +430,91 @@ because the tunnel into the ledger is full at about 160,000 copies/s. The relay 
 
 Most late landings of a surge are in its first second, before any pong has shown the queue. The runs with variants of the admission rule are in
 [ledger-link.md](ledger-link.md#a-full-link).
+
+## At 0269627
+
+These are all 27 runs of the release candidate, on one set of machines as above, with an MTU of 1,500. No run had a violation other than
+`late_send`, and none left an intent pending. Speeds vary between runs, and processors by up to a factor of 2 between machines.
+
+The installation differed from the guide in four ways. The executors ran the build that includes the testbed. There was no systemd, and the limit of
+open files was 20,000. Clocks were set once before each run, and not by chrony; at its end they were up to 2.3 ms from the ledger's, and up to 5.6 ms
+after a twenty-fault run.
+
+*Late sends* is the checker's count, which is based on arrivals and includes the warm-up. *Left late* counts the copies that the capture saw leave an
+executor after their deadline. No capture dropped a packet, and in the runs with a figure in that column, every late arrival was in the capture.
+
+### Peak and single faults
+
+| load and fault | intents | missed | p99 in ms | copies | late sends | left late | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| peak | 1,202,386 | 0 | 56 / 54 / 95 | 1.13 | 0 | 0 | 0 |
+| peak | 1,202,386 | 0 | 54 / 53 / 91 | 1.12 | 0 | 0 | 0 |
+| peak | 1,202,386 | 0 | 53 / 53 / 86 | 1.13 | 0 | 0 | 0 |
+| bursts; us-east-1 loses power for 3 s | 801,168 | 108 | 193 / 187 / 216 | 1.32 | 196 | 0 | 0 |
+| the same | 801,168 | 0 | 104 / 87 / 146 | 1.29 | 0 | 0 | 0 |
+| peak; ap-northeast-1 at 8 Mbit/s, then us-east-1 at 30 Mbit/s, for 4 s each | 1,202,386 | 0 | 84 / 76 / 148 | 1.16 | 0 | 0 | 0 |
+| peak; two partitions | 1,202,386 | 46,911 | 103 / ∞ / 107 | 1.17 | 9 | [see below](#the-capture) | 0 |
+| the same | 1,202,386 | 46,451 | 97 / ∞ / 103 | 1.18 | 156 | 0 | 31 |
+
+- **The 108 misses** were refused with `ledger_timeout` while us-east-1 was down or recovering, with a healthy quorum. The host took 1.3 cores from
+  ap-northeast-1 in that run, against 0.04 in the second. The cause was not traced further. us-east-1 was ready after 2.4 and 1.5 s.
+- **The partitions** last 4 s each, and both sides reach the ledger. The first cuts off eu-central with its bots, and the second only its executors.
+  All misses were in eu-central, and the checker excuses them. The second partition cost 8 and 9, at its start. The late sends came at the first heal.
+
+### Twenty faults
+
+The faults are those of [the earlier runs](#twenty-faults). Each run has 6,082,326 intents. No copy left late, and no intent landed late.
+
+| TCP | loss | missed | p99 in ms | copies | ready in s: us and eu; ap | late sends |
+| --- | --- | --- | --- | --- | --- | --- |
+| BBR | none | 0 | 88 / 85 / 148 | 1.32 | 1.6 to 2.4; 3.7, 3.8 | 367 |
+| CUBIC everywhere | none | 0 | 64 / 66 / 132 | 1.21 | 1.6 to 1.8; 3.3, 3.1 | 0 |
+| BBR | 0.1% | 2 | 69 / 68 / 137 | 1.19 | 1.7 to 2.2; 3.7, 3.9 | 0 |
+| CUBIC on the bots | 0.1% | 0 | 69 / 70 / 137 | 1.20 | 1.3 to 2.2; 5.5, 4.0 | 0 |
+| BBR | 1% | 2 | 76 / 79 / 146 | 1.24 | 1.9 to 2.3; 5.6, 4.9 | 0 |
+| CUBIC on the bots | 1% | 4 | 64 / 63 / 135 | 1.18 | 1.8 to 2.2; 4.2, 4.9 | 0 |
+
+All eight misses were triggers from Tokyo, and no fault excuses them. One was in its executor's pause, three in its cap, and four 1.5 s after the cap.
+Four of the latter seven were examined. Three reached their first executor between 62 ms before and 3 ms after the deadline, and one 10.8 s after it.
+Why they were delayed was not traced. The 367 late sends arrived within one second, as eu-central-1 restarted, in a run in which the hosts took one
+core each from us-east-1 and the ledger. CUBIC on the executors was not run with loss.
+
+### Capacity and overload
+
+A constant rate lasts 10 s. With the relay, the capture is at the relay's input.
+
+| load | missed | rejected | landed per second | copies | late sends | left late | late landings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 70,000 | 0 | 0 | 70,000 | 1.18 | 136 | 0 | 0 |
+| 80,000 | 4 | 0 | 80,000 | 1.30 | 154 | 0 | 0 |
+| 90,000 | 148,085 | 146,315 | 75,000 | 1.12 | 28,824 | 0 | 856 |
+| 90,000 | 140,776 | 138,934 | 76,000 | 1.09 | 16,146 | no capture | 8 |
+| 90,000 | 4,330 | 3,263 | 89,500 | 1.33 | 12,184 | 0 | 633 |
+| 110,000 | 293,308 | 289,880 | 80,500 | 0.99 | 13,459 | 0 | 378 |
+| 100,000; relay | 0 | 0 | 100,000 | 1.53 | 0 | 0 | 0 |
+| 120,000; relay | 48,858 | 44,259 | 115,000 | 1.95 | 935 | 0 | 23 |
+| 140,000; relay | 234,894 | 218,963 | 116,500 | 1.51 | 9,393 | 0 | 7 |
+| `cascade.toml` | 31,330 | 27,848 | 95,000 of 100,000 | 1.40 | 5,687 | 0 | 25 |
+| surge 160,000 | 736,352 | 631,323 | 86,500 | | 12,751 | [see below](#the-capture) | 3,415 |
+| surge 160,000 | 819,387 | 432,065 | 78,500 | | 22,627 | not evaluated | 9,657 |
+| surge 160,000 | 810,312 | 633,350 | 79,000 | | 27,864 | 0 | 5,672 |
+
+Capacity is about 80,000/s, and about 115,000/s with the relay. The run without a capture shows that the capture does not explain the bad runs at
+90,000/s. After the three surges, the first second missed 561, 4,773 and 1,651 intents, the next 0, 5 and 4, and the remaining 11 s none.
+Up to 1.2% of a surge's landings were late.
+
+### The capture
+
+The first version of the join took a signature's deadline from any request that was answered with it. That is wrong for an id that was sent again with
+a new pin: both requests get the same answer, but their deadlines differ. It reported that 131 copies left late in the first partition run and 285
+in the first surge, by 13 ms to 4.8 s. The checker, which rebuilds the bytes, found only 9 late arrivals in that partition run, none by more than 5 ms.
+
+The corrected join selects the request by the transaction's blockhash. The histories of those two runs were already deleted, so both were repeated.
+No copy left late in the repeats, while the first version would have reported 135 and 404. The second surge was joined with a wrong slot offset, and
+matched nothing. The other runs with the first version had no new pins or no late sends.
+
+A copy can be joined only if its intent landed. That left out 4 copies of the first bursts, 152 at 90,000/s, 602 of the cascade and 817 of the last
+surge, none of which reached the ledger. Among the others, the latest left 4.8 ms before its deadline.
+
+The warning `discarded malformed or unauthenticated datagrams` appeared four times per restart, although the transport means to omit
+it for datagrams of the previous session. No run without a restart logged it.
