@@ -90,8 +90,11 @@ fn a_burst_on_a_wide_link_never_waits_at_the_sender() {
         let mut simulation = create_simulation();
         disturb(&mut simulation);
         for step in 0..3000 {
-            run_traffic(&mut simulation, 1, if step % 400 < 300 { 3 } else { 36 }, 0);
-            assert!(simulation.links[0].queue.is_empty(), "index={index}, step={step}");
+            let live_count = if step % 400 < 300 { 3 } else { 36 };
+            let earlier_count = simulation.get_statistics(0).sent_datagram_count;
+            run_traffic(&mut simulation, 1, live_count, 0);
+            let sent_count = simulation.get_statistics(0).sent_datagram_count - earlier_count;
+            assert!(sent_count >= live_count as u64, "index={index}, step={step}, sent_count={sent_count}");
         }
         assert!(simulation.get_statistics(0).queue_delay_us < 5_000, "index={index}");
     }
@@ -183,13 +186,22 @@ fn repair_on_one_link_yields_to_live_traffic_on_others_that_share_the_uplink() {
 fn a_repair_payload_is_never_sent_after_its_expiry() {
     let mut simulation = create_simulation();
     simulation.paths[0].bottleneck = Some(Bottleneck::new(1.0, 100.0));
-    run_traffic(&mut simulation, 2000, 3, 1);
-    let expired_count = simulation.get_statistics(0).expired_payload_count;
-    let expires_us = simulation.get_time_us(0) + 20_000;
-    simulation.links[0].send(expires_us - 20_000, &[0xee; 17], Delivery { expires_us, ..Delivery::REPAIR });
-    run_traffic(&mut simulation, 500, 0, 0);
-    assert!(simulation.delivered[1].iter().all(|(_, payload)| payload[16] != 0xee));
-    assert!(simulation.get_statistics(0).expired_payload_count > expired_count);
+    run_traffic(&mut simulation, 2000, 3, 0);
+    // The limit outlasts the bottleneck, so a backlog of repair payloads waits at the sender and none is lost.
+    simulation.paths[0].bottleneck = None;
+    simulation.send_load(0, 60, Delivery::REPAIR, PAYLOAD_BYTES);
+    let now_us = simulation.get_time_us(0);
+    for (marker, lifetime_us) in [(0xee, 20_000), (0xef, 900_000)] {
+        simulation.links[0].send(
+            now_us,
+            &[marker; 17],
+            Delivery { expires_us: now_us + lifetime_us, ..Delivery::REPAIR },
+        );
+    }
+    run_traffic(&mut simulation, 1000, 3, 0);
+    let is_delivered = |marker| simulation.delivered[1].iter().any(|(_, payload)| payload[16] == marker);
+    assert_eq!((is_delivered(0xee), is_delivered(0xef)), (false, true));
+    assert_eq!(simulation.get_statistics(0).expired_payload_count, 1);
 }
 
 #[test]
