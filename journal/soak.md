@@ -40,3 +40,7 @@ At `c423a78`, with the same seed, pinned, on an otherwise idle machine whose hos
 The 931,439 fall in 187 of the 1,800 seconds and were not traced. Three of the largest follow the end of a `feed_lag`
 beside two other faults, when the target may still be behind. The checker of this run excused a send that preceded a
 `ledger_delay` by up to 1 ms; that was tightened afterwards. 93 requests were reported as invalid, for an unknown reason.
+
+## The third run
+
+[release-figures.md](release-figures.md#thirty-minutes-of-random-faults) has the run at 0269627.
