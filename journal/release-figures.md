@@ -1,6 +1,6 @@
 # The figures of 0269627
 
-Every run behind `docs/performance.md`. Machine A is a 32-vCPU EPYC with crypto_mb, and machine B one without AVX-512. No run had a
+The runs behind `docs/performance.md`, which has further medians from the same reports. Machine A is a 32-vCPU EPYC with crypto_mb, and machine B one without AVX-512. No run had a
 violation. Each cell lists its runs in their order.
 
 ## Old against new, machine A
