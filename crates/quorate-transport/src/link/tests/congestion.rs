@@ -86,14 +86,18 @@ fn a_burst_on_a_wide_link_never_waits_at_the_sender() {
         |simulation| (simulation.paths[0].extra_delay_ms, simulation.paths[0].jitter_ms) = (35, 25),
         |simulation| (simulation.paths[0].extra_delay_ms, simulation.paths[0].loss_fraction) = (100, 0.35),
     ];
+    let count_originals = |simulation: &Simulation| {
+        let statistics = simulation.get_statistics(0);
+        statistics.sent_datagram_count - statistics.sent_duplicate_count
+    };
     for (index, disturb) in disturbances.iter().enumerate() {
         let mut simulation = create_simulation();
         disturb(&mut simulation);
         for step in 0..3000 {
             let live_count = if step % 400 < 300 { 3 } else { 36 };
-            let earlier_count = simulation.get_statistics(0).sent_datagram_count;
+            let earlier_count = count_originals(&simulation);
             run_traffic(&mut simulation, 1, live_count, 0);
-            let sent_count = simulation.get_statistics(0).sent_datagram_count - earlier_count;
+            let sent_count = count_originals(&simulation) - earlier_count;
             assert!(sent_count >= live_count as u64, "index={index}, step={step}, sent_count={sent_count}");
         }
         assert!(simulation.get_statistics(0).queue_delay_us < 5_000, "index={index}");
