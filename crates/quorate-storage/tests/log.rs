@@ -74,6 +74,19 @@ fn empty_and_largest_records_round_trip() {
 }
 
 #[test]
+fn backlog_takes_one_sync_per_segment() {
+    let mut batch = RecordBatch::new();
+    (0..1500).for_each(|_| batch.push(&[7; 1000]));
+    let root = tempfile::tempdir().unwrap();
+    let OpenedLog { log, events, .. } = open_log(root.path()).unwrap();
+    let ticket = log.append(&batch);
+    drop(log);
+    assert_eq!(events.iter().count() as u64, ticket.div_ceil(LOG_SEGMENT_BYTES));
+    let (listener, _events) = create_listener();
+    assert!(quorate_storage::Log::open(&open_directory(root.path()), listener).unwrap().1 == batch);
+}
+
+#[test]
 fn truncation_is_exact_and_bounds_the_segment_count() {
     let root = tempfile::tempdir().unwrap();
     for round in 0..12 {

@@ -15,7 +15,6 @@ const LENGTH_BYTES: usize = 4;
 
 /// The largest record.
 pub const MAX_RECORD_BYTES: usize = 256 << 10;
-pub(super) const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + LENGTH_BYTES;
 
 /// Framed records for one [`Log::append`](crate::Log::append). Clear and reuse it to avoid allocation.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,14 +63,15 @@ pub fn take_record<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(record)
 }
 
-/// Returns the length of the longest run of whole records at the start of `records` that fits in one frame.
-pub(super) fn measure_payload(records: &[u8]) -> usize {
-    if records.len() <= MAX_PAYLOAD_BYTES {
+/// Returns the length of the longest run of whole records at the start of `records` that fits in `max_frame_bytes`.
+pub(super) fn measure_payload(records: &[u8], max_frame_bytes: usize) -> usize {
+    let max_payload_bytes = max_frame_bytes - FRAME_HEADER_BYTES;
+    if records.len() <= max_payload_bytes {
         return records.len();
     }
-    let mut rest = &records[..MAX_PAYLOAD_BYTES];
+    let mut rest = &records[..max_payload_bytes];
     while take_record(&mut rest).is_some() {}
-    MAX_PAYLOAD_BYTES - rest.len()
+    max_payload_bytes - rest.len()
 }
 
 /// Returns the space that a frame takes in a segment.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use quorate_scheduling::ThreadPacer;
 
-use super::frame::{self, BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader, MAX_PAYLOAD_BYTES};
+use super::frame::{self, BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader};
 use super::replay::Location;
 use super::segments::{SegmentFiles, Truncation};
 use super::{LogListener, LogOptions, Ticket};
@@ -155,9 +155,11 @@ impl Shared {
     }
 
     pub fn run_writer(&self) {
-        let mut storage = vec![0; frame::compute_frame_bytes(MAX_PAYLOAD_BYTES) + BLOCK_BYTES];
+        // A frame may fill a segment. Its size limits the bytes per sync, and so the throughput of a slow disk.
+        let max_frame_bytes = self.queue.lock().segments.segment_bytes as usize;
+        let mut storage = vec![0; max_frame_bytes + BLOCK_BYTES];
         let alignment_bytes = storage.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        let buffer = &mut storage[alignment_bytes..];
+        let buffer = &mut storage[alignment_bytes..][..max_frame_bytes];
         let mut queue = self.queue.lock();
         let (mut is_seal_due, mut pacer) = (false, ThreadPacer::start());
         while queue.failure.is_none() {
@@ -182,7 +184,7 @@ impl Shared {
 
     /// Writes and syncs one frame of pending records, or waits for a spare segment.
     fn commit_frame(&self, queue: &mut MutexGuard<Queue>, buffer: &mut [u8]) {
-        let payload_bytes = frame::measure_payload(queue.pending.make_contiguous());
+        let payload_bytes = frame::measure_payload(queue.pending.make_contiguous(), buffer.len());
         let start_position = queue.end_position - queue.pending.len() as u64;
         let frame = &mut buffer[..frame::compute_frame_bytes(payload_bytes)];
         let Some((file, location)) = queue.segments.reserve_frame(frame.len() as u64, start_position) else {
