@@ -32,7 +32,7 @@ pub enum BackupTransport {
     #[default]
     Datagram,
     /// On the streams only, for a network that forbids UDP. It costs more CPU, and under packet loss a failover misses
-    /// triggers; see `journal/backup.md`.
+    /// triggers; see `journal/backups.md`.
     Stream,
 }
 

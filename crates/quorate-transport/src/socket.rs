@@ -30,6 +30,18 @@ struct Peer {
     warned_invalid_count: u64,
 }
 
+impl Peer {
+    /// Returns the number of invalid datagrams that need a warning. After a restart, the peer's datagrams belong to the
+    /// previous session until the handshake completes. So a datagram counts only one report later, and only if no
+    /// session has begun by then.
+    fn update_invalid_count(&mut self, current: &LinkStatistics) -> u64 {
+        if current.session_count != self.reported.session_count {
+            self.warned_invalid_count = current.invalid_datagram_count;
+        }
+        self.reported.invalid_datagram_count.saturating_sub(self.warned_invalid_count)
+    }
+}
+
 struct Port {
     socket: UdpSocket,
     state: UdpSocketState,
@@ -132,8 +144,9 @@ impl PeerSocket {
         let is_warning_due = now_us >= self.next_warning_us;
         let (mut has_warned, mut sent_bytes) = (false, 0);
         for index in links.get_peers().iter() {
-            let Peer { name: peer, reported, warned_invalid_count, .. } = &mut self.peers[index];
             let current = links.get_link(index).get_statistics(now_us);
+            let invalid_count = self.peers[index].update_invalid_count(&current);
+            let Peer { name: peer, reported, warned_invalid_count, .. } = &mut self.peers[index];
             sent_bytes += current.sent_bytes - reported.sent_bytes;
             let get_state = |link: &LinkStatistics| (link.is_connected, link.is_duplicating, link.is_congested);
             if get_state(&current) != get_state(reported) {
@@ -145,11 +158,6 @@ impl PeerSocket {
                 let queue_delay_ms = current.queue_delay_us / 1000;
                 tracing::warn!(peer, expired_count, queue_delay_ms, "packets expired before the link had capacity");
             }
-            if current.session_count != reported.session_count {
-                // After a restart, the peer's datagrams belong to the previous session until the handshake completes.
-                *warned_invalid_count = current.invalid_datagram_count;
-            }
-            let invalid_count = current.invalid_datagram_count - *warned_invalid_count;
             if let Some(difference) = &current.rejection {
                 if is_warning_due || current.rejection != reported.rejection {
                     tracing::error!(peer, "rejected the peer's handshake: {difference}");
@@ -157,7 +165,8 @@ impl PeerSocket {
                 }
             } else if is_warning_due && invalid_count > 0 {
                 tracing::warn!(peer, invalid_count, "discarded malformed or unauthenticated datagrams");
-                (*warned_invalid_count, has_warned) = (current.invalid_datagram_count, true);
+                *warned_invalid_count += invalid_count;
+                has_warned = true;
             }
             *reported = current;
         }
@@ -209,5 +218,30 @@ impl Port {
 impl AsFd for PeerSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.port.socket.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each report is a session count and an invalid datagram count.
+    fn list_invalid_counts(reports: [(u64, u64); 4]) -> [u64; 4] {
+        let address = SocketAddr::from(([127, 0, 0, 1], 0));
+        let mut peer =
+            Peer { name: String::new(), address, reported: LinkStatistics::default(), warned_invalid_count: 0 };
+        reports.map(|(session_count, invalid_datagram_count)| {
+            let current = LinkStatistics { session_count, invalid_datagram_count, ..LinkStatistics::default() };
+            let invalid_count = peer.update_invalid_count(&current);
+            peer.reported = current;
+            invalid_count
+        })
+    }
+
+    #[test]
+    fn invalid_datagrams_need_a_warning_unless_a_handshake_follows_them() {
+        assert_eq!(list_invalid_counts([(0, 5), (1, 9), (1, 9), (1, 9)]), [0, 0, 0, 0]);
+        assert_eq!(list_invalid_counts([(0, 5), (0, 9), (0, 9), (0, 9)]), [0, 5, 9, 9]);
+        assert_eq!(list_invalid_counts([(0, 5), (1, 9), (1, 12), (1, 12)]), [0, 0, 0, 3]);
     }
 }

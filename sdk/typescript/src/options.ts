@@ -43,7 +43,7 @@ export interface ClientOptions {
   /**
    * How the backups of intents travel. The default is "datagram", which uses the stream to an executor that UDP does not
    * reach. "stream" is for a network that forbids UDP: under packet loss a failover then misses triggers; see
-   * journal/backup.md.
+   * journal/backups.md.
    */
   readonly backupTransport?: "datagram" | "stream";
 }

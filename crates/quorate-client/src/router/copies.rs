@@ -7,6 +7,7 @@ use quorate_api::Operation;
 use quorate_api::limits::MAX_DATAGRAM_INTENT_BYTES;
 
 use super::Router;
+use super::call::OpenCall;
 use super::link::Health;
 
 /// How many healthy executors have a copy of each live intent.
@@ -39,7 +40,7 @@ impl<C> Router<C> {
         if !call.is_live || !call.is_intent() || call.tried.is_empty() {
             return;
         }
-        let healthy_count = if call.relies_on_datagrams { DATAGRAM_COPY_COUNT } else { COPY_COUNT };
+        let healthy_count = self.choose_copy_count(call);
         // Slow executors take the copies for which healthy ones are lacking.
         for (health, copy_count) in [(Health::Healthy, healthy_count), (Health::Slow, COPY_COUNT)] {
             let endpoints = self.list_endpoints(health);
@@ -58,6 +59,18 @@ impl<C> Router<C> {
                 || now_us < self.get_link(index).changed_at_us + FAILURE_GRACE_US)
         {
             self.queue_backup(tag, index);
+        }
+    }
+
+    /// An intent that was resent after a stall goes to every executor. The stall has used its slack, and the backup's
+    /// executor, which owes no reply, may have stalled too.
+    fn choose_copy_count(&self, call: &OpenCall<C>) -> usize {
+        if call.waiting.len() > 1 && call.waiting.iter().any(|index| self.get_link(index).is_stalled) {
+            self.links.len()
+        } else if call.relies_on_datagrams {
+            DATAGRAM_COPY_COUNT
+        } else {
+            COPY_COUNT
         }
     }
 

@@ -19,10 +19,15 @@ const RESEND_STRIDE_US: u64 = 61_803;
 
 impl<C> Router<C> {
     /// Reviews the live calls, and those that no working executor has. The newest get the retry budget first.
+    ///
+    /// An outage leaves seconds of calls that await a resend. Only a permanent error affects those, and reviewing them
+    /// would stall the bot just as the executors return.
     pub(super) fn handle_health_change(&mut self, now_us: u64) {
         self.update_pin();
         let working = self.list_endpoints(Health::Slow);
-        let is_affected = |call: &OpenCall<C>| call.is_live || (call.waiting & working).is_empty();
+        let has_permanent_error = self.has_permanent_error();
+        let is_due = |call: &OpenCall<C>| has_permanent_error || now_us >= call.resend_at_us.unwrap_or(now_us);
+        let is_affected = |call: &OpenCall<C>| is_due(call) && (call.is_live || (call.waiting & working).is_empty());
         let mut tags: Vec<_> = self.calls.iter().filter(|(_, call)| is_affected(call)).map(|(tag, _)| *tag).collect();
         tags.sort_unstable_by_key(|&tag| Reverse(tag));
         tags.into_iter().for_each(|tag| self.review_call(tag, now_us));

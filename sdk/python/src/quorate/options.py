@@ -42,7 +42,7 @@ class ClientOptions:
     """Further calls are rejected while this many have no result."""
     backup_transport: Literal["datagram", "stream"] = "datagram"
     """`stream` suits a network that forbids UDP. It costs more CPU, and under packet loss a failover misses triggers;
-    see journal/backup.md."""
+    see journal/backups.md."""
 
     def __post_init__(self) -> None:
         names = [endpoint.name for endpoint in self.endpoints]

@@ -78,12 +78,23 @@ export class Dispatcher {
   sendBackups(call: Call, now: number): void {
     if (!call.isLive || call.kind !== "submit" || call.tried === 0) return;
     const { table } = this;
-    this.#addBackups(call, Health.Healthy, call.reliesOnDatagrams ? DATAGRAM_COPY_COUNT : COPY_COUNT);
+    this.#addBackups(call, Health.Healthy, this.#chooseCopyCount(call));
     // Slow executors take the copies for which healthy ones are lacking.
     this.#addBackups(call, Health.Slow, COPY_COUNT);
     if (call.tried & table.nearestRegion) return;
     const link = table.selectLink(call.tag, table.getEndpoints(Health.Failed) & table.nearestRegion);
     if (link && (link.health < Health.Failed || now < link.changedAt + FAILURE_GRACE_MS)) this.#queueBackup(call, link);
+  }
+
+  /**
+   * An intent that was resent after a stall goes to every executor. The stall has used its slack, and the backup's
+   * executor, which owes no reply, may have stalled too.
+   */
+  #chooseCopyCount(call: Call): number {
+    const { links } = this.table;
+    const isResent = countBits(call.waiting) > 1;
+    if (isResent && links.some((link) => link.isStalled && (link.mask & call.waiting) !== 0)) return links.length;
+    return call.reliesOnDatagrams ? DATAGRAM_COPY_COUNT : COPY_COUNT;
   }
 
   /** Sends one more copy of a live call, to another region if there is one. It serves faults of two executors. */

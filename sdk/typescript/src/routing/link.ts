@@ -58,7 +58,7 @@ export class Link {
   #roundTripsMs: number[];
   /** When the executor counts as stalled, unless it responds. */
   #stallsAt = Infinity;
-  #isStalled = false;
+  isStalled = false;
   #hasSentSinceResponse = false;
   /** Infinite while a ping is queued or under way. */
   #pingDueAt = Infinity;
@@ -82,7 +82,7 @@ export class Link {
   computeHealth(): Health {
     if (!this.isReady) return Health.Unavailable;
     if (this.isStopped) return Health.Stopped;
-    if (!this.hasQuorum || this.#isStalled) return Health.Failed;
+    if (!this.hasQuorum || this.isStalled) return Health.Failed;
     return this.isSlow ? Health.Slow : Health.Healthy;
   }
 
@@ -100,17 +100,17 @@ export class Link {
 
   recordResponse(): void {
     this.#stallsAt = Infinity;
-    this.#isStalled = false;
+    this.isStalled = false;
     this.#hasSentSinceResponse = false;
   }
 
   getTimer(): number {
-    return this.#isStalled ? this.#pingDueAt : Math.min(this.#pingDueAt, this.#stallsAt);
+    return this.isStalled ? this.#pingDueAt : Math.min(this.#pingDueAt, this.#stallsAt);
   }
 
   /** Returns whether a ping became due. */
   handleTimer(now: number): boolean {
-    this.#isStalled = now >= this.#stallsAt;
+    this.isStalled = now >= this.#stallsAt;
     if (now < this.#pingDueAt) return false;
     this.#pingDueAt = Infinity;
     this.#isPingQueued = true;
@@ -124,7 +124,7 @@ export class Link {
     const hasPing = this.#isPingQueued;
     if (!hasPing && this.outbox.isEmpty && this.backupOutbox.isEmpty) return undefined;
     // The callback that queued the calls may have run long, which is no silence of the executor.
-    if (!this.#hasSentSinceResponse && !this.#isStalled && this.#stallsAt !== Infinity) {
+    if (!this.#hasSentSinceResponse && !this.isStalled && this.#stallsAt !== Infinity) {
       this.#stallsAt = this.#getStallTime(now);
     }
     this.#hasSentSinceResponse = true;

@@ -98,7 +98,10 @@ export class Scheduler {
   handleHealthChange(now: number): void {
     this.table.updatePin();
     const working = this.table.getEndpoints(Health.Slow);
-    const affected = [...this.calls.values()].filter((call) => call.isLive || !(call.waiting & working));
+    // An outage leaves many calls that await a resend. Only a permanent error affects those.
+    const hasPermanentError = this.table.hasPermanentError();
+    const due = [...this.calls.values()].filter((call) => hasPermanentError || now >= (call.resendAt ?? now));
+    const affected = due.filter((call) => call.isLive || !(call.waiting & working));
     for (const call of affected.reverse()) this.reviewCall(call, now);
   }
 

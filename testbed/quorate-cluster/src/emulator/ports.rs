@@ -12,8 +12,8 @@ use std::os::unix::net::{SocketAddr as UnixAddress, UnixDatagram};
 
 use anyhow::{Result, bail};
 
-/// Linux's default ephemeral range starts at 32,768.
-const PORT_RANGE: Range<u16> = 12_000..30_000;
+/// Linux's default ephemeral range starts at 32,768, and some machines lower that to 16,384.
+const PORT_RANGE: Range<u16> = 12_000..16_384;
 
 pub struct PortAllocator {
     next_offset: usize,

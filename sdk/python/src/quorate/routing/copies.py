@@ -67,7 +67,7 @@ class Dispatcher:
         if not call.is_live or call.kind != "submit" or not call.tried:
             return
         table = self._table
-        healthy_count = DATAGRAM_COPY_COUNT if call.relies_on_datagrams else COPY_COUNT
+        healthy_count = self._choose_copy_count(call)
         # Slow executors take the copies for which healthy ones are lacking.
         for endpoints, copy_count in ((table.healthy, healthy_count), (table.working, COPY_COUNT)):
             for _ in range((call.counted & endpoints).bit_count(), copy_count):
@@ -77,6 +77,18 @@ class Dispatcher:
             return
         if link.health < Health.FAILED or now < link.changed_at + FAILURE_GRACE_MS:
             self._queue_backup(call, link)
+
+    def _choose_copy_count(self, call: Call) -> int:
+        """An intent that was resent after a stall goes to every executor.
+
+        The stall has used its slack, and the backup's executor, which owes no reply, may have stalled too.
+        """
+        links = self._table.links
+        if call.waiting.bit_count() > 1 and any(
+            link.is_stalled and link.mask & call.waiting for link in links.values()
+        ):
+            return len(links)
+        return DATAGRAM_COPY_COUNT if call.relies_on_datagrams else COPY_COUNT
 
     def try_send_extra_copy(self, call: Call, now: float) -> bool:
         """Sends one more copy of a live call, to another region if there is one. It serves faults of two executors."""

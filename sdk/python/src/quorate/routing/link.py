@@ -50,7 +50,7 @@ class Link:
         self._round_trips_ms = deque([round_trip_ms], ROUND_TRIP_SAMPLE_COUNT)
         # When the executor counts as stalled, unless it responds.
         self._stalls_at = inf
-        self._is_stalled = False
+        self.is_stalled = False
         # The message that started the stall timer has not been taken yet.
         self._is_awaited_message_queued = False
 
@@ -61,7 +61,7 @@ class Link:
             self.health = Health.RECOVERING
         elif self.state.is_stopped:
             self.health = Health.STOPPED
-        elif not self.state.has_quorum or self._is_stalled:
+        elif not self.state.has_quorum or self.is_stalled:
             self.health = Health.FAILED
         else:
             self.health = Health.SLOW if self.state.is_slow else Health.HEALTHY
@@ -86,7 +86,7 @@ class Link:
 
     def record_send(self, now: float) -> None:
         """Restarts the stall timer when its message leaves: the client's own delay is no stall of the executor."""
-        if self._is_awaited_message_queued and not self._is_stalled:
+        if self._is_awaited_message_queued and not self.is_stalled:
             self._start_stall_timer(now)
         self._is_awaited_message_queued = False
 
@@ -94,14 +94,14 @@ class Link:
         self._stalls_at = now + 2 * self.round_trip_ms + STALL_TIMEOUT_MS
 
     def record_response(self) -> None:
-        self._stalls_at, self._is_stalled, self._is_awaited_message_queued = inf, False, False
+        self._stalls_at, self.is_stalled, self._is_awaited_message_queued = inf, False, False
 
     def get_timer(self) -> float:
-        return self._ping_due_at if self._is_stalled else min(self._ping_due_at, self._stalls_at)
+        return self._ping_due_at if self.is_stalled else min(self._ping_due_at, self._stalls_at)
 
     def handle_timer(self, now: float) -> bool:
         """Returns whether a ping became due."""
-        self._is_stalled = now >= self._stalls_at
+        self.is_stalled = now >= self._stalls_at
         if now < self._ping_due_at:
             return False
         self._ping_due_at, self.is_ping_queued = inf, True

@@ -85,9 +85,13 @@ class Scheduler:
             self.review_call(call, now)
 
     def handle_health_change(self, now: float) -> None:
-        """Reviews the live calls, and those that no working executor has. The newest get the retry budget first."""
-        working = self._table.working
-        for call in [call for call in reversed(self.calls.values()) if call.is_live or not call.waiting & working]:
+        """Reviews the live calls, and those that no working executor has. The newest get the retry budget first.
+
+        An outage leaves many calls that await a resend. Only a permanent error affects those.
+        """
+        working, has_permanent_error = self._table.working, self._table.has_permanent_error()
+        due = [call for call in self.calls.values() if has_permanent_error or now >= (call.resend_at or now)]
+        for call in [call for call in reversed(due) if call.is_live or not call.waiting & working]:
             self.review_call(call, now)
 
     def review_call(self, call: Call, now: float) -> None:
