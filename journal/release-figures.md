@@ -87,3 +87,29 @@ These were read and not run. None is a double landing or a false refusal.
 
 Counting a recovering peer's feed for the pin ([restart-without-margin.md](restart-without-margin.md)) was considered and not built. During the
 recovery it would turn rejections, which leave an id unused, into refusals.
+
+# The figures of a217100
+
+It differs from 82b23fe only by a removed relay. [fault-workloads.md](fault-workloads.md) has the workloads with faults.
+
+| Machine B, alternating | 2571404 | New |
+| --- | --- | --- |
+| `peak.toml` in full at 82b23fe: p99 above the floor of us-east | 3.9, 3.2, 10.5, 9.8, 8.6 | 3.0, 3.0, 13.5, 6.7, 32.4 |
+| Of eu-central | 3.9, 3.1, 10.9, 10.0, 8.6 | 2.9, 2.9, 13.9, 6.9, 31.4 |
+| Of ap-northeast | 4.5, 3.5, 11.0, 10.9, 9.6 | 3.1, 3.1, 14.1, 7.3, 44.3 |
+| Stolen vCPUs | 0.15, 0.01, 1.78, 3.08, 1.79 | 0.01, 0.01, 5.83, 0.94, 2.26 |
+| `executor-killed.toml`: worst second of us-east; of ap-northeast | 47, 45, 49; 124, 123, 124 | 47, 48, 48; 123, 123, 124 |
+| `gray-failures.toml`, first 22 s: bytes between regions | 919, 922, 918 | 846, 845, 845 |
+
+None of these runs had a miss or a violation. The last peak had a second with a p99 of 221 ms, which was not traced. The runs with faults had
+at most 0.36 stolen vCPUs, and none of the slow seconds that a busier host showed at 82b23fe.
+
+| Sweep | Commit | Uncontested misses | Contested under one fault |
+| --- | --- | --- | --- |
+| 1,000 from 900000, up to 2,000/s | 82b23fe | 145 | 9 |
+| 300 from 910000, up to 40,000/s | 82b23fe | 0 | 0 |
+| 1,000 from 920000, up to 2,000/s | a217100 | 36 (920028, 920263, 920270, 920853) | 3 |
+| 300 from 930000, up to 40,000/s | a217100 | 0 | 6 |
+
+Every uncontested miss had two faulty executors. The safety simulation passed 20,000 new seeds at 82b23fe and 10,000 at a217100. One round of
+every scenario of `run_audit.py`, the SDK audit (585,449 landings) and the four upgrade audits had no violation.

@@ -517,4 +517,61 @@ A copy can be joined only if its intent landed. That left out 4 copies of the fi
 surge, none of which reached the ledger. Among the others, the latest left 4.8 ms before its deadline.
 
 The warning `discarded malformed or unauthenticated datagrams` appeared four times per restart, although the transport means to omit
-it for datagrams of the previous session. No run without a restart logged it.
+it for datagrams of the previous session. No run without a restart logged it. The transport now waits one report for the handshake
+before it warns.
+
+## At a217100
+
+These are all 17 runs. Two sets of machines, A and B, ran at the same time, installed as [at 0269627](#at-0269627). No run had a violation other than
+`late_send`, and none left an intent pending. There was no capture, so the late sends are arrivals, and it is unknown whether a copy left late.
+
+**The hosts were heavily contended, so these runs do not compare the two commits.** *Stolen* is the highest mean among the five executors, in cores of 8.
+For seconds at a time it reached 5.5. Two executors of B got other machines after the peak, which did not help. The sets may have competed for hosts,
+but the run without B had as much stolen.
+
+| load and fault | set | intents | missed | p99 in ms, or landed per second in the surge | copies | late sends | late landings | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| peak | A | 1,202,386 | 0 | 59 / 63 / 92 | 1.13 | 0 | 0 | 1.1 |
+| | B | 1,202,386 | 0 | 90 / 86 / 137 | 1.21 | 0 | 0 | 2.6 |
+| bursts; us-east-1 loses power for 3 s | A | 801,168 | 5 | 95 / 118 / 158 | 1.22 | 0 | 0 | 1.9 |
+| | B | 801,168 | 0 | 127 / 105 / 194 | 1.28 | 0 | 0 | 3.1 |
+| peak; two partitions | A | 1,202,386 | 47,502 | 113 / ∞ / 106 | 1.09 | 106 | 16 | 2.2 |
+| | B | 1,202,386 | 46,616 | 98 / ∞ / 97 | 1.13 | 0 | 0 | 2.0 |
+| surge 160,000 | A | 2,200,248 | 490,807 | 111,000 | 0.98 | 11,173 | 3,687 | 0.9 |
+| | B | 2,200,248 | 484,042 | 112,000 | 1.07 | 3,357 | 1,129 | 3.4 |
+
+- **The five misses** in the bursts were eu-central's, before the power loss. us-east-1 was ready after 1.5 and 1.8 s.
+- **The partitions'** misses were all in eu-central, and the checker excuses them. The second partition cost 12 and 13.
+- **The surge** was twice the earlier capacity, but only 1.4 times what landed here. The first second after it missed 318 and 2,916, the next 0 and 62, and
+  the rest none.
+
+### Twenty faults
+
+Each run has 6,082,326 intents. All but at most nine of a run's misses had a quorum. Consecutive rows of A and B ran together, and the last row ran alone.
+
+| TCP | loss | set | missed | p99 in ms | copies | ready in s: us and eu; ap | late sends | late landings | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| BBR | none | A | 0 | 70 / 73 / 139 | 1.17 | 1.2 to 1.9; 2.8, 3.2 | 0 | 0 | 1.0 |
+| CUBIC everywhere | none | B | 26 | 128 / 122 / 180 | 1.21 | 1.8 to 2.9; 2.8, 3.3 | 30 | 0 | 2.2 |
+| CUBIC on the bots | 0.1% | A | 23 | 179 / 143 / 161 | 1.22 | 1.4 to 4.7, once never; 3.1, 3.6 | 607 | 0 | 2.6 |
+| BBR | 0.1% | B | 9,490 | 227 / 211 / 215 | 1.26 | 1.4 to 3.6, once 11.9; 3.7, 6.6 | 1,464 | 0 | 2.9 |
+| BBR | 1% | A | 1,240 | 87 / 89 / 153 | 1.18 | 1.9 to 2.9; 4.1, 4.3 | 47 | 0 | 1.3 |
+| CUBIC on the bots | 1% | B | 1,078 | 209 / 208 / 208 | 1.29 | 1.6 to 4.5; 5.8, 5.7 | 2,830 | 95 | 3.2 |
+| BBR | 0.1% | A | 15,483 | 196 / 95 / 146 | 1.19 | 1.3 to 2.1; 3.5, 3.9 | 80 | 0 | 1.5 |
+| CUBIC on the bots | 0.1% | B | 118 | 175 / 164 / 170 | 1.26 | 1.4 to 5.5; 4.2, 5.1 | 286 | 0 | 2.0 |
+| BBR | 0.1% | A | 1, contested | 98 / 102 / 155 | 1.17 | 1.4 to 2.4; 3.8, 3.6 | 30 | 0 | 1.5 |
+
+Most misses coincided with a starved machine, which is a second fault. Only the first cause below is established; the others are coincidences in time.
+
+- **15,483:** all but eight came while the host took 3 of the 4 cores of us-east's generator. The sampled calls were made 95 to 301 ms after their trigger.
+- **9,490:** 8,602 came in the second in which us-east-2 was killed. us-east-1 was still recovering, and eu-central-1 lost 5 cores.
+- **1,240:** 1,212, mostly rejections, came around us-east-1's kill, while the ledger lost 3 to 4 cores. The others followed the caps of eu-central-1 and Tokyo.
+- **1,078:** all came in the first 65 s, throughout which one or two executors lost 4 to 5 cores.
+- **118:** 114 came at the start of us-east-1's cap, while eu-central-1 lost 3.5 cores.
+- **26:** 25 were Tokyo's, refused with `window_passed` 2.4 s after its executor's pause. In that 100 ms, a probe on the same path took 178 ms instead of 100, and
+  the generator then retransmitted 228 segments.
+- **23:** 17 came during the caps of us-east's executors, while eu-central-1 lost 3.5 cores, and six in us-east-2's pause, with us-east-1 still recovering.
+
+**Open: a starved executor may not finish its recovery.** With 4 of its cores stolen, us-east-1 was still recovering when it lost power, 71 s after its restart.
+Its workers were only 2 to 4% busy. Each peer's kill ended a copy, five more ended with `the bulk lacked ... of its outcomes`, and only Tokyo's completed, with
+1.1 million outcomes in 13 s. The recovery of 11.9 s logged that error three times.

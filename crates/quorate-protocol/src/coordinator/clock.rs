@@ -25,6 +25,10 @@ pub(super) struct PeerClock {
     bounds_us: Option<(i64, i64)>,
     widened_at_us: u64,
     pub round_trip_us: Option<u64>,
+    /// The parts of that round trip to the peer and back. A queue is usually in one direction only, and so is a step of
+    /// the delay in the first samples after it.
+    pub outbound_us: u64,
+    pub inbound_us: u64,
 }
 
 impl PeerClock {
@@ -48,8 +52,10 @@ impl PeerClock {
         // No packet is faster than the topology says, so an intersection narrower than a round trip is a moved clock.
         let min_width_us = round_trip_us.min(configured_round_trip_us);
         let new_low_us = old_low_us.min(high_us.saturating_sub_unsigned(min_width_us)).max(low_us);
-        self.bounds_us =
-            Some((new_low_us, old_high_us.max(new_low_us.saturating_add_unsigned(min_width_us)).min(high_us)));
+        let new_high_us = old_high_us.max(new_low_us.saturating_add_unsigned(min_width_us)).min(high_us);
+        self.bounds_us = Some((new_low_us, new_high_us));
+        let offset_us = new_low_us.midpoint(new_high_us);
+        (self.outbound_us, self.inbound_us) = (offset_us.abs_diff(high_us), offset_us.abs_diff(low_us));
     }
 
     /// Returns the peer's wall clock minus the local monotonic clock.

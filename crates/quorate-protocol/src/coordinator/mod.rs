@@ -23,6 +23,7 @@ pub use progress::{LogPosition, Progress, StorePosition};
 pub use recovery::{CatchUpReply, CatchUpRequest, CatchUpScope};
 pub use view::{PeerStatus, View};
 
+use self::clock::PeerClock;
 use self::heartbeat::ClockSample;
 use self::recovery::Recovery;
 use self::refusal_copies::RefusalCopies;
@@ -94,6 +95,8 @@ pub struct LocalStatus {
     pub disk_backlog_us: u64,
     /// See [`LedgerDelay::get_backlog_us`](crate::LedgerDelay::get_backlog_us).
     pub ledger_backlog_us: u64,
+    /// The number of outcomes in the store, synced or not.
+    pub stored_count: u64,
     /// The number of outcomes that the store has synced.
     pub outcome_count: u64,
     /// At least the highest slot in which one of them landed.
@@ -191,6 +194,9 @@ impl Coordinator {
         self.recovery.heard.insert(sender);
         let is_current = self.progress.incarnations.is_current(sender, incarnations.0[sender]);
         if is_current {
+            if self.silent.contains(sender) {
+                self.peers[sender].heartbeat_due_us = now_us + 2 * HEARTBEAT_INTERVAL_US;
+            }
             self.peers[sender].heard_us = Some(now_us);
             self.peers[sender].knows_own_incarnation =
                 self.incarnation == Some(incarnations.0[self.cluster.get_own_index()]);
@@ -231,14 +237,15 @@ impl Coordinator {
             peer.clock.add_sample(now_us, &ClockSample { echo, ..heartbeat.clock }, round_trip_us);
             self.note_stop(sender, heartbeat);
         }
+        let incarnation = self.progress.incarnations.0[sender];
         if heartbeat.phase == Phase::Active {
-            let incarnation = self.progress.incarnations.0[sender];
             let seen_position = &mut self.progress.seen_positions[sender];
             *seen_position = LogPosition { incarnation, sequence: heartbeat.log_sequence }.max(*seen_position);
+            self.peers[sender].recovered_outcome_count.get_or_insert(heartbeat.outcome_count);
+        }
+        if heartbeat.phase != Phase::Starting && self.phase == Phase::Active {
             let position = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
-            if self.phase == Phase::Active {
-                self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
-            }
+            self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
         }
         if let Some(seen_position) = heartbeat.seen_position {
             self.check_seen_position(seen_position);
@@ -347,7 +354,11 @@ impl Coordinator {
         }
         let (settings, all_peers, peers) = (&self.cluster.settings, self.cluster.peers, &self.peers);
         self.silent = all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us));
-        let inactive = self.silent | all_peers.filter(|peer| !peers[peer].is_active());
+        let reached = (all_peers - self.silent).filter(|peer| peers[peer].is_active());
+        let unmeasured = all_peers.filter(|peer| {
+            now_us < peers[peer].heartbeat_due_us && peers[peer].has_old_heartbeat(settings.suspicion_timeout_us)
+        });
+        let inactive = (all_peers - reached) | unmeasured;
         let get_round_trip_us = |peer: ExecutorIndex| 2 * settings.peer_delays_us[settings.own_index][peer];
         let get_excess_us = |peer: ExecutorIndex| peers[peer].excess_us;
         // Under a load that slows a whole quorum, suspicion would only move the work and spoil votes.
@@ -363,13 +374,19 @@ impl Coordinator {
             let due_us = slot_arrived_us + get_round_trip_us(peer) + settings.suspicion_timeout_us;
             peers[peer].heartbeat.newest_slot + u64::from(peers[peer].heartbeat_us < due_us) < newest_slot
         };
-        let get_reply_time_us = |peer: ExecutorIndex| {
-            peers[peer].clock.round_trip_us.unwrap_or(0).max(get_round_trip_us(peer)) + peers[peer].heartbeat.backlog_us
+        // The round trip to a peer that does not hear this executor is that of the last heartbeat that it heard.
+        let listeners =
+            (all_peers - inactive).filter(|peer| !peers[peer].heartbeat.silent.contains(settings.own_index));
+        let compute_quorum_excess_us = |measure_us: fn(&PeerClock) -> u64| {
+            let get_reply_time_us = |peer: ExecutorIndex| {
+                measure_us(&peers[peer].clock).max(get_round_trip_us(peer)) + peers[peer].heartbeat.backlog_us
+            };
+            let mut reply_times_us: SmallVec<[(u64, ExecutorIndex); MAX_EXECUTOR_COUNT]> =
+                listeners.iter().map(|peer| (get_reply_time_us(peer), peer)).collect();
+            reply_times_us.sort_unstable();
+            let quorum_reply = reply_times_us.get(self.cluster.get_quorum_size() - 2);
+            quorum_reply.map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000)
         };
-        let mut reply_times_us: SmallVec<[(u64, ExecutorIndex); MAX_EXECUTOR_COUNT]> =
-            (all_peers - inactive).iter().map(|peer| (get_reply_time_us(peer), peer)).collect();
-        reply_times_us.sort_unstable();
-        let quorum_reply = reply_times_us.get(self.cluster.get_quorum_size() - 2);
         let own_offset_us = self.local.wall_offset_us;
         let find_offset_us = |contributors: ExecutorSet, select_bound: fn((i64, i64)) -> i64| {
             let bounds_us =
@@ -388,20 +405,27 @@ impl Coordinator {
             overdue: all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us / 2)),
             slow: find_slow(0),
             suspected,
+            confirmed_suspects: suspected
+                .filter(|peer| view::is_suspicion_confirmed(&self.cluster, peers, inactive, peer)),
             lagging: all_peers.filter(is_lagging),
             unable_to_submit: inactive | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
-            quorum_excess_us: quorum_reply
-                .map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000),
+            quorum_excess_us: compute_quorum_excess_us(|clock| clock.round_trip_us.unwrap_or(0)),
+            is_quorum_distant: compute_quorum_excess_us(|clock| {
+                clock.outbound_us + clock.inbound_us.min(clock.outbound_us)
+            }) > settings.suspicion_timeout_us,
             link_excess_us: peers.each_ref().map(|peer| peer.link_excess_us / 1000 * 1000),
+            suspect_delays_us: std::array::from_fn(|peer| {
+                if (suspected - inactive).contains(peer) { peers[peer].vote_delay_us / 1000 * 1000 } else { 0 }
+            }),
             retention_floor: self.progress.retention_floor,
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
             is_majority_stopped: self.get_stopped_executors().len() >= self.cluster.get_quorum_size(),
-            acknowledged_stop: self.find_acknowledged_stop(all_peers - inactive),
+            acknowledged_stop: self.find_acknowledged_stop(reached),
         };
     }
 
@@ -411,11 +435,8 @@ impl Coordinator {
         newest_slots[self.cluster.get_own_index()] = self.local.newest_slot.unwrap_or(0);
         let mut incomplete_slots = self.peers.each_ref().map(|peer| peer.heartbeat.incomplete_slots);
         incomplete_slots[self.cluster.get_own_index()] = self.local.incomplete_slots;
-        let has_old_heartbeat = |index: ExecutorIndex| {
-            let peer = &self.peers[index];
-            peer.heard_us
-                .is_none_or(|heard_us| heard_us > peer.heartbeat_us + self.cluster.settings.suspicion_timeout_us)
-        };
+        let has_old_heartbeat =
+            |index: ExecutorIndex| self.peers[index].has_old_heartbeat(self.cluster.settings.suspicion_timeout_us);
         view::choose_pin_slot(
             &self.cluster,
             self.view.inactive | self.cluster.peers.filter(has_old_heartbeat),
@@ -428,7 +449,8 @@ impl Coordinator {
         let peer = &self.peers[index];
         let wall_offset_us = peer.clock.estimate_wall_offset_us();
         let compared = self.refusal_copies.get_positions()[index];
-        let is_current = compared.incarnation == self.progress.incarnations.0[index];
+        let is_current = compared.incarnation == self.progress.incarnations.0[index]
+            && peer.recovered_outcome_count.is_some_and(|count| count <= compared.outcome_count);
         PeerStatus {
             compared_outcome_count: if is_current { compared.outcome_count } else { 0 },
             is_silent: self.silent.contains(index),

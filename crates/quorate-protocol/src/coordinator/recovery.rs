@@ -12,6 +12,10 @@ use crate::{
 const FETCH_RETRY_US: u64 = 100_000;
 /// How long heartbeats are awaited before recovery concludes that too few peers are active.
 const DISCOVERY_MARGIN_US: u64 = 100_000;
+/// The other copies stop waiting for the bulk once it has added no outcome for this long.
+const BULK_TIMEOUT_US: u64 = 500_000;
+/// TCP, TLS and the request take one round trip each.
+const SETUP_ROUND_TRIP_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUpScope {
@@ -23,6 +27,13 @@ pub enum CatchUpScope {
     Refusals,
     /// The outcomes that an executor lacks whose ledger nodes have a gap in their blocks.
     Gap,
+}
+
+impl CatchUpScope {
+    /// Returns whether an executor in `phase` may serve this scope. A stored refusal is true even on an incomplete disk.
+    pub fn permits_source(self, phase: Phase) -> bool {
+        matches!((phase, self), (Phase::Recovering | Phase::Active, _) | (Phase::Rebuilding, Self::Refusals))
+    }
 }
 
 /// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
@@ -60,12 +71,19 @@ pub struct CatchUpReply {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Source {
-    /// The scope of the copy in progress.
-    scope: Option<CatchUpScope>,
+    is_copying: bool,
     /// The peer's newest slot when the copy began.
     newest_slot: Slot,
     retry_us: u64,
     reply: Option<CatchUpReply>,
+}
+
+/// The copy that sends every outcome, and for which the lists of keys wait.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bulk {
+    source: ExecutorIndex,
+    /// It counts as stalled from this time on, unless the store grows.
+    expiry_us: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -78,8 +96,13 @@ pub(super) struct Recovery {
     /// The log sequence that holds the chosen incarnation, and the time of the choice.
     pub incarnation_record: Option<(LogSequence, u64)>,
     pub sources: [Source; MAX_EXECUTOR_COUNT],
+    pub bulk: Option<Bulk>,
+    /// The store's length at the previous step.
+    pub stored_count: u64,
     /// Too few peers were active for the normal rule at some time, so the rule of a cold start applies as well.
     pub is_cold_start: bool,
+    /// The newest slot of the first sources that sufficed for a cold start. A later source does not prolong the wait.
+    pub cold_start_slot: Option<Slot>,
     pub is_scanning: bool,
     /// The newest block that the scanner has found missing.
     pub missing_slot: Slot,
@@ -92,16 +115,17 @@ impl Coordinator {
     /// the position of the first outcome to send, or `None` if this executor is no source.
     pub fn accept_catch_up(&mut self, request: &CatchUpRequest) -> Option<StorePosition> {
         self.merge_incarnations(&request.incarnations);
-        let incarnation = self.incarnation.filter(|_| matches!(self.phase, Phase::Recovering | Phase::Active))?;
+        let incarnation = self.incarnation.filter(|_| request.scope.permits_source(self.phase))?;
         self.append_progress();
         Some(StorePosition { incarnation, outcome_count: self.progress.resolve_position(&request.position) })
     }
 
-    pub fn create_catch_up_reply(&self, requester: ExecutorIndex) -> Option<CatchUpReply> {
+    /// The caller must check the reply's phase with [`CatchUpScope::permits_source`].
+    pub fn create_catch_up_reply(&self, requester: ExecutorIndex) -> CatchUpReply {
         let (own_index, mut refusal_positions) = (self.cluster.get_own_index(), self.refusal_copies.get_positions());
         let incarnation = self.progress.incarnations.0[own_index];
         refusal_positions[own_index] = StorePosition { incarnation, outcome_count: self.local.outcome_count };
-        matches!(self.phase, Phase::Recovering | Phase::Active).then_some(CatchUpReply {
+        CatchUpReply {
             incarnations: self.progress.incarnations,
             phase: self.phase,
             seen_position: self.progress.seen_positions[requester],
@@ -109,7 +133,7 @@ impl Coordinator {
             lacks_next_block: self.recovery.missing_slot == self.progress.followed_slot + 1,
             retention_floor: self.progress.retention_floor,
             refusal_positions,
-        })
+        }
     }
 
     /// Completes an [`Effect::FetchState`]. Before it passes a reply, the driver has synced the copied outcomes, and
@@ -119,8 +143,9 @@ impl Coordinator {
         if self.phase == Phase::Active {
             return;
         }
+        self.recovery.bulk.take_if(|bulk| bulk.source == peer);
         self.recovery.sources[peer] =
-            Source { scope: None, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
+            Source { is_copying: false, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
         if let Some(reply) = reply {
             self.merge_incarnations(&reply.incarnations);
             self.check_seen_position(reply.seen_position);
@@ -135,10 +160,18 @@ impl Coordinator {
         self.progress.copy_positions[peer] = position.max(self.progress.copy_positions[peer]);
     }
 
-    /// Returns whether a peer that is not silent is sending every outcome.
+    /// Returns whether a peer that is neither silent nor stalled is sending every outcome.
     pub fn is_copying_bulk(&self) -> bool {
-        let is_sending = |peer: ExecutorIndex| self.recovery.sources[peer].scope == Some(CatchUpScope::Outcomes);
-        (self.cluster.peers - self.silent).iter().any(is_sending)
+        self.recovery.bulk.is_some_and(|bulk| !self.silent.contains(bulk.source))
+    }
+
+    /// Forgets the bulk if the store has stopped growing. Its copy goes on, and the next one to start replaces it.
+    fn expire_bulk(&mut self, now_us: u64) {
+        let previous_count = std::mem::replace(&mut self.recovery.stored_count, self.local.stored_count);
+        if let Some(bulk) = self.recovery.bulk.as_mut().filter(|_| previous_count < self.local.stored_count) {
+            bulk.expiry_us = bulk.expiry_us.max(now_us + BULK_TIMEOUT_US);
+        }
+        self.recovery.bulk.take_if(|bulk| bulk.expiry_us <= now_us);
     }
 
     /// Reports an [`Event::UnknownLanding`](crate::Event::UnknownLanding).
@@ -205,15 +238,12 @@ impl Coordinator {
             }
             return;
         }
+        self.expire_bulk(now_us);
         let reachable = self.cluster.peers - self.silent;
         let active = reachable.filter(|peer| self.peers[peer].is_active());
         if active.len() >= quorum_size {
-            let nearest: ExecutorSet = self
-                .cluster
-                .iter_nearest_peers(active - active_replied)
-                .take(quorum_size - active_replied.len())
-                .collect();
-            self.fetch_state(now_us, nearest);
+            // Every active peer is asked, and the first replies suffice.
+            self.fetch_state(now_us, active - active_replied);
         } else if self.progress.is_complete && is_discovery_over {
             self.recovery.is_cold_start = true;
             let sources = active | reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Recovering);
@@ -224,8 +254,8 @@ impl Coordinator {
             self.start_block_scan(self.progress.followed_slot);
             // Whatever this executor voted for before its start has then landed or expired.
             // The peers' slots count too, because this executor's own ledger node may have fallen behind its votes.
-            let start_slot =
-                replied.iter().map(|peer| self.recovery.sources[peer].newest_slot).fold(incarnation.slot, Slot::max);
+            let source_slot = replied.iter().map(|peer| self.recovery.sources[peer].newest_slot).fold(0, Slot::max);
+            let start_slot = incarnation.slot.max(*self.recovery.cold_start_slot.get_or_insert(source_slot));
             let has_waited = self.local.followed_slot >= start_slot + self.cluster.settings.lifetime_slots;
             // An unknown landing calls for every reply that can be had. A rebuilding peer has none to give.
             let rebuilding = reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Rebuilding);
@@ -260,10 +290,11 @@ impl Coordinator {
         self.recovery.incarnation_record = Some((self.append_progress(), now_us));
     }
 
-    /// Returns the reply of `peer` unless its incarnation is superseded or it was given to an earlier incarnation.
+    /// Returns the reply of `peer` if it comes from a complete disk, and neither side's incarnation is superseded.
     fn get_reply(&self, peer: ExecutorIndex) -> Option<CatchUpReply> {
         self.recovery.sources[peer].reply.filter(|reply| {
-            reply.incarnations.0[peer] == self.progress.incarnations.0[peer]
+            CatchUpScope::Outcomes.permits_source(reply.phase)
+                && reply.incarnations.0[peer] == self.progress.incarnations.0[peer]
                 && Some(reply.incarnations.0[self.cluster.get_own_index()]) == self.incarnation
         })
     }
@@ -274,9 +305,14 @@ impl Coordinator {
             let scope = if self.is_copying_bulk() { CatchUpScope::Keys } else { CatchUpScope::Outcomes };
             let source = &mut self.recovery.sources[peer];
             // The blocks are scanned for the fee payers of every source.
-            if source.scope.is_none() && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {
-                source.scope = Some(scope);
+            if !source.is_copying && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {
+                source.is_copying = true;
                 source.newest_slot = self.peers[peer].heartbeat.newest_slot;
+                let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
+                let expiry_us = now_us + SETUP_ROUND_TRIP_COUNT * round_trip_us + BULK_TIMEOUT_US;
+                if scope == CatchUpScope::Outcomes {
+                    self.recovery.bulk = Some(Bulk { source: peer, expiry_us });
+                }
                 self.request_copy(peer, self.progress.copy_positions[peer], scope);
             }
         }

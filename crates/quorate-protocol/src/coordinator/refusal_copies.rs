@@ -3,8 +3,11 @@
 //! The blocks show every landing, but a refusal leaves no trace on the ledger, and its announcement can be lost. Each
 //! executor therefore compares the refusals in its peers' stores with its own, whenever a peer has stored new ones.
 //! A comparison also covers whatever that peer has compared, so one peer at a time suffices.
+//!
+//! A recovering peer is compared too, while its store grows. Otherwise the position in a refilled store would be zero,
+//! and this executor's next recovery would read the whole history.
 
-use super::{CatchUpReply, CatchUpScope, Coordinator, Progress, StorePosition};
+use super::{CatchUpReply, CatchUpScope, Coordinator, Phase, Progress, StorePosition};
 use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// A comparison starts at most this often.
@@ -43,7 +46,8 @@ impl Coordinator {
     /// Passes over the part of each peer's store that has no refusal, and starts a comparison of any other part.
     pub(super) fn copy_refusals(&mut self, now_us: u64) {
         let (copies, mut behind) = (&mut self.refusal_copies, ExecutorSet::EMPTY);
-        for peer in (self.cluster.peers - self.view.inactive - copies.fetching).iter() {
+        let started = self.cluster.peers.filter(|peer| self.peers[peer].heartbeat.phase != Phase::Starting);
+        for peer in (started - self.silent - copies.fetching).iter() {
             let (heartbeat, position) = (&self.peers[peer].heartbeat, copies.positions[peer]);
             let incarnation = self.progress.incarnations.0[peer];
             let end = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };

@@ -1,19 +1,20 @@
 //! What the coordinator knows of the peers, and the summary that shards act on.
 
 use super::clock::PeerClock;
-use super::{Heartbeat, Phase, StorePosition};
+use super::{HEARTBEAT_INTERVAL_US, Heartbeat, Phase, StorePosition};
 use crate::{CONGESTION_DELAY_US, Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 
 /// A slot that a quorum has held for more than this many slots is pinned even if a near executor lacks it.
 const MAX_PIN_LAG_SLOTS: Slot = 2;
 /// A past delay of a peer counts as at most this many suspicion timeouts.
 const MAX_HELD_TIMEOUT_COUNT: u64 = 4;
+const MAX_HELD_VOTE_DELAY_US: u64 = 400_000;
 const AVERAGING_PERIOD_US: u64 = 100_000;
 
 /// The state of the cluster as far as it affects policy and deadlines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct View {
-    /// Peers that are silent or in recovery.
+    /// Peers that are in recovery, are silent, or whose first heartbeat after a silence is about to arrive.
     pub inactive: ExecutorSet,
     /// Peers that have been silent for half of the suspicion timeout.
     pub overdue: ExecutorSet,
@@ -21,6 +22,8 @@ pub struct View {
     pub slow: ExecutorSet,
     /// `inactive`, and the peers that are slower than the fastest quorum by the suspicion timeout.
     pub suspected: ExecutorSet,
+    /// Those of `suspected` whose fault is not on this executor's own links.
+    pub confirmed_suspects: ExecutorSet,
     /// Peers whose state feed is overdue with a slot that this executor has.
     pub lagging: ExecutorSet,
     /// `inactive`, and the peers that are stopped, or lack a ledger connection or a bounded clock.
@@ -31,8 +34,14 @@ pub struct View {
     pub suspected_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
     /// By how much queues and backlogs delay a reply of the fastest quorum, in whole milliseconds.
     pub quorum_excess_us: u64,
+    /// Whether that excess would be above the suspicion timeout even if no reply were slower than its request. A peer's
+    /// own slow uplink is no reason for a bot to leave this executor, because the peer can send the transaction.
+    pub is_quorum_distant: bool,
     /// By how much the mean round trip to each peer exceeds the topology's, in whole milliseconds.
     pub link_excess_us: [u64; MAX_EXECUTOR_COUNT],
+    /// How long a request takes from here to the synced vote of each peer that is suspected and active, in whole
+    /// milliseconds. It is zero for the others.
+    pub suspect_delays_us: [u64; MAX_EXECUTOR_COUNT],
     /// Outcomes of slot-bound ids below this slot may have been dropped.
     pub retention_floor: Slot,
     /// The upper bound of cluster time minus the monotonic clock, which ends windows. Without a bound it is the last
@@ -57,7 +66,8 @@ pub struct PeerStatus {
     pub round_trip_us: Option<u64>,
     /// The peer's wall clock minus cluster time.
     pub clock_offset_us: Option<i64>,
-    /// This executor has every refusal among this many of the peer's outcomes.
+    /// This executor has every refusal among this many of the peer's outcomes. It is zero until that includes all that the
+    /// peer has recovered, because a refill changes the order, and an export compares the count with an earlier one.
     pub compared_outcome_count: u64,
 }
 
@@ -72,14 +82,20 @@ pub(super) struct Peer {
     pub has_current_heartbeat: bool,
     /// When `heartbeat` arrived. After a partition, other packets arrive before the first new heartbeat.
     pub heartbeat_us: u64,
+    /// When the first heartbeat after the peer's last silence counts as lost. A capped link can lose all of them.
+    pub heartbeat_due_us: u64,
     pub clock: PeerClock,
     /// By how much a backlog or a queue has recently delayed the peer, and when that was updated.
     pub excess_us: u64,
     excess_updated_us: u64,
+    /// The recent peak of the time from a request here to the peer's synced vote.
+    pub vote_delay_us: u64,
     /// The moving average of the link's part of that delay, in which a sample counts as `CONGESTION_DELAY_US` at most.
     pub link_excess_us: u64,
     /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
     pub fee_payer_report_us: Option<u64>,
+    /// The length of the peer's store when its current incarnation was first heard active.
+    pub recovered_outcome_count: Option<u64>,
     /// A position in the peer's outcome store that becomes the copy position once the block scanner passes the slot.
     pub next_copy_position: Option<(StorePosition, Slot)>,
 }
@@ -95,15 +111,52 @@ impl Peer {
         let held_us = self.excess_us.min(MAX_HELD_TIMEOUT_COUNT * suspicion_timeout_us).saturating_sub(elapsed_us / 2);
         let link_delay_us = self.clock.round_trip_us.unwrap_or(0).saturating_sub(round_trip_us);
         self.excess_us = held_us.max(self.heartbeat.backlog_us).max(link_delay_us);
+        let one_way_us = self.clock.outbound_us.max(self.clock.inbound_us);
+        // The backlog of a disk is the age of its oldest write, and a new write waits for up to two syncs.
+        let vote_delay_us = one_way_us + self.heartbeat.backlog_us + self.heartbeat.disk_backlog_us;
+        self.vote_delay_us =
+            self.vote_delay_us.min(MAX_HELD_VOTE_DELAY_US).saturating_sub(elapsed_us / 2).max(vote_delay_us);
         let weight_us = elapsed_us.min(AVERAGING_PERIOD_US);
         self.link_excess_us = (self.link_excess_us * (AVERAGING_PERIOD_US - weight_us)
             + link_delay_us.min(CONGESTION_DELAY_US) * weight_us)
             / AVERAGING_PERIOD_US;
     }
 
+    /// Returns whether packets arrive although heartbeats have been missing for `timeout_us`. The round trip and the
+    /// peer's state are then those from before a partition or a step of the delay.
+    pub fn has_old_heartbeat(&self, timeout_us: u64) -> bool {
+        self.heard_us.is_none_or(|heard_us| heard_us > self.heartbeat_us + timeout_us)
+    }
+
     pub fn is_active(&self) -> bool {
         self.heartbeat.phase == Phase::Active
     }
+}
+
+/// Returns whether `suspect` reports a recovery, or a quorum shares this executor's suspicion. An executor whose own links
+/// are slow or cut suspects healthy peers.
+///
+/// The report of a silence takes two crossings and a timeout. Until it is due, an observer counts if it was heard for
+/// longer than the suspect, which shows that the links between regions work. A suspect in this region needs no such proof.
+pub(super) fn is_suspicion_confirmed(
+    cluster: &Cluster,
+    peers: &[Peer],
+    inactive: ExecutorSet,
+    suspect: ExecutorIndex,
+) -> bool {
+    let get_sent_us = |peer: ExecutorIndex| {
+        peers[peer].heartbeat_us.saturating_sub(cluster.get_delay_us(peer, cluster.get_own_index()))
+    };
+    let silent_from_us = get_sent_us(suspect) + 2 * HEARTBEAT_INTERVAL_US;
+    let regions = &cluster.settings.regions;
+    let min_sent_us = if regions[suspect] == regions[cluster.get_own_index()] { 0 } else { silent_from_us };
+    let observers = (cluster.peers - inactive).filter(|observer| {
+        let noticed_us =
+            silent_from_us + cluster.get_delay_us(suspect, observer) + cluster.settings.suspicion_timeout_us;
+        peers[observer].heartbeat.suspected.contains(suspect)
+            || inactive.contains(suspect) && (min_sent_us..noticed_us).contains(&get_sent_us(observer))
+    });
+    !peers[suspect].is_active() || 1 + observers.len() >= cluster.get_quorum_size()
 }
 
 /// Returns the newest slot that every executor of the nearest quorum's radius holds, so that no vote waits for a feed.

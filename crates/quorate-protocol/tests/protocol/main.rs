@@ -9,5 +9,6 @@ mod pin;
 mod recovery;
 mod spending;
 mod strategies;
+mod suspicion;
 mod tally;
 mod wire;

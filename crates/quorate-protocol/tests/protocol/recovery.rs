@@ -17,8 +17,8 @@ impl Fixture {
     fn from_cold_start() -> Self {
         let mut fixture = Self { coordinator: create_coordinator(5), now_us: 0 };
         fixture.run_for_one_second(Phase::Recovering);
-        fixture.receive_reply(1);
-        fixture.receive_reply(2);
+        fixture.receive_reply(1, Phase::Recovering);
+        fixture.receive_reply(2, Phase::Recovering);
         fixture
     }
 
@@ -43,10 +43,10 @@ impl Fixture {
         }
     }
 
-    fn receive_reply(&mut self, peer: ExecutorIndex) {
+    fn receive_reply(&mut self, peer: ExecutorIndex, phase: Phase) {
         let reply = CatchUpReply {
             incarnations: self.coordinator.get_progress().incarnations,
-            phase: Phase::Recovering,
+            phase,
             seen_position: LogPosition::default(),
             followed_slot: 0,
             lacks_next_block: false,
@@ -69,7 +69,15 @@ fn cold_start_needs_a_third_reply_but_no_new_copies_once_a_quorum_is_active() {
     let mut fixture = Fixture::from_cold_start();
     fixture.run_for_one_second(Phase::Active);
     assert_eq!(fixture.coordinator.get_phase(), Phase::Recovering);
-    fixture.receive_reply(3);
+    fixture.receive_reply(3, Phase::Recovering);
     fixture.run_for_one_second(Phase::Active);
     assert_eq!(fixture.coordinator.get_phase(), Phase::Active);
+}
+
+#[test]
+fn reply_of_a_rebuilding_peer_does_not_count() {
+    let mut fixture = Fixture::from_cold_start();
+    fixture.receive_reply(2, Phase::Rebuilding);
+    fixture.run_for_one_second(Phase::Recovering);
+    assert_eq!(fixture.coordinator.get_phase(), Phase::Recovering);
 }

@@ -131,3 +131,11 @@ fn full_ledger_link_causes_rejections_instead_of_late_landings() {
     assert!(steady.rejected_count * 100 > steady.get_missed_count() * 98, "{report}");
     assert_eq!(Figures::sum(&report.seconds[9]).get_missed_count(), 0, "{report}");
 }
+
+#[test]
+fn short_window_does_not_congest_links_that_carry_the_load() {
+    let load = "window_ms = 140\n[[phase]]\nrate = 20000\n";
+    let cap = "[[fault]]\nat_s = 0.5\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 27";
+    let report = run_timeline("global", 3, &format!("{load}{cap}"));
+    assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
+}

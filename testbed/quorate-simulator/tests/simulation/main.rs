@@ -6,6 +6,7 @@ mod builds;
 mod chain;
 mod checkers;
 mod clocks;
+mod copies;
 mod damage;
 mod emergency_stop;
 mod fixture;

@@ -127,3 +127,15 @@ fn any_quorum_starts_cold_within_five_seconds_and_keeps_its_answers() {
         finish_run(&mut world);
     }
 }
+
+#[test]
+fn late_source_does_not_prolong_a_cold_start() {
+    let mut world = start_world(create_settings());
+    let late_outage = world.apply_fault(FaultKind::PowerLoss.with_targets([D, E]));
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, C]));
+    world.undo_fault(outage);
+    world.run_for(2 * SECOND);
+    world.undo_fault(late_outage);
+    assert!(world.wait_until(2 * SECOND, |world| world.find_active_executors() == to_set(&[A, B, C])));
+    finish_run(&mut world);
+}

@@ -6,10 +6,12 @@ use std::io;
 use super::{CatchUpStream, CopyCounts};
 use crate::node::{Driver, Node, ShardInput};
 use crate::wire::{CatchUpFrame, Message};
-use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, Outcome};
+use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, Outcome, StorePosition};
 
 /// A list of keys is sent after this many pages at the latest, so that the stream does not time out.
 const MAX_PAGE_COUNT: usize = 16;
+/// A comparison of refusals replies after this long with the position that it has reached, so that a failure loses little.
+const MAX_DURATION_US: u64 = 2_000_000;
 /// The shards take copied outcomes when their builds leave time. They get this many intervals for each list.
 const STORE_POLL_COUNT: usize = 100;
 const STORE_POLL_INTERVAL_US: u64 = 10_000;
@@ -19,18 +21,21 @@ fn create_frame_error() -> io::Error {
 }
 
 impl<D: Driver> Node<D> {
-    /// Offers what `request` needs of the outcomes with the sequence numbers from `sequence` to `end_sequence`.
+    /// Offers what `request` needs of the outcomes from the sequence number `sequence` on, and sends the reply.
     pub(super) async fn serve_comparison(
         &self,
+        peer: ExecutorIndex,
         stream: &mut impl CatchUpStream,
         mut sequence: u64,
-        end_sequence: u64,
         request: &CatchUpRequest,
     ) -> io::Result<()> {
-        let is_offered = |outcome: &Outcome| {
-            (request.scope == CatchUpScope::Gap || outcome.get_signature().is_none()) && request.needs_outcome(outcome)
-        };
-        while sequence < end_sequence {
+        let mut reply = self.create_reply(peer, request.scope).await?;
+        let end_sequence = self.driver.get_store_status().outcome_count;
+        let is_gap = request.scope == CatchUpScope::Gap;
+        let end_us = if is_gap { u64::MAX } else { self.driver.get_monotonic_us() + MAX_DURATION_US };
+        let is_offered =
+            |outcome: &Outcome| (is_gap || outcome.get_signature().is_none()) && request.needs_outcome(outcome);
+        while sequence < end_sequence && self.driver.get_monotonic_us() < end_us {
             let mut offered = Vec::new();
             for _ in 0..MAX_PAGE_COUNT {
                 let limit =
@@ -55,7 +60,12 @@ impl<D: Driver> Node<D> {
                 stream.send_frame(CatchUpFrame::Outcomes(offered)).await?;
             }
         }
-        Ok(())
+        reply.refusal_positions[self.cluster.get_own_index()].outcome_count = sequence.min(end_sequence);
+        // The refusals that the other positions cover can be anywhere before `end_sequence`.
+        if sequence < end_sequence {
+            self.cluster.peers.iter().for_each(|other| reply.refusal_positions[other] = StorePosition::default());
+        }
+        stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await
     }
 
     /// Passes the missing outcomes to the shards, which may hold their intents. Returns once all are in the log.

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::CatchUpStream;
-use crate::node::{ControlInput, Damaged, Driver, Node, ShardInput};
+use crate::node::{Damaged, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
+use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 
 const REPAIR_INTERVAL_US: u64 = 100_000;
 /// The most damaged records in one request.
@@ -123,7 +123,7 @@ impl<D: Driver> Node<D> {
         hashes: Vec<u64>,
     ) -> io::Result<()> {
         let is_active = self.is_ready();
-        let is_source = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await.is_some();
+        let is_source = self.create_reply(peer, CatchUpScope::Outcomes).await.is_ok();
         // An intent that finishes meanwhile is in this list, among the outcomes, or both.
         let mut unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
         // A recovering executor keeps the intents that are past the retention until its activation.

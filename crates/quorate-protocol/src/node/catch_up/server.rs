@@ -26,17 +26,12 @@ impl<D: Driver> Node<D> {
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
         let mut position = first_position.ok_or_else(create_source_error)?;
         if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
-            let mut reply = self.create_reply(peer).await?;
-            // The refusals that the reply's other positions cover can be anywhere before the present end.
-            let end_sequence = self.driver.get_store_status().outcome_count;
-            reply.refusal_positions[self.cluster.get_own_index()].outcome_count = end_sequence;
-            self.serve_comparison(stream, position.outcome_count, end_sequence, &request).await?;
-            return stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await;
+            return self.serve_comparison(peer, stream, position.outcome_count, &request).await;
         }
         self.driver.sync_log().await;
         // The long part goes first, so that the state below is recent when it arrives.
         self.send_pages(stream, &request, &mut position).await?;
-        let reply = self.create_reply(peer).await?;
+        let reply = self.create_reply(peer, request.scope).await?;
         let counters = self.spending.get_counters();
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
@@ -56,8 +51,9 @@ impl<D: Driver> Node<D> {
         Ok(())
     }
 
-    async fn create_reply(&self, peer: ExecutorIndex) -> io::Result<CatchUpReply> {
-        self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await.ok_or_else(create_source_error)
+    pub(super) async fn create_reply(&self, peer: ExecutorIndex, scope: CatchUpScope) -> io::Result<CatchUpReply> {
+        let reply = self.ask_control(|reply| ControlInput::CreateCatchUpReply(peer, reply)).await;
+        if scope.permits_source(reply.phase) { Ok(reply) } else { Err(create_source_error()) }
     }
 
     /// Sends the outcomes or their keys from `position` to the store's present end, and advances `position`. It fails at

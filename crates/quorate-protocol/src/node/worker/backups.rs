@@ -2,7 +2,8 @@
 //!
 //! A forward that is merely late must not promote a backup: a second ingress forwards the request again, and its votes
 //! may exclude the first. So a client's backups have a long hold until one is promoted, and then a short one until a
-//! forward arrives in time. The hold is also short if the window has little time to spare.
+//! forward arrives in time. The hold is also short if the window has little time to spare, and is skipped if the path only
+//! just fits.
 //! `journal/backups.md` has the measurements.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -38,12 +39,17 @@ impl<W> HeldBackups<W> {
         Self { recent, overdue, short_hold_client_ids, next_reset_us: 0, extension_us: 0, path_us: 0 }
     }
 
-    pub fn push(&mut self, now_us: u64, backup: Backup<W>) {
+    pub fn push(&mut self, now_us: u64, time_ms: u64, backup: Backup<W>) {
         if now_us >= self.next_reset_us {
             self.next_reset_us = now_us + RESET_INTERVAL_US;
             self.short_hold_client_ids.clear();
         }
-        self.recent.push_back((now_us, backup));
+        let slack_us = backup.deadline_ms.saturating_sub(time_ms).saturating_mul(1000).checked_sub(self.path_us);
+        if slack_us.is_some_and(|slack_us| slack_us < LONG_HOLD_US) {
+            self.recent.push_front((now_us.saturating_sub(SHORT_HOLD_US), backup));
+        } else {
+            self.recent.push_back((now_us, backup));
+        }
     }
 
     pub fn set_backlog(&mut self, backlog_us: u64) {
@@ -98,7 +104,7 @@ mod tests {
     fn push_backup(backups: &mut HeldBackups<&'static str>, now_us: u64, client_id: u32, name: &'static str) {
         let key = if name == "known" { KNOWN_KEY } else { IntentKey([1; 16]) };
         let deadline_ms = if name == "expired" { 100 } else { 300 };
-        backups.push(now_us, Backup { key, token: None, client_id, deadline_ms, waiter: name });
+        backups.push(now_us, 100, Backup { key, token: None, client_id, deadline_ms, waiter: name });
     }
 
     /// Follows the timeouts, and returns each promoted backup's name and time.
@@ -131,6 +137,15 @@ mod tests {
             push_backup(&mut backups, 0, 1, "needed");
             assert_eq!(list_promotions(&mut backups), [("needed", due_us)]);
         }
+    }
+
+    #[test]
+    fn backup_whose_path_only_just_fits_is_due_at_once() {
+        let mut backups = HeldBackups::new();
+        push_backup(&mut backups, 9_000, 1, "earlier");
+        backups.set_path(Some(QuorumPath { ledger_us: 190_000, ..QuorumPath::default() }));
+        push_backup(&mut backups, 10_000, 2, "urgent");
+        assert_eq!(list_promotions(&mut backups), [("urgent", 10_000), ("earlier", 13_000)]);
     }
 
     #[test]

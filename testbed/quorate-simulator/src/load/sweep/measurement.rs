@@ -77,7 +77,9 @@ pub fn measure_scenario(scenario: &GrayScenario, traced_key: Option<IntentKey>) 
         if let Some(latency_us) = latency_us.filter(|&latency_us| latency_us <= WINDOW_US) {
             excesses_us.push(latency_us.saturating_sub(floor_us));
         } else if floor_us + MARGIN_US <= WINDOW_US {
-            let cause = classify_miss(intent, history.quorum_size, bots.rejected_keys.contains(&key));
+            let cause = scenario
+                .classify_tie(intent, origin_us)
+                .unwrap_or_else(|| classify_miss(intent, history.quorum_size, bots.rejected_keys.contains(&key)));
             let is_contested = intent.is_contested(WINDOW_US);
             measurement.misses.push(Miss { time_us, key, region_index, floor_us, is_contested, cause });
         } else {

@@ -4,6 +4,7 @@ mod measurement;
 mod oracle;
 mod report;
 mod scenario;
+mod ties;
 
 use itertools::Itertools;
 use rayon::prelude::*;

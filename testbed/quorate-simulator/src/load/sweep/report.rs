@@ -75,7 +75,7 @@ impl SweepReport {
     }
 }
 
-/// Writes the misses and the violations of `run`, if it has any.
+/// Writes the misses, the late landings and the violations of `run`, if it has any.
 fn write_failures(formatter: &mut fmt::Formatter<'_>, Run { seed, scenario, measurement }: &Run) -> fmt::Result {
     let misses = &measurement.misses;
     if let (Some(first), Some(last)) = (misses.first(), misses.last()) {
@@ -93,6 +93,9 @@ fn write_failures(formatter: &mut fmt::Formatter<'_>, Run { seed, scenario, meas
             misses[misses.len() / 2].floor_us / MS,
             scenario.description
         )?;
+    }
+    if measurement.late_count > 0 {
+        writeln!(formatter, "seed={seed} late_count={} :: {}", measurement.late_count, scenario.description)?;
     }
     measurement.violations.iter().try_for_each(|violation| writeln!(formatter, "seed={seed} {violation}"))
 }

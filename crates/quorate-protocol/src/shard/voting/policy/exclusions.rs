@@ -11,30 +11,50 @@ use crate::{Cluster, ExecutorIndex, ExecutorSet, Tally, Version, View};
 
 /// How often an executor that waits for the preferred set reads the failure detector.
 const SUSPICION_POLL_US: u64 = 5_000;
+/// What two syncs, a build and the margin of a first copy add to the delays between a vote and a landing.
+const LANDING_MARGIN_US: u64 = 10_000;
+/// The API's default window. A request has only a deadline, so its age is estimated from this.
+const USUAL_WINDOW_US: u64 = 300_000;
 
-/// Returns the peers whose votes no certificate should wait for.
-///
-/// An executor whose own links are slow suspects healthy peers, so only a quorum's suspicion counts. If several peers are
-/// slow, the vote of one may still be needed.
-fn find_failed_peers(cluster: &Cluster, view: &View) -> ExecutorSet {
-    let observers = cluster.peers - view.inactive;
-    let count_observers = |peer| 1 + observers.filter(|observer| view.suspected_at[observer].contains(peer)).len();
-    let suspects = if view.suspected.len() > 1 { view.inactive } else { view.suspected };
-    suspects.filter(|peer| count_observers(peer) >= cluster.get_quorum_size())
+/// Returns the suspects that cannot break a tie in time. Any other completes a certificate with this executor's vote, and
+/// sends the bytes itself.
+fn find_late_suspects(cluster: &Cluster, view: &View, remaining_us: u64) -> ExecutorSet {
+    let is_late =
+        |peer: ExecutorIndex| view.suspect_delays_us[peer] + cluster.settings.ledger_delays_us[peer] > remaining_us;
+    view.confirmed_suspects.filter(|peer| view.unable_to_submit.contains(peer) || is_late(peer))
+}
+
+/// Returns the suspects whose delay the request is old enough to have had. It may come from a bot beside such a peer,
+/// whose vote is then about to arrive.
+fn find_possible_origins(view: &View, remaining_us: u64) -> ExecutorSet {
+    (view.suspected - view.inactive).filter(|peer| remaining_us + view.suspect_delays_us[peer] < USUAL_WINDOW_US)
+}
+
+/// Returns the executors that show any sign of a fault, here or at a peer that shows none.
+fn find_impaired_executors(context: &Context, faulty: ExecutorSet) -> ExecutorSet {
+    let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+    let suspects = view.suspected | view.overdue | view.lagging | context.get_divergent_peers();
+    // A backlog makes every executor slow, and votes without an exclusion would then add copies to the ledger.
+    if faulty.is_empty() && context.shared.build_queue.is_deferring(context.now_us) {
+        return suspects;
+    }
+    let observed = suspects | view.slow | view.unable_to_submit;
+    (cluster.peers - observed).iter().fold(observed, |union, peer| union | view.suspected_at[peer])
 }
 
 /// Returns the executors that a vote in round 0 excludes: the failed ones, or else the spare one.
 pub fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismatched: ExecutorSet) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+    let remaining_us = context.get_deadline_us().saturating_sub(context.now_us + LANDING_MARGIN_US);
     // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.
-    let faulty = (find_failed_peers(cluster, view) - ExecutorSet::from_index(ingress)) | mismatched;
-    // A certificate without a lagging, divergent or suspected executor may need the spare one.
-    let spare = cluster.get_spare_executors(ingress);
+    let faulty = (find_late_suspects(cluster, view, remaining_us) - ExecutorSet::from_index(ingress)) | mismatched;
+    // A certificate without a lagging or divergent executor, or without two impaired ones, may need the spare one.
+    let (spare, impaired) = (cluster.get_spare_executors(ingress), find_impaired_executors(context, faulty));
     let unreliable = view.lagging | context.get_divergent_peers();
-    let can_spare = (faulty | (unreliable - spare)).is_empty() && (view.suspected | view.overdue).len() <= 1;
-    let excluded = if can_spare { spare } else { faulty };
-    // An exclusion serves only a later round, and without a quorum or the time for one any vote is welcome.
-    let delay_us = cluster.find_quorum_delay_us(view.suspected | unreliable | excluded);
+    let can_spare = (faulty | (unreliable - spare)).is_empty() && impaired.len() <= 1;
+    let excluded = (if can_spare { spare } else { faulty }) - find_possible_origins(view, remaining_us);
+    // An exclusion serves only a later round, and without a healthy quorum or the time for one any vote is welcome.
+    let delay_us = cluster.find_quorum_delay_us(impaired | excluded);
     let two_rounds_us = delay_us.map(|delay_us| 2 * (delay_us + view.quorum_excess_us));
     let has_time = two_rounds_us.is_some_and(|time_us| context.now_us + time_us <= context.get_deadline_us());
     if has_time { excluded } else { ExecutorSet::EMPTY }
@@ -59,8 +79,8 @@ pub fn choose_contested_exclusions(
     Some(if (suspected & cluster.peers).is_empty() { get_preferred_exclusions(cluster) } else { suspected })
 }
 
-/// Returns the members of the preferred set that are overdue, have skipped, or are excluded by another member's vote;
-/// or nothing while their votes are expected.
+/// Returns the members of the preferred set that are overdue, have another ballot than `version`, or are excluded by
+/// another member's vote; or nothing while their votes are expected.
 fn poll_preferred_set(
     context: &mut Context,
     tally: &Tally,
@@ -79,7 +99,6 @@ fn poll_preferred_set(
         context.poll_time(Timer::Suspicion, context.now_us + SUSPICION_POLL_US);
         return None;
     }
-    let skipped = decided.filter(|member| tally.get_vote(member, round).is_none());
     // The members vote at about the same time, so a more distant one's vote arrives later.
     let cluster = &context.shared.cluster;
     let find_delay_us =
@@ -87,7 +106,7 @@ fn poll_preferred_set(
     let lag_us = find_delay_us(missing).unwrap_or(0).saturating_sub(find_delay_us(decided).unwrap_or(0));
     let timeout_us = cluster.settings.vote_timeout_us + lag_us;
     (missing.is_empty() || context.poll_timeout(Timer::PreferredVote, timeout_us))
-        .then_some(excluded | missing | skipped)
+        .then_some(excluded | missing | (decided - agreeing))
 }
 
 /// Returns the exclusions under which every certificate contains the preferred set.

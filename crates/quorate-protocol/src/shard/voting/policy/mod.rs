@@ -9,7 +9,7 @@ use super::candidates::{Candidate, Candidates};
 use super::records::Records;
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
-use crate::{Cluster, ExecutorSet, MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
+use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
 
 #[derive(Default)]
 pub struct Policy {
@@ -56,15 +56,28 @@ impl Policy {
                 candidates.as_slice().iter().any(|candidate| candidate.is_awaiting_slot() && is_permitted(candidate));
             return (lacks_slot && candidates.is_contested()).then_some((round, None));
         };
+        let voters = tally.find_voters(round, &version);
+        // A rival that leads this round lacks only its request here, or the ballots that permit it. A vote before they
+        // arrive would split the round again.
+        let is_leading = |rival: &Version| {
+            rival.request_hash != version.request_hash && tally.find_voters(round, rival).len() > voters.len()
+        };
+        let is_decided = has_won(&version) || voters.len() + 1 >= cluster.get_quorum_size();
+        if round > 0
+            && tally.get_versions().iter().any(is_leading)
+            && !context.poll_timeout(Timer::NextRound, context.shared.cluster.settings.vote_timeout_us)
+        {
+            return None;
+        }
         let mismatched = records.find_mismatched_voters(candidates);
         let excluded = match round {
-            0 => choose_first_exclusions(context, candidate.sender, mismatched) - tally.find_voters(0, &version),
-            _ if candidates.is_contested() && !has_won(&version) => {
+            0 => choose_first_exclusions(context, candidate.sender, mismatched),
+            _ if candidates.is_contested() && !is_decided => {
                 choose_contested_exclusions(context, tally, round, &version, mismatched)?
             }
-            // Without a rival there is no tie to break, and any vote may be needed.
+            // There is no tie to break, and any vote may be needed.
             _ => mismatched,
-        };
+        } - voters;
         // Excluding a quorum would leave no certificate at all.
         let cluster = &context.shared.cluster;
         let excluded = Some(excluded & cluster.peers).filter(|set| {
@@ -102,12 +115,21 @@ impl Policy {
         let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
             == Viability::None
             && awaited.len() >= cluster.get_quorum_size();
-        let vote_wait_us =
-            predict_next_vote_us(cluster, records, entered, awaited - entered).saturating_sub(context.now_us);
-        // A tie does not wait for a vote that takes longer than the next round. A nearer one is worth the wait, because
-        // without it each side must vote for its own version again.
-        let is_distant = cluster.find_quorum_delay_us(cluster.members - awaited).is_some_and(|us| vote_wait_us > us);
-        let timeout_us = if candidates.is_contested() && is_distant { 0 } else { vote_wait_us }
+        let predict_wait_us = |receiver| {
+            predict_next_vote_us(cluster, records, entered, awaited - entered, receiver).saturating_sub(context.now_us)
+        };
+        let vote_wait_us = predict_wait_us(cluster.get_own_index());
+        // A tie does not wait for a vote that takes longer than the next round. It does if a peer gets that vote before
+        // this executor's next, because the peer may then choose another version, and the round splits again.
+        let is_overtaken = |peer| {
+            predict_wait_us(peer)
+                > cluster.settings.vote_timeout_us + cluster.get_delay_us(cluster.get_own_index(), peer)
+        };
+        let is_distant = || {
+            cluster.find_quorum_delay_us(cluster.members - awaited).is_some_and(|us| vote_wait_us > us)
+                && (entered & awaited & cluster.peers).iter().all(is_overtaken)
+        };
+        let timeout_us = if candidates.is_contested() && is_distant() { 0 } else { vote_wait_us }
             + context.compute_queue_margin_us()
             + cluster.settings.vote_timeout_us;
         (is_decided || context.poll_timeout(Timer::NextRound, timeout_us)).then_some(round)
@@ -130,14 +152,21 @@ fn choose_first_round(context: &mut Context, candidates: &Candidates, tally: &Ta
     context.poll_timeout(Timer::FirstVotes, context.shared.get_request_grace_us()).then_some(0)
 }
 
-/// Returns the earliest time at which a vote of one of `awaited` can arrive. A request travels with the first votes.
-fn predict_next_vote_us(cluster: &Cluster, records: &Records, entered: ExecutorSet, awaited: ExecutorSet) -> u64 {
+/// Returns the earliest time at which a vote of one of `awaited` can reach `receiver`. A request travels with the first
+/// votes.
+fn predict_next_vote_us(
+    cluster: &Cluster,
+    records: &Records,
+    entered: ExecutorSet,
+    awaited: ExecutorSet,
+    receiver: ExecutorIndex,
+) -> u64 {
     let own_index = cluster.get_own_index();
     let arrival_times_us = entered.iter().flat_map(|author| {
         let sent_us = records.get_arrival_us(author).saturating_sub(cluster.get_delay_us(author, own_index));
         awaited
             .iter()
-            .map(move |voter| sent_us + cluster.get_delay_us(author, voter) + cluster.get_delay_us(voter, own_index))
+            .map(move |voter| sent_us + cluster.get_delay_us(author, voter) + cluster.get_delay_us(voter, receiver))
     });
     arrival_times_us.min().unwrap_or(0)
 }

@@ -150,10 +150,17 @@ fn compute_transit_us(context: &Context, kind: CopyKind) -> u64 {
 
 /// Returns the time of `turn`, or this executor's last chance if that is earlier.
 fn compute_due_us(context: &Context, turn: Turn, kind: CopyKind) -> u64 {
-    // A quorum of earlier senders includes a healthy one, so this executor need not send on speculation.
-    if turn.rank >= context.shared.cluster.get_quorum_size() {
+    let last_chance_us =
+        context.get_deadline_us().saturating_sub(compute_transit_us(context, kind) + LAST_CHANCE_MARGIN_US);
+    // A quorum of earlier senders includes a healthy one, so an executor far from the ledger need not send on speculation.
+    // If their notices are overdue, or not due within the window, the order is in doubt and they may be waiting too.
+    // A backlog makes all notices late, and further copies would add to it.
+    let notice_period_us =
+        last_chance_us..context.get_deadline_us().saturating_sub(FIRST_MARGIN_US + LAST_CHANCE_MARGIN_US);
+    let is_order_plausible = turn.notice_due_us.is_none_or(|due_us| notice_period_us.contains(&due_us))
+        || context.shared.build_queue.is_deferring(context.now_us);
+    if turn.rank >= context.shared.cluster.get_quorum_size() && is_order_plausible {
         return turn.time_us;
     }
-    turn.time_us
-        .min(context.get_deadline_us().saturating_sub(compute_transit_us(context, kind) + LAST_CHANCE_MARGIN_US))
+    turn.time_us.min(last_chance_us)
 }

@@ -14,8 +14,8 @@ const TURN_US: u64 = 2_000;
 /// Copies that arrive less than this apart are tied. A peer that loses the tie goes first only if it is earlier by twice
 /// as much, so that two executors with slightly different measurements do not wait for each other.
 const TIE_US: u64 = 2_000;
-/// A vote is overdue this long after its expected arrival.
-const VOTE_MARGIN_US: u64 = 5_000;
+/// A vote or a notice is overdue this long after its expected arrival.
+const ARRIVAL_MARGIN_US: u64 = 5_000;
 
 type VoteTimes = SmallVec<[(ExecutorIndex, u64); MAX_EXECUTOR_COUNT]>;
 
@@ -26,6 +26,8 @@ pub struct Turn {
     pub rank: usize,
     /// When those have had their chance.
     pub time_us: u64,
+    /// When the notice of one of them is overdue, unless it has arrived.
+    pub notice_due_us: Option<u64>,
 }
 
 /// Returns the turn in which this executor, which has just got `certificate` and its bytes, sends the first copy unless
@@ -41,7 +43,7 @@ pub fn find_first_turn(
     let vote_times_us = list_vote_times_us(context, records, certificate, mismatched);
     // A voter's restart discards its vote, so a certificate can outlast the quorum of records behind it.
     if vote_times_us.len() < cluster.get_quorum_size() {
-        return Turn { rank: 0, time_us: now_us };
+        return Turn { rank: 0, time_us: now_us, notice_due_us: None };
     }
     let compute_certified_us = |&(holder, voted_us): &(ExecutorIndex, u64)| {
         let arrivals_us = vote_times_us.iter().map(|&(voter, sent_us)| sent_us + cluster.get_delay_us(voter, holder));
@@ -75,7 +77,11 @@ pub fn find_first_turn(
             last_notice_us = last_notice_us.max(certified_us + cluster.get_delay_us(peer, own_index));
         }
     }
-    Turn { rank, time_us: now_us.max(last_notice_us + distant_turns_us) + near_turns_us }
+    Turn {
+        rank,
+        time_us: now_us.max(last_notice_us + distant_turns_us) + near_turns_us,
+        notice_due_us: Some(last_notice_us + ARRIVAL_MARGIN_US),
+    }
 }
 
 /// Returns when each executor sent its vote for the certified version, or is expected to if that is not overdue.
@@ -96,7 +102,7 @@ fn list_vote_times_us(
         // A request travels with the first votes.
         let sent_us = voters.iter().map(|voter| get_sent_us(voter) + cluster.get_delay_us(voter, peer)).min();
         let delay_us = cluster.get_delay_us(peer, own_index) + context.shared.view.link_excess_us[peer];
-        let is_expected = |sent_us: &u64| context.now_us < sent_us + delay_us + VOTE_MARGIN_US;
+        let is_expected = |sent_us: &u64| context.now_us < sent_us + delay_us + ARRIVAL_MARGIN_US;
         times_us.extend(sent_us.filter(is_expected).map(|sent_us| (peer, sent_us)));
     }
     times_us
@@ -112,5 +118,6 @@ pub fn find_backup_turn(context: &Context, sender: ExecutorIndex, notice_us: u64
     let backups = cluster.peers - context.shared.view.unable_to_submit - ExecutorSet::from_index(sender);
     let rank = 1 + backups.filter(|peer| get_order(peer) < get_order(cluster.get_own_index())).len();
     let turn_us = RECEIPT_MARGIN_US + context.shared.view.link_excess_us[sender];
-    Turn { rank, time_us: notice_us + 2 * ledger_delays_us[sender] + rank as u64 * turn_us }
+    let time_us = notice_us + 2 * ledger_delays_us[sender] + rank as u64 * turn_us;
+    Turn { rank, time_us, notice_due_us: None }
 }
