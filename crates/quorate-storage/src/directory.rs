@@ -12,7 +12,7 @@ use crate::error::{DecodeError, IoContext, Result, StorageError};
 use crate::file::{rename_durably, sync_parent};
 use crate::{log, store};
 
-const IDENTITY_FILE_NAME: &str = "identity";
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
 const LEDGER_FILE_NAME: &str = "ledger";
 const LEDGER_MAGIC: [u8; 4] = *b"QRLG";

@@ -7,6 +7,7 @@ mod control;
 mod directory;
 mod error;
 mod file;
+mod location;
 mod log;
 mod spending;
 mod store;
