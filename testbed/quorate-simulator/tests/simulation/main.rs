@@ -19,4 +19,5 @@ mod recovery_schedules;
 mod regressions;
 mod restarts;
 mod seeds;
+mod submission;
 mod sweep;

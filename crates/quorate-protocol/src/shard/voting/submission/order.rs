@@ -62,7 +62,8 @@ pub fn find_first_turn(
         let wins_tie = get_tie_order(peer) < get_tie_order(own_index);
         let turn_us = TURN_US + view.link_excess_us[peer].max(view.quorum_excess_us / 2);
         if settings.regions[peer] == settings.regions[own_index] {
-            if wins_tie {
+            // A peer whose certificate needs the vote that leaves now gets the notice with it, and sends no copy.
+            if wins_tie && compute_certified_us(vote) < now_us + cluster.get_delay_us(own_index, peer) {
                 rank += 1;
                 near_turns_us += turn_us;
             }

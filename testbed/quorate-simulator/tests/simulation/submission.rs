@@ -1,0 +1,23 @@
+//! Which certificate holder sends the first copy.
+
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger};
+
+use crate::fixture::{A, B, E, finish_run, start_world, to_set};
+
+#[test]
+fn last_voter_of_a_region_sends_the_only_copy_whatever_the_tie_order() {
+    for slow_index in [A, B] {
+        let mut world = start_world(Settings::from_built_in(1, "global"));
+        world.apply_fault(FaultKind::SlowDisk { delay_us: 2 * MS }.with_targets([slow_index]));
+        for intent_number in 0..8 {
+            // The nearest quorum of E needs the votes of both A and B.
+            let trigger = Trigger { executors: Some(to_set(&[E])), ..Trigger::new(intent_number, 2) };
+            world.fire_trigger(&trigger);
+            world.run_for(SECOND);
+            let sends = &world.get_history().intents[&trigger.get_key()].sends;
+            let senders: Vec<_> = sends.iter().map(|send| send.executor).collect();
+            assert_eq!(senders, [slow_index], "intent_number={intent_number}");
+        }
+        finish_run(&mut world);
+    }
+}
