@@ -403,6 +403,11 @@ fn cluster_that_commit_b289f67_left_after_a_crash_resumes_with_every_answer() {
     check_upgrade("b289f67", true);
 }
 
+#[test]
+fn cluster_that_commit_2571404_left_after_a_crash_resumes_with_every_answer() {
+    check_upgrade("2571404", true);
+}
+
 /// Resumes the directory that `tests/upgrade/record_fixture.py` has recorded with the binary of `commit`.
 fn check_upgrade(commit: &str, has_tokens: bool) {
     let directory = create_directory();
@@ -453,8 +458,12 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
         let filtered = create_command(&cluster.data_dir, "outcomes --since 2020-01-01").output().unwrap();
         assert_eq!(String::from_utf8(filtered.stderr).unwrap().contains("outcomes of release 0.1.0"), !has_tokens);
         cluster.run_command("outcomes --since 2200-01-01");
-        // The earlier releases did not log the tokens of the intents that were in flight.
-        assert_failure(output, "no executor that answered knows the token of 3 landings");
+        if commit == "2571404" {
+            assert!(output.status.success(), "output={output:?}");
+        } else {
+            // These releases did not log the tokens of the intents that were in flight.
+            assert_failure(output, "no executor that answered knows the token of 3 landings");
+        }
         let rows: Vec<Value> = export.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         assert_eq!(rows.len(), answered.len() + in_flight.len() + 1 + start_index, "{export}");
         assert_eq!(
