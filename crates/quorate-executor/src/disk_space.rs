@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
 use quorate_storage::{DISK_BYTES_PER_OUTCOME, OutcomeStore};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,17 +38,18 @@ impl SpaceHistory {
     }
 }
 
-/// Passes each sample of the file system of `path` to `publish`. Returns only a failure.
-pub fn watch_disk_space(path: &Path, store: &OutcomeStore, publish: impl Fn(DiskSpace)) -> anyhow::Result<()> {
+/// Passes each sample of the file system of `path` to `publish`. A failed sample keeps the previous one.
+pub fn watch_disk_space(path: &Path, store: &OutcomeStore, publish: impl Fn(DiskSpace)) -> ! {
     let mut history = SpaceHistory::default();
     loop {
-        let status = rustix::fs::statvfs(path).with_context(|| format!("statvfs failed: path={}", path.display()))?;
-        let total_block_count = status.f_blocks - status.f_bfree + status.f_bavail;
-        publish(history.add_sample(
-            status.f_bavail * status.f_frsize,
-            total_block_count * status.f_frsize,
-            store.get_count(),
-        ));
+        match rustix::fs::statvfs(path) {
+            Ok(status) => {
+                let free_bytes = status.f_bavail * status.f_frsize;
+                let total_bytes = status.f_blocks.saturating_sub(status.f_bfree) * status.f_frsize + free_bytes;
+                publish(history.add_sample(free_bytes, total_bytes, store.get_count()));
+            }
+            Err(error) => tracing::warn!(%error, path = %path.display(), "cannot read the free disk space"),
+        }
         std::thread::sleep(SAMPLE_INTERVAL);
     }
 }

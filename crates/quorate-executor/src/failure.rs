@@ -3,8 +3,10 @@
 use anyhow::Context;
 use quorate_scheduling::{Placement, place_thread};
 
+use crate::log_output::{LOG_FLUSH_TIMEOUT, print_line};
+
 pub fn exit_with_error(error: anyhow::Error) -> ! {
-    eprintln!("error: {error:#}");
+    print_line(format!("error: {error:#}"), LOG_FLUSH_TIMEOUT);
     std::process::exit(1)
 }
 

@@ -6,9 +6,11 @@ mod descriptors;
 pub mod reports;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
+use quorate_executor::{LOG_FLUSH_TIMEOUT, LogWriter, flush_log_output, print_line, start_log_output};
 use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
 use quorate_transaction::StrategyRegistry;
 use tracing_subscriber::EnvFilter;
@@ -38,21 +40,29 @@ enum LogFormat {
 
 /// Parses the process's arguments and runs the command. `quorate executor` builds with `strategies`.
 pub fn run_with_strategies(strategies: StrategyRegistry) -> ExitCode {
-    quorate_transaction::abort_on_panic_outside_strategies();
     let arguments = Arguments::parse();
+    arguments.background_cpus.into_iter().for_each(set_background_cpus);
+    let placed = arguments.cpus.map_or(Ok(()), set_process_cpus).context("cannot use --cpus");
+    start_log_output();
+    quorate_transaction::abort_on_panic_outside_strategies();
     let filter = EnvFilter::builder().with_default_directive(tracing_subscriber::filter::LevelFilter::INFO.into());
-    let subscriber = tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
-        .with_writer(std::io::stderr)
-        .with_ansi(false);
+    let subscriber =
+        tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(|| LogWriter).with_ansi(false);
     match arguments.log_format {
         LogFormat::Text => subscriber.init(),
         LogFormat::Json => subscriber.json().init(),
     }
-    arguments.background_cpus.into_iter().for_each(set_background_cpus);
-    let placed = arguments.cpus.map_or(Ok(()), set_process_cpus).context("cannot use --cpus");
-    placed.and_then(|()| arguments.command.run(strategies)).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    // A supervisor waits for the exit of a server. The output of another command may wait for a pager.
+    let flush_timeout = match arguments.command {
+        #[cfg(feature = "testbed")]
+        commands::Command::Testbed(_) => LOG_FLUSH_TIMEOUT,
+        commands::Command::Executor(_) => LOG_FLUSH_TIMEOUT,
+        _ => Duration::MAX,
+    };
+    let exit_code = placed.and_then(|()| arguments.command.run(strategies)).unwrap_or_else(|error| {
+        print_line(format!("error: {error:#}"), flush_timeout);
         ExitCode::FAILURE
-    })
+    });
+    flush_log_output(flush_timeout);
+    exit_code
 }

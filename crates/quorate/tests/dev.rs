@@ -1,8 +1,11 @@
 //! Drives `quorate dev`, `fault` and `heal` as a user does.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -349,6 +352,34 @@ fn executor_with_another_age_limit_than_the_ledger_exits() {
     std::fs::write(&executor.config, config.replace("max_blockhash_age = 150", "max_blockhash_age = 149")).unwrap();
     let output = Command::new(PROGRAM).args(["executor", "--config"]).arg(&executor.config).output().unwrap();
     assert_failure(output, "its blockhash age limit is 150, but settings.max_blockhash_age is 149");
+}
+
+#[test]
+fn executor_serves_and_exits_while_its_log_is_full_closed_or_blocked() {
+    let directory = create_directory();
+    let cluster = DevCluster::create(directory.path());
+    cluster.run_command("fault kill west");
+    let (_reader, mut blocked) = UnixStream::pair().unwrap();
+    blocked.set_nonblocking(true).unwrap();
+    while blocked.write(&[0]).is_ok() {}
+    blocked.set_nonblocking(false).unwrap();
+    let outputs: [OwnedFd; 3] =
+        [File::create("/dev/full").unwrap().into(), std::io::pipe().unwrap().1.into(), blocked.into()];
+    for (index, output) in outputs.into_iter().enumerate() {
+        let start_executor = |config: &Path| {
+            let mut command = Command::new(PROGRAM);
+            command.args(["executor", "--config"]).arg(config).stderr(output.try_clone().unwrap()).spawn().unwrap()
+        };
+        let get_exit_code = |mut child: Child| wait_until("the executor exits", || child.try_wait().unwrap()).code();
+        assert_eq!(get_exit_code(start_executor(&directory.path().join("missing.toml"))), Some(1), "index={index}");
+        let mut executor = start_executor(&cluster.get_description().executors[2].config);
+        wait_until("the executor is ready", || {
+            assert_eq!(executor.try_wait().unwrap(), None, "index={index}");
+            cluster.send_request(2, "GET /readyz", "").filter(|reply| reply.0 == 200)
+        });
+        send_signal(executor.id(), libc::SIGTERM);
+        assert_eq!(get_exit_code(executor), Some(0), "index={index}");
+    }
 }
 
 #[test]
