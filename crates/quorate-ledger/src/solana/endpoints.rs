@@ -17,7 +17,8 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::rate_limiter::{Priority, RateLimiter};
-use super::rpc::{CallError, create_http_client, describe_url, redact_message};
+use super::redaction::{describe_url, redact_message};
+use super::rpc::{CallError, create_http_client};
 use crate::{SendFailure, Submission};
 
 /// Over HTTP/1.1 each request in progress takes a connection.

@@ -12,9 +12,9 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::rate_limiter::{Priority, compute_backoff};
+use super::redaction::{describe_url, redact_message};
 use super::rpc::{
-    Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, describe_url,
-    parse_accounts, redact_message,
+    Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
 };
 use super::tip::Position;
 use crate::LedgerError;
@@ -174,7 +174,8 @@ impl NodePool {
     pub async fn call_optional_method<T: DeserializeOwned>(&self, call: Call) -> Result<T, LedgerError> {
         let options = (Priority::Bulk, ClusterCheck::Genesis);
         let reply = self.call_batch([call], options, |[reply], _| Ok(reply)).await?;
-        reply.parse_result().map_err(|error| create_error(error.to_string()))
+        let redact_cause = |cause: String, node: &Node| redact_message(&cause, node.get_url(), &[]);
+        reply.parse_result().map_err(|error| create_error(self.nodes.iter().fold(error.to_string(), redact_cause)))
     }
 
     /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one bank.

@@ -22,7 +22,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
 const BULK_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_MESSAGE_LENGTH: usize = 300;
 
 /// A value in base58.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,22 +144,6 @@ pub(super) fn parse_accounts(reply: &Reply, expected_count: usize) -> Result<Con
 
 pub(super) fn create_error(message: impl Into<String>) -> LedgerError {
     LedgerError::Unavailable(io::Error::other(message.into()))
-}
-
-/// Returns `url` without the parts that can hold an API key.
-pub(super) fn describe_url(url: &Url) -> String {
-    url.origin().ascii_serialization()
-}
-
-/// Returns the start of a server's `message`, without what it may have quoted of `url` or `secrets`.
-pub(super) fn redact_message(message: &str, url: &Url, secrets: &[String]) -> String {
-    /// A shorter part of a URL is no key, and may be an ordinary word.
-    const MIN_KEY_LENGTH: usize = 6;
-    let url_parts = [url.path(), url.query().unwrap_or_default(), url.password().unwrap_or_default()];
-    let words = url_parts.into_iter().chain(secrets.iter().map(String::as_str));
-    let keys = words.flat_map(|text| text.split(['/', '&', '=', ' '])).filter(|word| word.len() >= MIN_KEY_LENGTH);
-    let message = keys.fold(message.to_owned(), |message, key| message.replace(key, "[redacted]"));
-    message.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_LENGTH).collect()
 }
 
 pub(super) fn create_http_client() -> reqwest::ClientBuilder {
