@@ -41,6 +41,8 @@ pub struct Machine {
     pub catch_up_port: Option<u16>,
     /// Replaces `ledger.rpc_url` for this machine.
     pub solana_rpc_url: Option<String>,
+    /// Replaces `ledger.own_fallback_rpc_url` for this machine.
+    pub solana_fallback_rpc_url: Option<String>,
 }
 
 impl Machine {
@@ -54,6 +56,7 @@ impl Machine {
             peer_port: None,
             catch_up_port: None,
             solana_rpc_url: None,
+            solana_fallback_rpc_url: None,
         }
     }
 
@@ -70,13 +73,19 @@ impl Machine {
         Ok(())
     }
 
-    /// Points `ledger` at this machine's own node, if it names one.
+    /// Points `ledger` at this machine's own nodes, if it names any.
     pub(crate) fn update_ledger(&self, ledger: &mut LedgerConfig) -> Result<(), ConfigError> {
-        match (&self.solana_rpc_url, ledger) {
-            (None, _) => {}
-            (Some(url), LedgerConfig::Solana(solana)) => solana.rpc_url.clone_from(url),
-            (Some(_), _) => return Err(ConfigError::from_message("solana_rpc_url needs ledger.kind = \"solana\"")),
+        if self.solana_rpc_url.is_none() && self.solana_fallback_rpc_url.is_none() {
+            return Ok(());
         }
+        let LedgerConfig::Solana(solana) = ledger else {
+            let key = if self.solana_rpc_url.is_some() { "solana_rpc_url" } else { "solana_fallback_rpc_url" };
+            return Err(ConfigError::from_message(format_args!("{key} needs ledger.kind = \"solana\"")));
+        };
+        if let Some(url) = &self.solana_rpc_url {
+            solana.rpc_url.clone_from(url);
+        }
+        solana.own_fallback_rpc_url = self.solana_fallback_rpc_url.clone().or(solana.own_fallback_rpc_url.take());
         Ok(())
     }
 

@@ -114,6 +114,7 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     let mut configs: Vec<_> =
         (0..names.len()).map(|index| build_config(plan, &layout, cluster_id, &secrets, index)).collect();
     configs.iter().try_for_each(ExecutorConfig::validate)?;
+    configs.iter().try_for_each(|config| config.check_own_nodes(&configs))?;
     let tpu_identities = configs.iter_mut().map(import_tpu_identity).collect::<Result<Vec<_>, _>>()?;
     let mut token_set = TokenSet::default();
     let tokens = plan.tokens.iter().map(|grant| token_set.issue_token(grant)).collect::<Result<Vec<_>, _>>()?;

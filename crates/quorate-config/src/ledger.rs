@@ -48,7 +48,10 @@ pub struct LedgerAddresses {
 pub struct SolanaConfig {
     /// The executor's own node.
     pub rpc_url: String,
-    /// The nodes that get a call after the own node has failed it.
+    /// A second node that only this executor uses. It replaces `rpc_url` for every purpose.
+    pub own_fallback_rpc_url: Option<String>,
+    /// The nodes that get a call after the own ones have failed it. Executors may share them, so their blocks never
+    /// prove that a landing is absent.
     #[serde(default)]
     pub fallback_rpc_urls: Vec<String>,
     /// The limit on the calls to each node.
@@ -168,6 +171,7 @@ impl SolanaConfig {
     pub fn new(rpc_url: String, genesis_hash: PublicKey, first_block_height: u64) -> Self {
         Self {
             rpc_url,
+            own_fallback_rpc_url: None,
             fallback_rpc_urls: Vec::new(),
             max_requests_per_s: get_default_request_rate(),
             genesis_hash,
@@ -201,6 +205,11 @@ impl SolanaConfig {
         programs
     }
 
+    /// Returns the nodes whose blocks count toward a refusal, in the order of preference.
+    pub fn iter_own_urls(&self) -> impl Iterator<Item = &String> {
+        [&self.rpc_url].into_iter().chain(&self.own_fallback_rpc_url)
+    }
+
     /// Returns `send_rpc_urls` and `send_endpoints` in one form.
     pub fn list_send_endpoints(&self) -> Vec<SendEndpoint> {
         let plain = self.send_rpc_urls.iter().map(|url| SendEndpoint { url: url.clone(), ..SendEndpoint::default() });
@@ -224,6 +233,7 @@ impl SolanaConfig {
             MIN_NODE_REQUESTS_PER_S..=MAX_REQUESTS_PER_S,
         )?;
         check_url("ledger.rpc_url", &self.rpc_url)?;
+        self.own_fallback_rpc_url.iter().try_for_each(|url| check_url("ledger.own_fallback_rpc_url", url))?;
         self.fallback_rpc_urls.iter().try_for_each(|url| check_url("ledger.fallback_rpc_urls", url))?;
         self.send_rpc_urls.iter().try_for_each(|url| check_url("ledger.send_rpc_urls", url))?;
         for endpoint in &self.send_endpoints {

@@ -14,6 +14,7 @@ mod keys;
 mod layout;
 mod ledger;
 mod settings;
+mod shared_nodes;
 mod signers;
 mod summary;
 mod tokens;

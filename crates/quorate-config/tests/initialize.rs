@@ -233,6 +233,38 @@ fn staked_key_is_copied_and_a_moved_executor_needs_its_new_node() {
 }
 
 #[test]
+fn own_solana_node_of_a_quorum_is_rejected() {
+    let create_file = |key: &str, urls: &[&str]| {
+        let machines = ["\"10.1.0.1\"", "\"10.2.0.1\"", "\"10.3.0.1\""].iter().zip(urls);
+        let add_url = |file: String, (machine, url)| file.replace(machine, &format!("{machine}, {key} = \"{url}\""));
+        machines.fold(create_solana_file(), add_url)
+    };
+    let provider_urls = ["https://rpc.example/secret-1", "https://RPC.example:443/?key=2", "http://rpc.example"];
+    let rejected_files = [
+        create_solana_file().replace("127.0.0.1:8899", "10.0.0.1:8899"),
+        create_file("solana_rpc_url", &provider_urls),
+        create_file("solana_fallback_rpc_url", &provider_urls),
+        create_file("solana_rpc_url", &["http://10.3.0.1:8899"; 2]),
+    ];
+    let directory = tempfile::tempdir().unwrap();
+    for file in rejected_files {
+        let error = initialize_cluster(&ClusterPlan::parse(&file).unwrap(), directory.path()).unwrap_err().to_string();
+        assert!(error.contains("share the Solana node") && !error.contains("secret"), "error={error}");
+    }
+
+    let file = create_file("solana_rpc_url", &provider_urls[..2]);
+    let (cluster, _directory) = create_cluster(
+        &file.replace("first_block_height", "fallback_rpc_urls = [\"http://shared\"]\nfirst_block_height"),
+    );
+    let hashes: std::collections::BTreeSet<_> = cluster.configs.iter().map(ExecutorConfig::hash_own_nodes).collect();
+    assert_eq!(hashes.len(), 4);
+    let machine = Machine::from_address("10.3.0.9".parse().unwrap());
+    let machine = Machine { solana_rpc_url: Some(provider_urls[2].into()), ..machine };
+    let mut cluster = ClusterDirectory::open(&cluster.layout.root).unwrap();
+    assert_error(cluster.replace_machine("ap-northeast-1", &machine), "share the Solana node");
+}
+
+#[test]
 fn invalid_solana_table_is_named() {
     let cases = [
         (

@@ -21,6 +21,7 @@ pub struct HealthPublisher {
     node: Arc<ProcessNode>,
     config: Arc<ExecutorConfig>,
     monitor: HealthMonitor,
+    node_hashes: [u32; 2],
     published: Arc<Mutex<HealthStatus>>,
     logged: HealthStatus,
     next_update_us: u64,
@@ -30,7 +31,16 @@ pub struct HealthPublisher {
 impl HealthPublisher {
     pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>, published: Arc<Mutex<HealthStatus>>) -> Self {
         let monitor = HealthMonitor::new(node.get_driver().slot_us);
-        Self { node, config, monitor, published, logged: HealthStatus::default(), next_update_us: 0, next_log_us: 0 }
+        Self {
+            node_hashes: config.hash_own_nodes(),
+            node,
+            config,
+            monitor,
+            published,
+            logged: HealthStatus::default(),
+            next_update_us: 0,
+            next_log_us: 0,
+        }
     }
 
     pub fn is_due(&self, now_us: u64) -> bool {
@@ -79,6 +89,7 @@ impl HealthPublisher {
             followed_slot,
             backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,
             configuration_hash: driver.configuration.get_status().summary.hash,
+            node_hashes: self.node_hashes,
             counts: IntentCounts {
                 send_count: counters.send_count,
                 submitted_count: counters.submitted_count,

@@ -159,6 +159,10 @@ pub trait LedgerConnection: Send + Sync {
     /// before. It never blocks, and sends nothing later. It may omit a copy whose target has a recent one.
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport;
 
+    /// Applies or lifts the emergency stop. Once a call with `true` has returned, no transport retransmits an earlier
+    /// submission, and none gets a new one. A transport that never retransmits needs no stop.
+    fn set_stopped(&self, _is_stopped: bool) {}
+
     /// Returns whether transactions are waiting for stream credit or a rate limit, so that a new one would wait too.
     fn is_saturated(&self) -> bool {
         false
@@ -189,6 +193,17 @@ pub trait LedgerConnection: Send + Sync {
     /// Yields the final blocks from `from_slot` on, without a gap. If the blocks before some later slot cannot hold a
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
+
+    /// Returns whether [`Self::subscribe_fallback_blocks`] has a source.
+    fn has_shared_fallback(&self) -> bool {
+        false
+    }
+
+    /// Like [`Self::subscribe_blocks`], from nodes that a quorum may share. These blocks prove the landings that they
+    /// hold, but not that another is absent.
+    fn subscribe_fallback_blocks(&self, _from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        Err(io::Error::other("the ledger has no fallback").into())
+    }
 
     /// Yields the blocks of [`Self::subscribe_blocks`] once they are confirmed, which proves nothing. Returns `None` if
     /// the ledger has no such stage.

@@ -54,6 +54,9 @@ impl ClusterDirectory {
         })?;
         machine.update_ledger(&mut configs[index].ledger)?;
         configs[index].validate()?;
+        if machine.solana_rpc_url.is_some() {
+            configs[index].check_own_nodes(&configs)?;
+        }
         secrets.save(&configs[index])?;
         self.save_configs(configs)?;
         self.update_client_configs(&member)

@@ -40,7 +40,8 @@ fn create_solana_settings(config: &ExecutorConfig, solana: &SolanaConfig) -> any
         tip_accounts: convert_addresses(&tip_accounts),
     };
     Ok(SolanaSettings {
-        rpc_urls: [&solana.rpc_url].into_iter().chain(&solana.fallback_rpc_urls).cloned().collect(),
+        rpc_urls: solana.iter_own_urls().cloned().collect(),
+        shared_rpc_urls: solana.fallback_rpc_urls.clone(),
         max_requests_per_s: solana.max_requests_per_s,
         slot_duration: Duration::from_millis(config.settings.slot_ms),
         genesis_hash: Hash::new_from_array(solana.genesis_hash.0),

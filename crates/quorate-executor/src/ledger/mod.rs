@@ -4,12 +4,13 @@
 
 mod balances;
 mod connect;
+mod fallback_blocks;
 mod identity;
 mod link;
 mod state_feed;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -39,6 +40,8 @@ pub struct LedgerState {
     /// The ledger's newest slot in its first reply, plus one; zero before it.
     start_slot_number: AtomicU64,
     ledger_slot: AtomicU64,
+    /// The first block that the scanner has not received; zero before it starts.
+    next_block_slot: AtomicU64,
 }
 
 impl LedgerState {
@@ -57,6 +60,7 @@ impl LedgerState {
             report: Mutex::default(),
             start_slot_number: AtomicU64::new(0),
             ledger_slot: AtomicU64::new(0),
+            next_block_slot: AtomicU64::new(0),
         })
     }
 
@@ -71,15 +75,16 @@ impl LedgerState {
         mut handle_block: impl FnMut(Block) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.adopt_identity(followed_slot, store)?;
-        let next_slot = std::cell::Cell::new(followed_slot + 1);
+        let next_slot = &self.next_block_slot;
+        next_slot.store(followed_slot + 1, Ordering::Relaxed);
         let subscribe = |has_gap| {
-            if has_gap && let Some(last_slot) = skip_blocks(next_slot.get()) {
-                next_slot.set(last_slot + 1);
+            if has_gap && let Some(last_slot) = skip_blocks(next_slot.load(Ordering::Relaxed)) {
+                next_slot.store(last_slot + 1, Ordering::Relaxed);
             }
-            self.connection.subscribe_blocks(next_slot.get())
+            self.connection.subscribe_blocks(next_slot.load(Ordering::Relaxed))
         };
         self.run_subscription("block", subscribe, |block| {
-            next_slot.set(block.slot + 1);
+            next_slot.store(block.slot + 1, Ordering::Relaxed);
             handle_block(block).map(|()| None)
         })
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
+use quorate_ledger::Block;
 use quorate_protocol::Slot;
 use quorate_protocol::node::{BlockEntry, ShardInput, Task};
 use quorate_scheduling::Placement;
@@ -46,6 +47,12 @@ impl Tasks {
             driver.configuration.reload_continuously(&driver.builder, tasks.node.get_spending())
         });
         tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
+        tasks.spawn("fallback-blocks", Placement::Any, |tasks| {
+            tasks.node.get_driver().ledger.follow_fallback_blocks(|block| {
+                block_on(tasks.node.record_landings(block.slot, iter_entries(&block)));
+                Ok(())
+            })
+        });
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())
@@ -129,16 +136,20 @@ impl Tasks {
                 .filter(|entry| entry.intent_key.is_none() || !watched.contains(entry.fee_payer.as_array()));
             driver.alarms.raise_for_block(block.slot, &foreign.map(|entry| entry.signature).collect::<Vec<_>>());
             driver.alarms.sync()?;
-            let entries = block.transactions.iter().filter_map(|entry| {
-                Some(BlockEntry {
-                    key: entry.intent_key?,
-                    signature: entry.signature,
-                    fee_payer: entry.fee_payer.to_bytes(),
-                    execution: entry.execution,
-                })
-            });
-            block_on(self.node.scan_block(block.slot, entries));
+            block_on(self.node.scan_block(block.slot, iter_entries(&block)));
             Ok(())
         })
     }
+}
+
+/// Returns the transactions of `block` that have an intent address.
+fn iter_entries(block: &Block) -> impl Iterator<Item = BlockEntry> {
+    block.transactions.iter().filter_map(|entry| {
+        Some(BlockEntry {
+            key: entry.intent_key?,
+            signature: entry.signature,
+            fee_payer: entry.fee_payer.to_bytes(),
+            execution: entry.execution,
+        })
+    })
 }

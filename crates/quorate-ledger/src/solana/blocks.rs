@@ -1,9 +1,10 @@
 //! Fetches each block once, as soon as it is confirmed, and passes it on when it is final.
 //!
 //! No error of a node proves that a slot was skipped. A block is accepted only as the child of the one before, which
-//! shows that nothing is missing.
+//! shows that nothing is missing. No hash covers a block's list of transactions, so a source reads only nodes of one role.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::RemoteHandle;
 use futures::{FutureExt, StreamExt};
@@ -13,7 +14,7 @@ use serde_json::json;
 use tokio::sync::{broadcast, mpsc};
 
 use super::block_json::{BlockJson, ParsedBlock};
-use super::pool::{NodePool, ROUND_COUNT};
+use super::pool::{NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
@@ -36,6 +37,8 @@ const NO_HISTORY_CODES: [i64; 2] = [-32001, -32011];
 const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
 /// The node has confirmed the block, but has not finished storing it.
 const BLOCK_PENDING_CODE: i64 = -32014;
+/// A fetch fails if its nodes confirm the slot this much later than another node.
+const MAX_TRAIL_DURATION: Duration = Duration::from_secs(5);
 
 struct FetchedBlock {
     block: ParsedBlock,
@@ -62,14 +65,16 @@ enum Purpose {
     Parent,
 }
 
+#[derive(Clone)]
 pub(super) struct BlockSource {
+    pub role: NodeRole,
     pub pool: Arc<NodePool>,
     pub tips: Arc<TipPoller>,
     pub sender: Arc<TransactionSender>,
     /// Gets each block before it is final.
     pub confirmed_blocks: broadcast::Sender<Block>,
     /// Unset: every fee payer is watched.
-    pub fee_payer_filter: OnceLock<FeePayerFilter>,
+    pub fee_payer_filter: Arc<OnceLock<FeePayerFilter>>,
 }
 
 pub(super) struct BlockReader {
@@ -225,32 +230,38 @@ impl BlockSource {
     /// other has one.
     async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
         self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
-        let is_final = self.tips.get_tip().finalized.is_some_and(|(position, _)| position.solana_slot >= slot);
         let (details, check) = match purpose {
             Purpose::Search => ("none", ClusterCheck::Genesis),
             Purpose::NextSlot | Purpose::Parent => ("accounts", ClusterCheck::Blockhash),
         };
         // With any lower version, a stranger's transaction could make the call fail.
-        let options = json!({
-            "commitment": if is_final { "finalized" } else { "confirmed" },
-            "transactionDetails": details,
-            "rewards": false,
-            "maxSupportedTransactionVersion": u8::MAX,
-        });
-        let calls = [("getBlock", json!([slot, options]))];
-        let mut last_error = create_error(format!("no node has finished storing the block of slot {slot}"));
+        let create_options = |is_final| {
+            json!({
+                "commitment": if is_final { "finalized" } else { "confirmed" },
+                "transactionDetails": details,
+                "rewards": false,
+                "maxSupportedTransactionVersion": u8::MAX,
+            })
+        };
+        let mut last_error = create_error(format!("no usable node has stored the block of slot {slot}"));
         for round in 0..ROUND_COUNT {
             self.pool.check_cluster()?;
-            let mut is_absent = false;
-            for node_index in self.pool.list_nodes() {
+            let (mut is_absent, mut trailing_nodes) = (false, Vec::new());
+            for node_index in self.pool.list_nodes().into_iter().filter(|&index| self.pool.get_role(index) == self.role)
+            {
                 // A node that hangs must not delay every skipped slot.
                 if is_absent && purpose == Purpose::NextSlot && self.pool.is_demoted(node_index) {
                     break;
                 }
+                // The polls may have gone to another node, so their slots say nothing about this one.
+                let node_slots = self.pool.get_node_slots(node_index);
+                let is_final = node_slots.finalized >= slot;
+                let calls = [("getBlock", json!([slot, create_options(is_final)]))];
                 let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, slot, purpose);
                 match self.pool.call_node(node_index, &calls, (Priority::Bulk, check), parse_replies).await {
                     Ok(BlockReply::Found(block)) => return Ok(Some(FetchedBlock { block, node_index, is_final })),
                     Ok(BlockReply::Pending) => {}
+                    Ok(BlockReply::NoBlock) if node_slots.confirmed < slot => trailing_nodes.push(node_index),
                     Ok(BlockReply::NoBlock) => is_absent = true,
                     // The next call to a load balancer can reach a backend with a longer history.
                     Ok(BlockReply::NoHistory) => {
@@ -262,7 +273,14 @@ impl BlockSource {
             if is_absent {
                 return Ok(None);
             }
-            tokio::time::sleep(compute_backoff(round)).await;
+            if trailing_nodes.is_empty() {
+                tokio::time::sleep(compute_backoff(round)).await;
+            } else if tokio::time::timeout(MAX_TRAIL_DURATION, self.pool.wait_for_slot(&trailing_nodes, slot))
+                .await
+                .is_err()
+            {
+                return Err(create_error(format!("the node has not reached slot {slot}")));
+            }
         }
         Err(last_error)
     }

@@ -16,10 +16,12 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::abortable_http::AbortableClient;
 use super::rate_limiter::{Priority, RateLimiter};
 use super::redaction::{describe_url, redact_message};
-use super::rpc::{CallError, create_http_client};
-use crate::{SendFailure, Submission};
+use super::rpc::CallError;
+use super::send_gate::SendPermit;
+use crate::SendFailure;
 
 /// Over HTTP/1.1 each request in progress takes a connection.
 const MAX_REQUEST_COUNT: usize = 256;
@@ -57,7 +59,7 @@ struct EndpointStatus {
 }
 
 pub(super) struct EndpointSender {
-    client: reqwest::Client,
+    client: AbortableClient,
     url: Url,
     secrets: Vec<String>,
     tip_accounts: Vec<Address>,
@@ -75,7 +77,7 @@ impl EndpointSender {
         let headers: Option<HeaderMap> = settings.headers.iter().map(parse_header).collect();
         let headers = headers.ok_or_else(|| io::Error::other(format!("invalid headers of {}", describe_url(&url))))?;
         let sender = Arc::new(Self {
-            client: create_http_client().default_headers(headers).build().map_err(io::Error::other)?,
+            client: AbortableClient::new(&url, headers)?,
             url,
             secrets: settings.headers.values().cloned().collect(),
             tip_accounts: settings.tip_accounts.clone(),
@@ -100,31 +102,25 @@ impl EndpointSender {
         self.limiter.as_ref().is_none_or(|limiter| limiter.try_acquire(1, priority).is_ok())
     }
 
-    /// Starts a request that is abandoned at the deadline. It must run inside the runtime's context.
+    /// Starts a request that is abandoned at the end of `send_permit`. It must run inside the runtime's context.
     pub fn send_copy(
         self: &Arc<Self>,
-        submission: &Submission<'_>,
+        bytes: &[u8],
         priority: Priority,
-        clock: &dyn Fn() -> u64,
+        mut send_permit: SendPermit,
         handle_error: impl FnOnce(SendError) + Send + 'static,
     ) -> Result<(), SendFailure> {
-        let now = Instant::now();
-        let remaining_us = submission.deadline_us.checked_sub(clock()).ok_or(SendFailure::DeadlinePassed)?;
         let permit = Arc::clone(&self.permits).try_acquire_owned().ok().filter(|_| self.try_acquire(priority));
         let permit = permit.ok_or(SendFailure::NoCapacity)?;
         // Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
         let options = json!({"encoding": "base64", "skipPreflight": true, "maxRetries": 0});
-        let parameters = json!([BASE64_STANDARD.encode(submission.bytes), options]);
+        let parameters = json!([BASE64_STANDARD.encode(bytes), options]);
         let sender = Arc::clone(self);
         tokio::spawn(async move {
-            // A request that the deadline ends says nothing about the endpoint.
-            let result = tokio::select! {
-                biased;
-                () = tokio::time::sleep_until(now + Duration::from_micros(remaining_us)) => Ok(()),
-                result = sender.call_method("sendTransaction", parameters) => result,
-            };
-            drop(permit);
-            if let Err(error) = result {
+            // A request that the deadline or a stop ends says nothing about the endpoint.
+            let result = send_permit.run_transmission(sender.call_method("sendTransaction", parameters)).await;
+            drop((permit, send_permit));
+            if let Some(Err(error)) = result {
                 sender.lost_count.fetch_add(1, Ordering::Relaxed);
                 handle_error(error);
             }
@@ -148,7 +144,7 @@ impl EndpointSender {
 
     /// Makes one call, and records whether the endpoint has answered it.
     async fn call_method(&self, method: &str, parameters: Value) -> Result<(), SendError> {
-        let request = self.post_request(json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": parameters}));
+        let request = self.client.post_json(json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": parameters}));
         let response = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
         let result = match response.unwrap_or(Err(CallError::Timeout(REQUEST_TIMEOUT))) {
             Ok((status, body)) => self.interpret_response(status, &body),
@@ -164,11 +160,6 @@ impl EndpointSender {
             _ => *status = EndpointStatus { answered_at: Some(now), failing_since: None },
         }
         result
-    }
-
-    async fn post_request(&self, body: Value) -> Result<(StatusCode, String), CallError> {
-        let response = self.client.post(self.url.clone()).json(&body).send().await?;
-        Ok((response.status(), response.text().await?))
     }
 
     /// Sending services reject a transaction with the status 200, 400 or 500.

@@ -21,8 +21,9 @@ use super::pool::NodePool;
 use super::quic::create_client_config;
 use super::rate_limiter::Priority;
 use super::rpc::Base58;
+use super::send_gate::SendPermit;
 use super::tip::{Bank, TipPoller};
-use crate::{SendFailure, Submission};
+use crate::SendFailure;
 
 /// A leader has four consecutive slots, so this many from the current one belong to the current and the next.
 const TARGET_SLOT_COUNT: usize = 5;
@@ -109,7 +110,7 @@ pub(super) struct LeaderSender {
 }
 
 impl LeaderSender {
-    /// Starts on the current runtime. `lost_count` counts the streams that are reset at their deadline.
+    /// Starts on the current runtime. `lost_count` counts the streams that are reset at their deadline or at a stop.
     pub fn start(
         (pool, tips): (&Arc<NodePool>, &Arc<TipPoller>),
         slot_duration: Duration,
@@ -137,27 +138,26 @@ impl LeaderSender {
         self.links.lock().is_connected()
     }
 
-    /// Writes `submission` to a new stream, if that needs no wait. A stream that the leader has not acknowledged by the
-    /// deadline is reset, which ends its retransmission. It must run inside the runtime's context.
+    /// Writes `bytes` to a new stream, if that needs no wait. A stream that the leader has not acknowledged by the end
+    /// of its permit is reset, which ends its retransmission. It must run inside the runtime's context.
     pub fn send_copy(
         &self,
         connection: &Connection,
-        submission: &Submission<'_>,
-        clock: &dyn Fn() -> u64,
+        bytes: &[u8],
+        issue_permit: impl FnOnce() -> Result<SendPermit, SendFailure>,
     ) -> Result<(), SendFailure> {
         let stream = connection.open_uni().now_or_never().ok_or(SendFailure::NoCapacity)?;
         let mut stream = stream.map_err(|_| SendFailure::NoConnection)?;
-        let result =
-            submission.deadline_us.checked_sub(clock()).ok_or(SendFailure::DeadlinePassed).and_then(|remaining_us| {
-                let written = stream.write_all(submission.bytes).now_or_never().ok_or(SendFailure::NoCapacity)?;
-                written.map(|()| Duration::from_micros(remaining_us)).map_err(|_| SendFailure::NoConnection)
-            });
+        let result = issue_permit().and_then(|permit| {
+            let written = stream.write_all(bytes).now_or_never().ok_or(SendFailure::NoCapacity)?;
+            written.map(|()| permit).map_err(|_| SendFailure::NoConnection)
+        });
         // Dropping the stream would finish it, with whatever part was written.
-        let remaining = result.inspect_err(|_| drop(stream.reset(VarInt::default())))?;
+        let mut permit = result.inspect_err(|_| drop(stream.reset(VarInt::default())))?;
         stream.finish().map_err(|_| SendFailure::NoConnection)?;
-        let (deadline, lost_count) = (tokio::time::Instant::now() + remaining, Arc::clone(&self.lost_count));
+        let lost_count = Arc::clone(&self.lost_count);
         tokio::spawn(async move {
-            if tokio::time::timeout_at(deadline, stream.stopped()).await.is_err() {
+            if permit.run_transmission(stream.stopped()).await.is_none() {
                 let _ = stream.reset(VarInt::default());
                 lost_count.fetch_add(1, Ordering::Relaxed);
             }

@@ -3,6 +3,7 @@
 //! State comes from confirmed blocks and outcomes from finalized ones, both through JSON-RPC. Transactions go to the
 //! leaders over QUIC, and to any further endpoints.
 
+mod abortable_http;
 mod block_json;
 mod blocks;
 mod endpoints;
@@ -13,14 +14,15 @@ mod quic;
 mod rate_limiter;
 mod redaction;
 mod rpc;
+mod send_gate;
 mod sender;
 mod state;
 mod tables;
 mod tip;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base64::Engine;
@@ -39,7 +41,7 @@ use self::endpoints::EndpointSender;
 pub use self::endpoints::EndpointSettings;
 use self::leaders::LeaderSender;
 use self::market_price::follow_market_price;
-use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool};
+use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole};
 use self::rate_limiter::Priority;
 use self::redaction::describe_url;
 use self::rpc::{Contextual, Node, create_error};
@@ -59,13 +61,15 @@ pub const MAX_BLOCKHASH_AGE: Slot = 151;
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The probes, the balances and the fees take this many requests per second.
-const PERIODIC_REQUESTS_PER_S: f64 = 7.0;
+const PERIODIC_REQUESTS_PER_S: f64 = 9.0;
 const CONFIRMED_QUEUE_LENGTH: usize = 64;
 
 pub struct SolanaSettings {
-    /// The executor's own node, then its fallbacks.
+    /// The executor's own nodes, in the order of preference. Only their blocks prove that a landing is absent.
     pub rpc_urls: Vec<String>,
-    /// For each of `rpc_urls`.
+    /// Further nodes, which other executors may use too.
+    pub shared_rpc_urls: Vec<String>,
+    /// For each node.
     pub max_requests_per_s: u32,
     pub slot_duration: Duration,
     pub genesis_hash: Hash,
@@ -104,7 +108,7 @@ pub struct SolanaConnection {
     settings: SolanaSettings,
     pool: Arc<NodePool>,
     tips: Arc<TipPoller>,
-    blocks: Arc<BlockSource>,
+    blocks: BlockSource,
     tables: Arc<TableCache>,
     market_price: Arc<AtomicU64>,
     sender: Arc<TransactionSender>,
@@ -134,11 +138,15 @@ impl SolanaConnection {
         let runtime = create_runtime("solana")?;
         let handle = runtime.handle().clone();
         let _context = handle.enter();
-        let urls = settings.rpc_urls.iter().map(|text| Url::parse(text).map_err(io::Error::other));
+        let urls = settings
+            .rpc_urls
+            .iter()
+            .chain(&settings.shared_rpc_urls)
+            .map(|text| Url::parse(text).map_err(io::Error::other));
         let urls = urls.collect::<io::Result<Vec<_>>>()?;
         let name = format!("the Solana ledger (rpc_url={})", describe_url(&urls[0]));
         let nodes = urls.into_iter().map(|url| Node::new(url, settings.genesis_hash, settings.max_requests_per_s));
-        let pool = NodePool::start(nodes.collect::<io::Result<_>>()?);
+        let pool = NodePool::start(nodes.collect::<io::Result<_>>()?, settings.rpc_urls.len());
         let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_interval());
         let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips));
 
@@ -150,11 +158,12 @@ impl SolanaConnection {
         let sender =
             Arc::new(TransactionSender::new(leaders, endpoints.collect::<io::Result<_>>()?, Arc::clone(&tables)));
         let blocks = BlockSource {
+            role: NodeRole::Own,
             pool: Arc::clone(&pool),
             tips: Arc::clone(&tips),
             sender: Arc::clone(&sender),
             confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
-            fee_payer_filter: OnceLock::new(),
+            fee_payer_filter: Arc::default(),
         };
         Ok(Self {
             runtime,
@@ -165,7 +174,7 @@ impl SolanaConnection {
             settings,
             pool,
             tips,
-            blocks: Arc::new(blocks),
+            blocks,
             tables,
             sender,
             lost_count,
@@ -184,9 +193,9 @@ impl SolanaConnection {
         Subscription { identity: self.identity, messages: Box::new(messages) }
     }
 
-    fn follow_blocks(&self, first_height: Slot) -> Subscription<Block> {
+    fn follow_blocks(&self, role: NodeRole, first_height: Slot) -> Subscription<Block> {
         let _context = self.block_runtime.enter();
-        let mut reader = BlockReader::start(Arc::clone(&self.blocks), first_height);
+        let mut reader = BlockReader::start(Arc::new(BlockSource { role, ..self.blocks.clone() }), first_height);
         self.create_subscription(move |runtime| runtime.block_on(reader.read_block()))
     }
 }
@@ -205,6 +214,10 @@ impl LedgerConnection for SolanaConnection {
         self.sender.send_transactions(submissions, clock)
     }
 
+    fn set_stopped(&self, is_stopped: bool) {
+        self.sender.gate.set_stopped(is_stopped);
+    }
+
     fn is_saturated(&self) -> bool {
         self.sender.is_saturated()
     }
@@ -218,7 +231,8 @@ impl LedgerConnection for SolanaConnection {
         self.pool.check_cluster()?;
         let (pool, tip) = (self.pool.get_status(), self.tips.get_tip());
         // A node that replays its ledger after a restart reports a confirmed height far below its processed one.
-        let height = tip.confirmed.map(|bank| bank.position.height);
+        // The executor takes the newest slot for a final one while it knows of none.
+        let height = tip.finalized.and(tip.confirmed).map(|bank| bank.position.height);
         let height = height.filter(|&height| pool.start_height.is_some_and(|start_height| height >= start_height));
         let reply = self.tips.get_last_poll().reply.filter(|(answered_at, _)| answered_at.elapsed() < MAX_SILENCE);
         Ok(LinkStatus {
@@ -260,16 +274,24 @@ impl LedgerConnection for SolanaConnection {
         let first_height = self.settings.first_block_height;
         // Only a block scanner without a position may skip blocks, so a later change of the setting hides no landing.
         if from_slot > 1 || first_height <= 1 {
-            return Ok(self.follow_blocks(from_slot.max(1)));
+            return Ok(self.follow_blocks(NodeRole::Own, from_slot.max(1)));
         }
         let final_height = self.runtime.block_on(self.tips.wait_for_finalized(|_| true)).0.height;
         if final_height + 1 < first_height {
             let message = format!("ledger.first_block_height is {first_height}, above the final height {final_height}");
             return Err(create_error(message));
         }
-        let Subscription { identity, messages } = self.follow_blocks(first_height);
+        let Subscription { identity, messages } = self.follow_blocks(NodeRole::Own, first_height);
         let skipped = Block::new(first_height - 1, Vec::new());
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
+    }
+
+    fn has_shared_fallback(&self) -> bool {
+        !self.settings.shared_rpc_urls.is_empty()
+    }
+
+    fn subscribe_fallback_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        Ok(self.follow_blocks(NodeRole::Shared, from_slot.max(self.settings.first_block_height).max(1)))
     }
 
     fn subscribe_confirmed_blocks(&self) -> Option<Subscription<Block>> {

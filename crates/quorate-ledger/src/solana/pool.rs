@@ -10,13 +10,14 @@ use quorate_transaction::{Account, Address};
 use quorate_types::Slot;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tokio::sync::watch;
 
 use super::rate_limiter::{Priority, compute_backoff};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::{
     Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
 };
-use super::tip::Position;
+use super::tip::{Position, create_latest_block_call, parse_latest_block};
 use crate::LedgerError;
 
 pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
@@ -25,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// Two absent leaders in a row put the newest shred this many slots after the newest block.
 const MAX_LAG_SLOTS: Slot = 8;
+/// A node whose confirmed block is further behind another node's would cost its executor's votes.
+const MAX_CONFIRMED_LAG_BLOCKS: Slot = 2;
 /// A call fails for good after it has failed on every node this many times.
 pub(super) const ROUND_COUNT: u32 = 6;
 /// The failure ratio is an exponential average over about this many requests...
@@ -32,10 +35,28 @@ const AVERAGED_REQUEST_COUNT: f64 = 100.0;
 /// ...which is a problem from the first value on, and is capped at the second so that it ends soon after an outage.
 const FAILURE_RATIO_RANGE: (f64, f64) = (0.02, 0.1);
 
+/// Whose node it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum NodeRole {
+    /// It counts as this executor's in a quorum, so its blocks may prove that a landing is absent.
+    Own,
+    /// A quorum may share it, so its blocks prove only the landings that they hold.
+    Shared,
+}
+
+/// The newest Solana slots whose blocks one node is known to serve.
+#[derive(Clone, Copy, Default)]
+pub(super) struct NodeSlots {
+    pub confirmed: Slot,
+    pub finalized: Slot,
+}
+
 /// What a node says of itself.
 #[derive(Clone, Copy)]
 struct Probe {
     processed: Position,
+    confirmed: Option<Position>,
+    finalized: Option<Position>,
     is_healthy: bool,
     /// The node receives shreds also while its replay trails.
     shred_slot: Slot,
@@ -75,14 +96,18 @@ impl PoolStatus {
 
 pub(super) struct NodePool {
     nodes: Vec<Node>,
+    /// The first of `nodes` have [`NodeRole::Own`].
+    own_count: usize,
     status: Mutex<PoolStatus>,
+    slots: watch::Sender<Vec<NodeSlots>>,
 }
 
 impl NodePool {
     /// Starts probing on the current runtime. Earlier `nodes` are preferred.
-    pub fn start(nodes: Vec<Node>) -> Arc<Self> {
+    pub fn start(nodes: Vec<Node>, own_count: usize) -> Arc<Self> {
         let status = PoolStatus { nodes: vec![NodeStatus::default(); nodes.len()], ..PoolStatus::default() };
-        let pool = Arc::new(Self { nodes, status: Mutex::new(status) });
+        let slots = watch::Sender::new(vec![NodeSlots::default(); nodes.len()]);
+        let pool = Arc::new(Self { nodes, own_count, status: Mutex::new(status), slots });
         tokio::spawn(Arc::clone(&pool).probe_continuously());
         pool
     }
@@ -102,6 +127,25 @@ impl NodePool {
         let (status, now) = (self.status.lock(), Instant::now());
         let indexes = status.nodes.iter().positions(|node| node.mismatch.is_none());
         indexes.sorted_by_key(|&index| status.nodes[index].demoted_until.filter(|&until| until > now)).collect()
+    }
+
+    pub fn get_role(&self, index: usize) -> NodeRole {
+        if index < self.own_count { NodeRole::Own } else { NodeRole::Shared }
+    }
+
+    pub fn get_node_slots(&self, index: usize) -> NodeSlots {
+        self.slots.borrow()[index]
+    }
+
+    /// Records what a verified reply has shown of the node `index`.
+    pub fn update_node_slots(&self, index: usize, update: impl FnOnce(&mut NodeSlots)) {
+        self.slots.send_modify(|slots| update(&mut slots[index]));
+    }
+
+    /// Waits until one of the nodes `indexes` has confirmed `slot` or a later one.
+    pub async fn wait_for_slot(&self, indexes: &[usize], slot: Slot) {
+        let has_slot = |slots: &Vec<NodeSlots>| indexes.iter().any(|&index| slots[index].confirmed >= slot);
+        self.slots.subscribe().wait_for(has_slot).await.expect("this pool holds the sender");
     }
 
     pub fn is_demoted(&self, index: usize) -> bool {
@@ -146,18 +190,23 @@ impl NodePool {
     }
 
     /// Sends `calls` to one node after another until `parse_replies` succeeds, with a backoff between the rounds.
+    /// Also returns the index of the node that has answered.
     pub async fn call_batch<const N: usize, T>(
         &self,
         calls: [Call; N],
         options: (Priority, ClusterCheck),
         parse_replies: impl Fn([Reply; N], Duration) -> Result<T, CallError>,
-    ) -> Result<T, LedgerError> {
+    ) -> Result<(T, usize), LedgerError> {
         let mut last_error = create_error("no node is usable");
         for round in 0..ROUND_COUNT {
             self.check_cluster()?;
-            for index in self.list_nodes() {
+            for (rank, index) in self.list_nodes().into_iter().enumerate() {
+                // A second attempt on a working node is faster than a first on one that hangs.
+                if round == 0 && rank > 0 && self.is_demoted(index) {
+                    break;
+                }
                 match self.call_node(index, &calls, options, &parse_replies).await {
-                    Ok(result) => return Ok(result),
+                    Ok(result) => return Ok((result, index)),
                     Err(error) => last_error = error,
                 }
             }
@@ -167,15 +216,16 @@ impl NodePool {
     }
 
     pub async fn call_method<T: DeserializeOwned>(&self, call: Call, priority: Priority) -> Result<T, LedgerError> {
-        self.call_batch([call], (priority, ClusterCheck::Genesis), |[reply], _| reply.parse_result()).await
+        Ok(self.call_batch([call], (priority, ClusterCheck::Genesis), |[reply], _| reply.parse_result()).await?.0)
     }
 
     /// Like [`Self::call_method`], but an error in the reply is the caller's, as for a bot's invalid transaction.
     pub async fn call_optional_method<T: DeserializeOwned>(&self, call: Call) -> Result<T, LedgerError> {
         let options = (Priority::Bulk, ClusterCheck::Genesis);
-        let reply = self.call_batch([call], options, |[reply], _| Ok(reply)).await?;
-        let redact_cause = |cause: String, node: &Node| redact_message(&cause, node.get_url(), &[]);
-        reply.parse_result().map_err(|error| create_error(self.nodes.iter().fold(error.to_string(), redact_cause)))
+        let (reply, index) = self.call_batch([call], options, |[reply], _| Ok(reply)).await?;
+        reply
+            .parse_result()
+            .map_err(|error| create_error(redact_message(&error.to_string(), self.nodes[index].get_url(), &[])))
     }
 
     /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one bank.
@@ -186,8 +236,8 @@ impl NodePool {
         priority: Priority,
     ) -> Result<Contextual<Vec<Account>>, LedgerError> {
         let calls = [create_accounts_call(addresses, commitment, 0)];
-        self.call_batch(calls, (priority, ClusterCheck::Genesis), |[reply], _| parse_accounts(&reply, addresses.len()))
-            .await
+        let parse_replies = |[reply]: [Reply; 1], _| parse_accounts(&reply, addresses.len());
+        Ok(self.call_batch(calls, (priority, ClusterCheck::Genesis), parse_replies).await?.0)
     }
 
     async fn probe_continuously(self: Arc<Self>) {
@@ -206,8 +256,10 @@ impl NodePool {
             ("getEpochInfo", json!([{"commitment": "processed"}])),
             ("getHealth", json!([])),
             ("getMaxShredInsertSlot", json!([])),
+            create_latest_block_call("confirmed"),
+            create_latest_block_call("finalized"),
         ];
-        let parse_replies = |[epoch, health, shred_slot]: [Reply; 3], _| {
+        let parse_replies = |[epoch, health, shred_slot, confirmed, finalized]: [Reply; 5], _| {
             let health = health.parse_result::<String>();
             let lag_slots = match &health {
                 Err(CallError::Rpc(error)) => error.data["numSlotsBehind"].as_u64().unwrap_or(0),
@@ -215,13 +267,33 @@ impl NodePool {
             };
             // Not every provider offers the method.
             let shred_slot = shred_slot.parse_result().unwrap_or(0);
-            Ok(Probe { processed: epoch.parse_result()?, is_healthy: health.is_ok(), shred_slot, lag_slots })
+            let [confirmed, finalized] = [confirmed, finalized].map(|reply| Some(parse_latest_block(&reply).ok()?.0));
+            Ok(Probe {
+                processed: epoch.parse_result()?,
+                confirmed,
+                finalized,
+                is_healthy: health.is_ok(),
+                shred_slot,
+                lag_slots,
+            })
         };
-        self.call_node(index, &calls, (Priority::Live, ClusterCheck::Genesis), parse_replies).await.ok()
+        let previous = self.get_node_slots(index);
+        let probe = self.call_node(index, &calls, (Priority::Live, ClusterCheck::Genesis), parse_replies).await.ok()?;
+        // A node that has restarted can be at an earlier slot, but a poll that ended during the probe is newer.
+        let merge_slot = |slot: &mut Slot, previous_slot, probed: Option<Position>| {
+            let Some(Position { solana_slot, .. }) = probed else { return };
+            *slot = if *slot == previous_slot { solana_slot } else { solana_slot.max(*slot) };
+        };
+        self.update_node_slots(index, |slots| {
+            merge_slot(&mut slots.confirmed, previous.confirmed, probe.confirmed);
+            merge_slot(&mut slots.finalized, previous.finalized, probe.finalized);
+        });
+        Some(probe)
     }
 
     fn record_probes(&self, probes: &[Option<Probe>], probed_at: Instant) {
         let Some(newest_slot) = probes.iter().flatten().map(|probe| probe.processed.solana_slot).max() else { return };
+        let confirmed_height = probes.iter().flatten().filter_map(|probe| Some(probe.confirmed?.height)).max();
         let status = &mut *self.status.lock();
         for (node, probe) in status.nodes.iter_mut().zip(probes) {
             let Some(mut probe) = *probe else { continue };
@@ -231,7 +303,8 @@ impl NodePool {
             }
             node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
             node.mismatch = None;
-            if probe.processed.solana_slot + MAX_LAG_SLOTS < newest_slot {
+            let max_height = probe.confirmed.map(|confirmed| confirmed.height + MAX_CONFIRMED_LAG_BLOCKS);
+            if probe.processed.solana_slot + MAX_LAG_SLOTS < newest_slot || max_height < confirmed_height {
                 node.demoted_until = Some(probed_at + DEMOTION_DURATION);
             }
         }

@@ -15,10 +15,10 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::rate_limiter::{Priority, RateLimiter, compute_backoff};
+use super::rate_limiter::{Paused, Priority, RateLimiter, compute_backoff};
 use crate::LedgerError;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
 const BULK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,17 +57,20 @@ pub(super) enum CallError {
 }
 
 impl CallError {
+    /// Keeps only the innermost cause, which names no URL.
+    pub fn from_cause(error: &(dyn std::error::Error + 'static)) -> Self {
+        let causes = std::iter::successors(Some(error), |error| error.source());
+        Self::Failed(causes.last().expect("the chain starts with the error").to_string())
+    }
+
     pub fn get_code(&self) -> Option<i64> {
         if let Self::Rpc(error) = self { Some(error.code) } else { None }
     }
 }
 
-/// Keeps only the innermost cause, which names no URL.
 impl From<reqwest::Error> for CallError {
     fn from(error: reqwest::Error) -> Self {
-        let error = error.without_url();
-        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-        Self::Failed(causes.last().expect("the chain starts with the error").to_string())
+        Self::from_cause(&error.without_url())
     }
 }
 
@@ -146,7 +149,7 @@ pub(super) fn create_error(message: impl Into<String>) -> LedgerError {
     LedgerError::Unavailable(io::Error::other(message.into()))
 }
 
-pub(super) fn create_http_client() -> reqwest::ClientBuilder {
+fn create_http_client() -> reqwest::ClientBuilder {
     reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_TIMEOUT)
 }
 
@@ -198,7 +201,7 @@ impl Node {
             |(id, (method, parameters))| json!({"jsonrpc": "2.0", "id": id, "method": method, "params": parameters}),
         );
         let requests: Vec<_> = requests.collect();
-        self.limiter.acquire(requests.len() as u32, priority).await;
+        self.limiter.acquire(requests.len() as u32, priority).await.map_err(|Paused| CallError::Throttled)?;
         let sent_at = std::time::Instant::now();
         let timeout = if priority == Priority::Live { LIVE_TIMEOUT } else { BULK_TIMEOUT };
         let response = tokio::time::timeout(timeout, self.post_request(&requests)).await;

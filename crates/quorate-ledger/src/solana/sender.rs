@@ -15,6 +15,7 @@ use quorate_types::{IntentKey, Signature};
 use super::endpoints::{EndpointSender, SendError};
 use super::leaders::LeaderSender;
 use super::rate_limiter::Priority;
+use super::send_gate::SendGate;
 use super::tables::TableCache;
 use crate::{Block, SendFailure, SendReport, Submission};
 
@@ -50,6 +51,7 @@ struct Delivery {
 type SharedDelivery = Arc<Mutex<Delivery>>;
 
 pub(super) struct TransactionSender {
+    pub gate: SendGate,
     leaders: Option<LeaderSender>,
     endpoints: Vec<Arc<EndpointSender>>,
     tables: Arc<TableCache>,
@@ -59,7 +61,14 @@ pub(super) struct TransactionSender {
 
 impl TransactionSender {
     pub fn new(leaders: Option<LeaderSender>, endpoints: Vec<Arc<EndpointSender>>, tables: Arc<TableCache>) -> Self {
-        Self { leaders, endpoints, tables, deliveries: Mutex::default(), saturated_until: Mutex::new(Instant::now()) }
+        Self {
+            gate: SendGate::new(),
+            leaders,
+            endpoints,
+            tables,
+            deliveries: Mutex::default(),
+            saturated_until: Mutex::new(Instant::now()),
+        }
     }
 
     pub fn has_route(&self) -> bool {
@@ -131,6 +140,7 @@ impl TransactionSender {
         let priority = if delivery.copies.is_empty() { Priority::Live } else { Priority::Bulk };
         let is_late = now > delivery.first_offered_at + WIDENING_DELAY;
         let connections = if is_late { connections } else { &connections[..near_count] };
+        let issue_permit = || self.gate.issue_permit(submission, clock);
         let mut result = Err(SendFailure::NoConnection);
         let mut offer_copy = |target, interval, send_copy: &dyn Fn() -> Result<(), SendFailure>| {
             let has_copy =
@@ -146,7 +156,7 @@ impl TransactionSender {
         if let Some(leaders) = self.leaders.as_ref().filter(|_| !is_tipped) {
             let interval = if is_late && !self.is_saturated() { LEADER_REPEAT_INTERVAL } else { Duration::MAX };
             for connection in connections {
-                let send_copy = || leaders.send_copy(connection, submission, clock);
+                let send_copy = || leaders.send_copy(connection, submission.bytes, issue_permit);
                 offer_copy(Target::Leader(connection.stable_id()), interval, &send_copy);
             }
         }
@@ -154,7 +164,9 @@ impl TransactionSender {
             if tipped_endpoints.contains(&index) || (!is_tipped && endpoint.get_tip_accounts().is_empty()) {
                 let send_copy = || {
                     let shared = Arc::clone(&shared);
-                    endpoint.send_copy(submission, priority, clock, move |error| record_error(&shared, index, error))
+                    endpoint.send_copy(submission.bytes, priority, issue_permit()?, move |error| {
+                        record_error(&shared, index, error)
+                    })
                 };
                 offer_copy(Target::Endpoint(index), ENDPOINT_REPEAT_INTERVAL, &send_copy);
             }

@@ -17,7 +17,7 @@ use super::MAX_BLOCKHASH_AGE;
 use super::pool::{NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{
-    Base58, CallError, ClusterCheck, Contextual, Reply, create_accounts_call, create_error, parse_accounts,
+    Base58, Call, CallError, ClusterCheck, Contextual, Reply, create_accounts_call, create_error, parse_accounts,
 };
 use crate::LedgerError;
 
@@ -58,6 +58,7 @@ impl Bank {
 #[derive(Clone, Default)]
 pub(super) struct Tip {
     pub confirmed: Option<Arc<Bank>>,
+    /// It is on the chain of `confirmed`, and never goes back.
     pub finalized: Option<(Position, Hash)>,
 }
 
@@ -132,7 +133,7 @@ impl TipPoller {
         let previous = match known {
             Some(bank) => Arc::clone(bank),
             None => {
-                let (position, blockhash) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
+                let ((position, blockhash), _) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
                 let received_at = Instant::now();
                 Arc::new(Bank { position, blockhashes: vec![blockhash], accounts: Vec::new(), received_at })
             }
@@ -144,10 +145,13 @@ impl TipPoller {
             result => Ok((Some(result?), round_trip)),
         };
         let call = create_accounts_call(addresses, "confirmed", min_slot);
-        let (accounts, round_trip) =
+        let ((accounts, round_trip), node_index) =
             self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
         if let Some(accounts) = accounts.filter(|accounts| accounts.context.slot >= min_slot) {
             *known = derive_bank(&previous, accounts)?.map(Arc::new);
+            if let Some(bank) = known {
+                self.pool.update_node_slots(node_index, |slots| slots.confirmed = bank.position.solana_slot);
+            }
             self.tip.send_modify(|tip| tip.confirmed = known.clone().or(tip.confirmed.take()));
         }
         self.last_poll.lock().reply = Some((Instant::now(), round_trip));
@@ -159,25 +163,66 @@ impl TipPoller {
         /// A chain that has stopped can still finalize its last blocks.
         const MAX_INTERVAL: Duration = Duration::from_secs(1);
         let mut position = self.wait_for_bank(|_| true).await.position;
+        let mut check = ClusterCheck::Genesis;
         loop {
-            if let Ok(block) = self.read_latest_block("finalized", ClusterCheck::Blockhash).await {
-                self.tip.send_modify(|tip| tip.finalized = Some(block));
-            }
+            let reply = self.read_latest_block("finalized", check).await.ok();
+            let is_published = reply.is_some_and(|reply| self.publish_finalized(reply, check));
             let next_bank = tokio::time::timeout(MAX_INTERVAL, self.wait_for_bank(|next| next != position)).await;
             position = next_bank.map_or(position, |bank| bank.position);
+            // Under Alpenglow a block can be final before the poll has read its bank.
+            let is_linked = (is_published || reply.is_some_and(|reply| self.publish_finalized(reply, check)))
+                && reply.is_some_and(|((position, _), _)| self.find_confirmed_hash(position.height).is_some());
+            check = if is_linked { ClusterCheck::Blockhash } else { ClusterCheck::Genesis };
         }
     }
 
-    async fn read_latest_block(&self, commitment: &str, check: ClusterCheck) -> Result<(Position, Hash), LedgerError> {
-        let parse_replies = |[reply]: [Reply; 1], _| {
-            let Contextual::<BlockhashJson> { context, value } = reply.parse_result()?;
-            let height = (value.last_valid_block_height + 1).checked_sub(MAX_BLOCKHASH_AGE);
-            let height = height.ok_or_else(|| CallError::Failed("lastValidBlockHeight is below 150".into()))?;
-            Ok((Position { solana_slot: context.slot, height }, value.blockhash.0))
-        };
-        let call = ("getLatestBlockhash", json!([{"commitment": commitment}]));
-        self.pool.call_batch([call], (Priority::Live, check), parse_replies).await
+    fn find_confirmed_hash(&self, height: Slot) -> Option<Hash> {
+        self.tip.borrow().confirmed.as_ref()?.find_blockhash(height)
     }
+
+    /// Accepts a block only if the confirmed chain contains it. One that is older than the retained blockhashes needs a
+    /// check of the genesis hash instead. Returns whether it has accepted the block.
+    fn publish_finalized(
+        &self,
+        ((position, hash), node_index): ((Position, Hash), usize),
+        check: ClusterCheck,
+    ) -> bool {
+        let is_on_chain = self.get_tip().confirmed.is_some_and(|bank| {
+            position.height <= bank.position.height
+                && position.solana_slot <= bank.position.solana_slot
+                && bank.find_blockhash(position.height).map_or(check == ClusterCheck::Genesis, |known| known == hash)
+        });
+        if is_on_chain {
+            self.pool.update_node_slots(node_index, |slots| slots.finalized = position.solana_slot);
+            self.tip.send_modify(|tip| {
+                let later = tip.finalized.filter(|(known, _)| known.height > position.height);
+                tip.finalized = later.or(Some((position, hash)));
+            });
+        }
+        is_on_chain
+    }
+
+    /// Also returns the index of the node that has answered.
+    async fn read_latest_block(
+        &self,
+        commitment: &str,
+        check: ClusterCheck,
+    ) -> Result<((Position, Hash), usize), LedgerError> {
+        let calls = [create_latest_block_call(commitment)];
+        self.pool.call_batch(calls, (Priority::Live, check), |[reply], _| parse_latest_block(&reply)).await
+    }
+}
+
+pub(super) fn create_latest_block_call(commitment: &str) -> Call {
+    ("getLatestBlockhash", json!([{"commitment": commitment}]))
+}
+
+/// Parses the reply to [`create_latest_block_call`].
+pub(super) fn parse_latest_block(reply: &Reply) -> Result<(Position, Hash), CallError> {
+    let Contextual::<BlockhashJson> { context, value } = reply.parse_result()?;
+    let height = value.last_valid_block_height.checked_sub(MAX_BLOCKHASH_AGE - 1);
+    let height = height.ok_or_else(|| CallError::Failed("lastValidBlockHeight is below 150".into()))?;
+    Ok((Position { solana_slot: context.slot, height }, value.blockhash.0))
 }
 
 /// Returns the bank of `accounts`, whose last is the sysvar, or `None` if `previous` is not among its recent ancestors.

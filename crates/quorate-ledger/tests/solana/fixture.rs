@@ -1,6 +1,7 @@
 //! A scripted node, and a connection to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 pub const WATCHED: Address = Address::new_from_array([9; 32]);
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Every third slot is skipped.
 pub fn convert_to_slot(height: Slot) -> Slot {
@@ -51,12 +52,19 @@ pub struct Chain {
     pub fork: u8,
     pub transactions: BTreeMap<Slot, Vec<Value>>,
     pub accounts: BTreeMap<String, Account>,
+    /// The QUIC address of the only leader.
+    pub leader_address: Option<SocketAddr>,
     pub fees: Vec<u64>,
     /// What `getHealth` reports.
     pub lag_slots: Slot,
     /// Every request with this period fails.
     pub failure_period: Option<usize>,
-    request_count: usize,
+    /// The status of a failed request. `None`: 503.
+    pub failure_status: Option<StatusCode>,
+    /// The next call of each method in turn gets this in place of its reply, as `{"result": ...}` or `{"error": ...}`.
+    /// Probes get none.
+    pub scripted_replies: VecDeque<(&'static str, Value)>,
+    pub request_count: usize,
     /// Each call that was answered.
     pub calls: Vec<Value>,
 }
@@ -98,6 +106,8 @@ impl Chain {
                 return Err(json!({"code": -32005, "message": "behind", "data": {"numSlotsBehind": self.lag_slots}}));
             }
             "getHealth" => "ok".into(),
+            "getClusterNodes" => json!([{"pubkey": WATCHED.to_string(), "tpuQuic": self.leader_address}]),
+            "getSlotLeaders" => vec![WATCHED.to_string(); 512].into(),
             "getMaxShredInsertSlot" => 0.into(),
             "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": tip}),
             "getLatestBlockhash" => {
@@ -134,7 +144,12 @@ async fn answer_batch(
     let mut chain = chain.lock();
     chain.request_count += 1;
     if chain.failure_period.is_some_and(|period| chain.request_count.is_multiple_of(period)) {
-        return Err(StatusCode::SERVICE_UNAVAILABLE);
+        return Err(chain.failure_status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE));
+    }
+    if let Some((_, mut reply)) = chain.scripted_replies.pop_front_if(|(method, _)| calls[0]["method"] == *method) {
+        reply["id"] = 0.into();
+        let genesis_reply = calls.get(1).map(|_| json!({"id": 1, "result": chain.genesis_hash.to_string()}));
+        return Ok(Json([reply].into_iter().chain(genesis_reply).collect()));
     }
     let answer_call = |call: &Value| match chain.answer_call(call["method"].as_str().unwrap(), &call["params"]) {
         Ok(result) => json!({"id": call["id"], "result": result}),
@@ -160,7 +175,7 @@ pub fn start_server(runtime: &Runtime, router: Router) -> String {
 pub struct Fixture {
     pub connection: SolanaConnection,
     pub chain: SharedChain,
-    /// Only [`Fixture::start_with_fallback`] uses it.
+    /// Only a fixture that starts with a fallback uses it.
     pub fallback_chain: SharedChain,
     _runtime: Runtime,
 }
@@ -172,6 +187,10 @@ impl Fixture {
 
     pub fn start_with_fallback() -> Self {
         Self::start_nodes(2, |_| {})
+    }
+
+    pub fn start_with_shared_fallback() -> Self {
+        Self::start_nodes(2, |settings| settings.shared_rpc_urls = settings.rpc_urls.split_off(1))
     }
 
     pub fn start_with(edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {
@@ -187,6 +206,7 @@ impl Fixture {
         };
         let mut settings = SolanaSettings {
             rpc_urls: chains[..node_count].iter().map(start_node).collect(),
+            shared_rpc_urls: Vec::new(),
             max_requests_per_s: 5_000,
             slot_duration: Duration::from_millis(200),
             genesis_hash: Hash::default(),

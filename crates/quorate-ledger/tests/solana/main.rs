@@ -1,6 +1,8 @@
 //! `SolanaConnection` against scripted nodes and endpoints: what a test validator does not do on request.
 
+mod fallbacks;
 mod fixture;
 mod inputs;
 mod reading;
 mod sending;
+mod stopping;

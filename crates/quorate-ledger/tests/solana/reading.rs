@@ -88,7 +88,7 @@ fn confirmed_block_of_another_fork_never_becomes_final() {
     let mut blocks = fixture.connection.subscribe_blocks(332).unwrap().messages;
     assert_eq!(confirmed.next().unwrap().unwrap().slot, 332);
     let mut chain = fixture.chain.lock();
-    (chain.fork, chain.finalized_height) = (1, 332);
+    (chain.fork, chain.confirmed_height, chain.finalized_height) = (1, 333, 332);
     drop(chain);
     assert!(blocks.next().unwrap().is_err() && blocks.next().is_none());
 }
@@ -205,6 +205,24 @@ fn node_of_another_cluster_gives_no_block_and_is_unusable() {
     assert!(matches!(error, Some(LedgerError::Unusable(cause)) if cause.contains("genesis hash")));
     assert!(matches!(fixture.poll_link(), Err(LedgerError::Unusable(_))));
     assert!(!fixture.connection.get_name().contains("secret"));
+}
+
+#[test]
+fn finalized_block_of_another_chain_is_never_published() {
+    let fixture = Fixture::start();
+    wait_until(|| fixture.poll_link().unwrap().final_slot == 300);
+    let mut blocks = fixture.connection.subscribe_blocks(301).unwrap().messages;
+    let create_reply = |height: u64| {
+        let value = json!({"blockhash": Hash::default().to_string(), "lastValidBlockHeight": height + 150});
+        ("getLatestBlockhash", json!({"result": {"context": {"slot": convert_to_slot(height)}, "value": value}}))
+    };
+    fixture.chain.lock().scripted_replies = [320, 1_000_000, 320].map(create_reply).into();
+    wait_until(|| {
+        assert_eq!(fixture.poll_link().unwrap().final_slot, 300);
+        fixture.chain.lock().scripted_replies.is_empty()
+    });
+    fixture.chain.lock().finalized_height = 301;
+    assert_eq!(blocks.next().unwrap().unwrap().slot, 301);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use crate::fixture::*;
 use crate::inputs::{TABLE, store_table};
 
-const KEY: IntentKey = IntentKey([5; 16]);
+pub const KEY: IntentKey = IntentKey([5; 16]);
 const TIP_ACCOUNT: Address = Address::new_from_array([6; 32]);
 const DEADLINE_US: u64 = 60_000_000;
 
@@ -51,7 +51,7 @@ fn start_endpoint(runtime: &Runtime) -> (EndpointSettings, SharedState) {
 }
 
 /// Returns a version 0 transaction without instructions, which names `recipient` and loads `table_indexes`.
-fn create_transaction(signature_byte: u8, recipient: Address, table_indexes: &[u8]) -> Vec<u8> {
+pub fn create_transaction(signature_byte: u8, recipient: Address, table_indexes: &[u8]) -> Vec<u8> {
     let lookups = match table_indexes.len() as u8 {
         0 => vec![0],
         count => [&[1], TABLE.as_ref(), &[count], table_indexes, &[0]].concat(),
@@ -62,7 +62,7 @@ fn create_transaction(signature_byte: u8, recipient: Address, table_indexes: &[u
 }
 
 /// Returns why no target has a copy.
-fn offer_copy(fixture: &Fixture, tag: IntentKey, bytes: &[u8], now_us: u64) -> Option<SendFailure> {
+pub fn offer_copy(fixture: &Fixture, tag: IntentKey, bytes: &[u8], now_us: u64) -> Option<SendFailure> {
     let report =
         fixture.connection.send_transactions(&[Submission { tag, bytes, deadline_us: DEADLINE_US }], &|| now_us);
     report.unsent.first().map(|(_, failure)| *failure)
@@ -121,6 +121,17 @@ fn rejection_is_kept_without_secrets_and_leaves_the_endpoint_up() {
         message.contains("HTTP 500: no tip") && !message.contains("header-key") && !message.contains("secret"),
         "{message}"
     );
+}
+
+#[test]
+fn credentials_of_an_endpoint_url_are_sent_as_a_header() {
+    let runtime = create_runtime();
+    let (mut settings, endpoint) = start_endpoint(&runtime);
+    settings.url = settings.url.replace("//", "//bot:a%40b@");
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
+    let bytes = create_transaction(1, TABLE, &[]);
+    wait_until(|| offer_copy(&fixture, KEY, &bytes, 0).is_none() && !endpoint.lock().copies.is_empty());
+    assert_eq!(endpoint.lock().copies[0]["authorization"], "Basic Ym90OmFAYg==");
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub struct HealthReport {
     pub mismatched: ExecutorSet,
     /// Covers the limits, the keys and the strategy versions.
     pub configuration_hash: [u8; 4],
+    /// Identify the ledger nodes whose blocks the executor follows. Zero stands for none.
+    pub node_hashes: [u32; 2],
 }
 
 /// Totals since the start of the process.
@@ -70,6 +72,7 @@ pub struct HealthInput {
     pub followed_slot: Slot,
     pub backlog_us: u64,
     pub configuration_hash: [u8; 4],
+    pub node_hashes: [u32; 2],
     pub counts: IntentCounts,
 }
 
@@ -162,6 +165,7 @@ impl HealthMonitor {
             conditions,
             mismatched: mismatched & cluster.peers,
             configuration_hash: input.configuration_hash,
+            node_hashes: input.node_hashes,
         }
     }
 

@@ -84,6 +84,14 @@ pub fn evaluate_health(cluster: &Cluster, members: &Members) -> HealthStatus {
         let has_mismatch = undecided.iter().any(|other| have_mismatch(members, index, other));
         conditions[index].insert_if(has_mismatch, Condition::BuildsDiffer);
     }
+    let is_shared = |&hash: &u32| {
+        let users = cluster.members.filter(|index| members[index].report.node_hashes.contains(&hash));
+        hash != 0 && users.len() >= cluster.get_quorum_size()
+    };
+    for index in cluster.members.iter() {
+        conditions[index]
+            .insert_if(members[index].report.node_hashes.iter().any(is_shared), Condition::SharedLedgerNode);
+    }
 
     let lenient_members = members.map(|member| {
         let conditions = member.report.conditions.iter().filter(|condition| !IGNORED_FOR_READINESS.contains(condition));

@@ -24,7 +24,7 @@ impl<D: Driver> Node<D> {
     }
 
     /// Returns whether a stop forbids sending to the ledger.
-    pub(super) fn is_submission_stopped(&self) -> bool {
+    pub fn is_submission_stopped(&self) -> bool {
         self.driver.is_stopped() || self.view.load().is_majority_stopped
     }
 

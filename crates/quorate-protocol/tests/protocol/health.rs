@@ -53,6 +53,17 @@ fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
 }
 
 #[test]
+fn ledger_node_that_a_quorum_shares_is_a_problem() {
+    let evaluate_nodes = |hashes: [[u32; 2]; 5]| {
+        evaluate_members(|members| (0..5).for_each(|index| members[index].report.node_hashes = hashes[index]))
+    };
+    assert_eq!(evaluate_nodes([[1, 0], [1, 1], [2, 0], [2, 0], [3, 0]]), HealthStatus::HEALTHY);
+    let health = evaluate_nodes([[1, 0], [1, 0], [2, 0], [2, 1], [3, 0]]);
+    assert_eq!(summarize(&health), ("degraded", 2, true));
+    assert_eq!(health.iter_problems().collect::<Vec<_>>(), [(SharedLedgerNode, ExecutorSet(0b01011))]);
+}
+
+#[test]
 fn only_executors_with_one_configuration_form_a_quorum() {
     let change_configuration =
         |members: &mut Members| (3..5).for_each(|index| members[index].report.configuration_hash = [1; 4]);

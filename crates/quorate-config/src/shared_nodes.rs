@@ -1,0 +1,73 @@
+//! Tells whether executors use the same Solana node as their own. One such node could make a quorum refuse a landed
+//! intent.
+
+use std::net::IpAddr;
+
+use sha2::{Digest, Sha256};
+use url::{Host, Url};
+
+use crate::error::ConfigError;
+use crate::executor_config::ExecutorConfig;
+use crate::ledger::LedgerConfig;
+
+/// A server as every executor would name it. Another path, key or scheme at one provider is the same server.
+#[derive(PartialEq)]
+struct NodeAddress {
+    /// `None`: the one machine of a cluster on loopback.
+    host: Option<String>,
+    /// `None`: the scheme's default.
+    port: Option<u16>,
+}
+
+impl NodeAddress {
+    /// `machine_address` is that of the executor that uses `text`.
+    fn parse(text: &str, machine_address: IpAddr) -> Option<Self> {
+        let url = Url::parse(text).ok()?;
+        let is_local = |address: IpAddr| address.to_canonical().is_loopback() || address.is_unspecified();
+        let address = match url.host()? {
+            Host::Domain("localhost") => machine_address,
+            Host::Domain(name) => {
+                return Some(Self { host: Some(name.trim_end_matches('.').to_owned()), port: url.port() });
+            }
+            Host::Ipv4(address) => address.into(),
+            Host::Ipv6(address) => address.into(),
+        };
+        let address = if is_local(address) { machine_address } else { address };
+        Some(Self { host: (!is_local(address)).then(|| address.to_canonical().to_string()), port: url.port() })
+    }
+}
+
+impl ExecutorConfig {
+    fn list_own_nodes(&self) -> Vec<NodeAddress> {
+        let LedgerConfig::Solana(solana) = &self.ledger else { return Vec::new() };
+        let machine_address = self.executors[self.get_own_index()].peer_address.ip();
+        solana.iter_own_urls().filter_map(|url| NodeAddress::parse(url, machine_address)).collect()
+    }
+
+    /// Returns a hash of each own Solana node's host and port, and zero for each that is absent.
+    pub fn hash_own_nodes(&self) -> [u32; 2] {
+        let nodes = self.list_own_nodes();
+        let hash_node = |NodeAddress { host, port }: &NodeAddress| {
+            let digest = Sha256::digest(format!("{}:{}", host.as_deref().unwrap_or_default(), port.unwrap_or(0)));
+            u32::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")).max(1)
+        };
+        std::array::from_fn(|index| nodes.get(index).map_or(0, hash_node))
+    }
+
+    /// Fails if a quorum of `configs` has one of this executor's own nodes. A cluster that runs on one machine together
+    /// with its node tolerates no fault of that machine anyway, and passes.
+    pub(crate) fn check_own_nodes(&self, configs: &[Self]) -> Result<(), ConfigError> {
+        for node in self.list_own_nodes() {
+            let users = configs.iter().filter(|config| config.list_own_nodes().contains(&node));
+            let names: Vec<_> = users.map(|config| config.name.as_str()).collect();
+            if let Some(host) = node.host.filter(|_| names.len() >= self.topology.get_quorum_size()) {
+                return Err(ConfigError::from_message(format_args!(
+                    "{} share the Solana node at {host}, which could then make them refuse a landed intent; give each \
+                     machine its own solana_rpc_url, and list a shared node in ledger.fallback_rpc_urls",
+                    names.join(", ")
+                )));
+            }
+        }
+        Ok(())
+    }
+}

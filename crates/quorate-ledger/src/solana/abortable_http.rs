@@ -1,0 +1,78 @@
+//! An HTTP client whose abandoned requests leave nothing for the kernel to retransmit.
+
+use std::io;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use hyper::{Method, Request, StatusCode, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use percent_encoding::percent_decode_str;
+use reqwest::Url;
+use serde_json::Value;
+use socket2::SockRef;
+use tokio::net::TcpStream;
+use tower::util::MapResponse;
+
+use super::rpc::{CONNECT_TIMEOUT, CallError};
+
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
+
+type Socket = TokioIo<TcpStream>;
+type Connector = HttpsConnector<MapResponse<HttpConnector, fn(Socket) -> Socket>>;
+
+/// It speaks only HTTP/1.1, where dropping a request closes its connection.
+pub(super) struct AbortableClient {
+    client: Client<Connector, Full<Bytes>>,
+    uri: Uri,
+    headers: HeaderMap,
+}
+
+/// After an ordinary close, the kernel would go on sending the unacknowledged bytes for minutes.
+fn enable_reset_on_close(socket: Socket) -> Socket {
+    SockRef::from(socket.inner()).set_linger(Some(Duration::ZERO)).expect("a TCP socket has SO_LINGER");
+    socket
+}
+
+impl AbortableClient {
+    /// Every request goes to `url` with `headers`.
+    pub fn new(url: &Url, mut headers: HeaderMap) -> io::Result<Self> {
+        let mut connector = HttpConnector::new();
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connector = HttpsConnectorBuilder::new()
+            .with_provider_and_platform_verifier(rustls::crypto::aws_lc_rs::default_provider())?
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(MapResponse::new(connector, enable_reset_on_close as fn(_) -> _));
+        let client = Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+
+        headers.entry(CONTENT_TYPE).or_insert(HeaderValue::from_static("application/json"));
+        let mut url = url.clone();
+        if !url.username().is_empty() || url.password().is_some() {
+            let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+            let value = format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials))));
+            headers.insert(AUTHORIZATION, value.try_into().map_err(io::Error::other)?);
+            url.set_username("").and(url.set_password(None)).expect("the URL has a host");
+        }
+        Ok(Self { client, uri: url.as_str().parse().map_err(io::Error::other)?, headers })
+    }
+
+    pub async fn post_json(&self, body: Value) -> Result<(StatusCode, String), CallError> {
+        let mut request = Request::new(Full::from(body.to_string()));
+        (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.uri.clone());
+        *request.headers_mut() = self.headers.clone();
+        let response = self.client.request(request).await.map_err(|error| CallError::from_cause(&error))?;
+        let status = response.status();
+        let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
+        let body = body.map_err(|error| CallError::from_cause(&*error))?.to_bytes();
+        Ok((status, String::from_utf8_lossy(&body).into_owned()))
+    }
+}

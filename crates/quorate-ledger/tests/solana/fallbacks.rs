@@ -1,0 +1,68 @@
+//! What a fallback may decide, and what its faults may cost.
+
+use axum::http::StatusCode;
+use quorate_ledger::{LedgerConnection, LedgerError};
+use quorate_types::IntentKey;
+use serde_json::json;
+
+use crate::fixture::*;
+
+#[test]
+fn shared_fallback_never_supplies_a_block_to_the_scanner() {
+    let fixture = Fixture::start_with_shared_fallback();
+    let mut chain = fixture.chain.lock();
+    chain.transactions.insert(100, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
+    chain.scripted_replies = vec![("getBlock", json!({"error": {"code": -32014, "message": "not yet"}})); 4].into();
+    chain.missing_heights = vec![102];
+    drop(chain);
+    let mut blocks = fixture.connection.subscribe_blocks(100).unwrap().messages;
+    assert_eq!(blocks.next().unwrap().unwrap().transactions.len(), 1);
+    assert_eq!(blocks.next().unwrap().unwrap().slot, 101);
+    assert!(matches!(blocks.next(), Some(Err(LedgerError::MissingBlock(_)))));
+    fixture.chain.lock().failure_period = Some(1);
+    assert!(fixture.read_heights(103, 1).0.is_empty());
+    assert!(fixture.fallback_chain.lock().calls.iter().all(|call| call["method"] != "getBlock"));
+}
+
+#[test]
+fn shared_fallback_supplies_state_and_landings_while_the_own_node_fails() {
+    let fixture = Fixture::start_with_shared_fallback();
+    fixture.chain.lock().failure_period = Some(1);
+    let mut fallback = fixture.fallback_chain.lock();
+    fallback.transactions.insert(335, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
+    (fallback.confirmed_height, fallback.finalized_height) = (340, 338);
+    drop(fallback);
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(340));
+    let block = fixture.connection.subscribe_fallback_blocks(335).unwrap().messages.next().unwrap().unwrap();
+    assert_eq!((block.slot, block.transactions.len()), (335, 1));
+}
+
+#[test]
+fn node_that_trails_by_three_blocks_loses_the_polls_but_still_supplies_its_blocks() {
+    let fixture = Fixture::start_with_shared_fallback();
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    let set_heights = |chain: &mut Chain| (chain.confirmed_height, chain.finalized_height) = (335, 335);
+    set_heights(&mut fixture.fallback_chain.lock());
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(335));
+    let blocks = fixture.connection.subscribe_blocks(331).unwrap().messages;
+    wait_until(|| fixture.chain.lock().list_fetched_slots().contains(&convert_to_slot(335)));
+    set_heights(&mut fixture.chain.lock());
+    assert!(blocks.take(5).map(|block| block.unwrap().slot).eq(331..=335));
+}
+
+#[test]
+fn throttled_fallback_delays_no_block() {
+    let fixture = Fixture::start_with_fallback();
+    let mut fallback = fixture.fallback_chain.lock();
+    (fallback.failure_period, fallback.failure_status) = (Some(1), Some(StatusCode::TOO_MANY_REQUESTS));
+    drop(fallback);
+    // Each pause is twice as long as the one before, and the later ones last until the next probe.
+    fixture.chain.lock().failure_period = Some(5);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    wait_until(|| fixture.fallback_chain.lock().request_count >= 7);
+    fixture.chain.lock().failure_period = None;
+    fixture.chain.lock().scripted_replies = [("getBlock", json!({"error": {"code": -32603, "message": ""}}))].into();
+    let blocks = fixture.connection.subscribe_blocks(100).unwrap().messages;
+    std::thread::spawn(move || sender.send(blocks.take(20).map(|block| block.unwrap().slot).collect::<Vec<_>>()));
+    assert_eq!(receiver.recv_timeout(TIMEOUT).unwrap(), Vec::from_iter(100..120));
+}
