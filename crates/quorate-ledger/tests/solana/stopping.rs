@@ -57,7 +57,10 @@ fn stop_resets_a_stream_whose_packet_was_lost() {
     fixture.chain.lock().leader_address = Some(relay.local_addr().unwrap());
     runtime.spawn(relay_packets(relay, leader.local_addr().unwrap(), Arc::clone(&loss)));
     let connection = runtime.block_on(async { leader.accept().await.unwrap().await.unwrap() });
-    let read_stream = || runtime.block_on(async { connection.accept_uni().await.unwrap().read_to_end(2_000).await });
+    let read_stream = || {
+        let read = async { connection.accept_uni().await.unwrap().read_to_end(2_000).await };
+        runtime.block_on(async { tokio::time::timeout(TIMEOUT, read).await }).expect("no stream or reset has arrived")
+    };
     wait_until(|| fixture.poll_link().unwrap().accepts_submissions);
 
     loss.is_active.store(true, Ordering::SeqCst);

@@ -57,7 +57,7 @@ proptest! {
     }
 
     #[test]
-    fn other_format_version_is_rejected(version in 4..=u8::MAX, mut bytes: Vec<u8>) {
+    fn other_format_version_is_rejected(version in 5..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
         let error = DecodeError::Version { actual: version, expected: 3 };
         prop_assert_eq!(LogRecord::decode(&bytes), Err(error.clone()));
