@@ -1,6 +1,6 @@
 //! Control files: a few integers that are replaced atomically with one write and one sync.
 //!
-//! A control file holds two equal copies in separate 4 KiB sectors, so neither a torn write nor a flipped bit
+//! A control file holds two equal copies in separate 4 KiB sectors, so no torn write, flipped bit or bad sector
 //! destroys it. A copy is 512 bytes, little-endian: magic (4 bytes), format version (4), update count (8), the values (8 each),
 //! zeros, and the CRC-32 of all that in the last 4 bytes.
 
@@ -12,7 +12,7 @@ use crate::error::{DecodeError, Result, StorageError};
 use crate::file::StorageFile;
 
 /// The version of a data directory. Opening one of an earlier version upgrades it.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 const COPY_BYTES: usize = 512;
 /// The offset of the second copy. Version 1 had it at [`COPY_BYTES`].
@@ -66,7 +66,7 @@ pub(crate) fn verify_checksum(block: &[u8], address: u64) -> Result<&[u8], Decod
     DecodeError::check_equal("checksum", expected.into(), actual.into()).map(|()| content)
 }
 
-fn compute_checksum(content: &[u8], address: u64) -> u32 {
+pub(crate) fn compute_checksum(content: &[u8], address: u64) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(address as u32 ^ (address >> 32) as u32);
     hasher.update(content);
     hasher.finalize()
@@ -89,7 +89,7 @@ impl<const N: usize> ControlFile<N> {
         let file = StorageFile::open_writable(path, 0)?;
         let second_offset = if file.get_length()? == 2 * COPY_BYTES as u64 { COPY_BYTES } else { SECTOR_BYTES };
         let mut bytes = vec![0; 2 * second_offset];
-        file.read_at(&mut bytes, 0)?;
+        file.read_intact_blocks(&mut bytes)?;
         let record = match [0, second_offset].map(|offset| ControlRecord::decode(&bytes[offset..], magic)) {
             [Ok(first), Ok(second)] => std::cmp::max_by_key(first, second, |record| record.update_count),
             [Ok(record), Err(_)] | [Err(_), Ok(record)] => record,

@@ -1,12 +1,14 @@
 //! File operations whose errors name the path.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::error::{DecodeError, IoContext, Result};
+use crate::error::{DecodeError, IoContext, Result, StorageError};
+use crate::log::frame::BLOCK_BYTES;
 
 const TEMPORARY_EXTENSION: &str = "tmp";
 
@@ -82,6 +84,36 @@ impl StorageFile {
                 Err(DecodeError::Unreadable.into_corrupt(&self.path, offset))
             }
             result => result.add_context("read", &self.path),
+        }
+    }
+
+    /// Fills `buffer` from the start of the file, with zeros for each block that the device cannot read. Returns the
+    /// offsets of those.
+    pub fn read_intact_blocks(&self, buffer: &mut [u8]) -> Result<BTreeSet<u64>> {
+        let mut unreadable_offsets = BTreeSet::new();
+        if !self.try_read_at(buffer, 0)? {
+            for (offset, block) in (0..).step_by(BLOCK_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES)) {
+                if !self.try_read_at(block, offset)? {
+                    tracing::error!(path = %self.path.display(), offset, "the device cannot read a block");
+                    block.fill(0);
+                    unreadable_offsets.insert(offset);
+                }
+            }
+        }
+        Ok(unreadable_offsets)
+    }
+
+    /// Returns the whole file, with zeros for each block that the device cannot read.
+    pub fn read_intact_bytes(&self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.get_length()? as usize];
+        self.read_intact_blocks(&mut bytes).map(|_| bytes)
+    }
+
+    /// Returns false for a bad sector.
+    fn try_read_at(&self, buffer: &mut [u8], offset: u64) -> Result<bool> {
+        match self.read_at(buffer, offset) {
+            Err(StorageError::Corrupt { cause: DecodeError::Unreadable, .. }) => Ok(false),
+            result => result.map(|()| true),
         }
     }
 

@@ -3,38 +3,11 @@
 mod common;
 
 use std::fs;
-use std::path::{Path, PathBuf};
 
 use common::log::*;
 use common::*;
 use quorate_storage::format::{BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader};
 use quorate_storage::{MAX_RECORD_BYTES, RecordBatch, StorageError};
-
-struct Frame {
-    path: PathBuf,
-    offset: usize,
-    header: FrameHeader,
-}
-
-/// Writes `record_count` records, one per frame, closes the log, and returns all frames, the closing empty one last.
-fn write_frames(root: &Path, record_count: u64) -> Vec<Frame> {
-    let log = open_log(root).unwrap().log;
-    for index in 0..record_count {
-        append_record(&log, index);
-        log.sync().unwrap();
-    }
-    drop(log);
-    let mut frames = Vec::new();
-    for (segment_number, path) in (1..).zip(list_files(&root.join("log"), "segment")) {
-        let bytes = fs::read(&path).unwrap();
-        for offset in (0..bytes.len()).step_by(BLOCK_BYTES) {
-            if let Ok(header) = FrameHeader::decode(&bytes[offset..], segment_number, offset as u64) {
-                frames.push(Frame { path: path.clone(), offset, header });
-            }
-        }
-    }
-    frames
-}
 
 fn erase_frame(frame: &Frame) {
     modify_file(&frame.path, |bytes| bytes[frame.offset..][..FRAME_HEADER_BYTES].fill(0));
@@ -174,6 +147,71 @@ fn torn_last_frame_is_dropped_and_the_log_continues() {
         drop(log);
         assert_eq!(open_log(root.path()).unwrap().indexes, [0, 1, 2, 3, 4, 5, 6, 100]);
     }
+}
+
+#[test]
+fn flipped_bits_in_the_last_frame_are_not_a_torn_write() {
+    // The last frame has one sector, two sectors, or many blocks.
+    for record_count in [2, 91, 8] {
+        let root = tempfile::tempdir().unwrap();
+        let frames = write_frames(root.path(), record_count);
+        let [.., last, seal] = &frames[..] else { unreachable!() };
+        erase_frame(seal);
+        let length = FRAME_HEADER_BYTES + last.header.payload_bytes as usize;
+        for offset in (0..FRAME_HEADER_BYTES + 4).step_by(3).chain([length / 2, length - 2]) {
+            let flip_bits = || modify_file(&last.path, |bytes| bytes[last.offset + offset] ^= 0x41);
+            flip_bits();
+            let is_corrupt = open_log(root.path()).is_err_and(|error| error.is_corrupt());
+            assert!(is_corrupt, "record_count={record_count}, offset={offset}");
+            flip_bits();
+        }
+    }
+}
+
+#[test]
+fn any_unwritten_sector_of_a_frame_that_fills_a_segment_is_a_torn_write() {
+    let mut batch = RecordBatch::new();
+    (0..500_u64).for_each(|index| batch.push(&(1000 + index).to_le_bytes().repeat(128)));
+    let source = tempfile::tempdir().unwrap();
+    open_log(source.path()).unwrap().log.append(&batch);
+    let frames = list_frames(source.path());
+    let last_index = (FRAME_HEADER_BYTES + frames[0].header.payload_bytes as usize) / 512;
+    frames[1..].iter().for_each(erase_frame);
+    for (sector_index, old_byte) in [(0, 0), (1, 0), (1, 0x55), (500, 0x55), (last_index - 1, 0), (last_index, 0x55)] {
+        let root = tempfile::tempdir().unwrap();
+        copy_directory(source.path(), root.path(), 0);
+        let path = &list_files(&root.path().join("log"), "segment")[0];
+        modify_file(path, |bytes| bytes[sector_index * 512..][..512].fill(old_byte));
+        append_record(&open_log(root.path()).unwrap().log, 100);
+        assert_eq!(open_log(root.path()).unwrap().indexes, [100], "sector_index={sector_index}");
+    }
+}
+
+#[test]
+fn discarded_records_neither_return_nor_make_a_gap() {
+    let root = tempfile::tempdir().unwrap();
+    write_frames(root.path(), 2);
+    let log = open_log(root.path()).unwrap().log;
+    let mut batch = RecordBatch::new();
+    [2, 3].into_iter().for_each(|index| batch.push(&create_record(index)));
+    // The truncation lies inside a frame.
+    log.truncate_before(log.append(&batch) - 4 - create_record(3).len() as u64);
+    for index in 4..7 {
+        log.sync().unwrap();
+        append_record(&log, index);
+    }
+    drop(log);
+    let (seals, frames): (Vec<_>, Vec<_>) =
+        list_frames(root.path()).into_iter().partition(|frame| frame.header.payload_bytes == 0);
+    for frame in [&frames[0], &seals[0]] {
+        modify_file(&frame.path, |bytes| bytes[frame.offset + 30] ^= 1);
+    }
+    assert_eq!(to_range(&open_log(root.path()).unwrap().indexes), 3..7);
+    erase_frame(&frames[4]);
+    let salvaged = quorate_storage::salvage_log(&open_directory(root.path())).unwrap();
+    assert!(salvaged.discarded.iter().eq([1, 2].map(create_record)));
+    assert!(salvaged.before_gap.iter().eq([3, 4].map(create_record)));
+    assert!(salvaged.after_gap.iter().eq([6].map(create_record)));
 }
 
 #[test]

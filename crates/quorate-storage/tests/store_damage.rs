@@ -109,6 +109,59 @@ fn damage_outside_the_records_needs_no_peer() {
     assert_eq!(check_prefix(&store), COUNT);
 }
 
+/// Creates a closed store whose first segment keeps every third outcome. Returns that segment's path and the outcomes.
+fn create_sparse_store(root: &Path) -> (PathBuf, Vec<Outcome>) {
+    let store = open_store(root).unwrap();
+    let create = |index| Outcome { is_slot_bound: index < 256 && index % 3 > 0, ..create_outcome(index) };
+    let mut outcomes: Vec<_> = (0..4 * COUNT).map(create).collect();
+    store.import(&outcomes).unwrap();
+    store.set_retention_floor(SEGMENT_CAPACITY);
+    wait_until(|| store.scan(1, 1).unwrap().outcomes.is_empty());
+    outcomes.retain(|outcome| !outcome.is_slot_bound);
+    (list_files(&root.join("outcomes"), "segment").remove(0), outcomes)
+}
+
+fn scan_outcomes(store: &OutcomeStore) -> Option<Vec<Outcome>> {
+    Some(store.scan(0, usize::MAX).ok()?.outcomes.into_iter().map(|(_, outcome)| outcome).collect())
+}
+
+const BITMAP_END: usize = SEGMENT_HEADER_BYTES + SEGMENT_CAPACITY as usize / 8 + 4;
+
+#[test]
+fn sparse_segment_without_its_header_or_bitmap_needs_no_peer() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, outcomes) = create_sparse_store(root.path());
+    for offsets in [5..6, SEGMENT_HEADER_BYTES..SEGMENT_HEADER_BYTES + 1, BITMAP_END - 1..BITMAP_END, 0..BITMAP_END] {
+        modify_file(&path, |bytes| bytes[offsets.clone()].iter_mut().for_each(|byte| *byte ^= 1));
+        let store = open_store(root.path()).unwrap();
+        wait_until(|| scan_outcomes(&store).is_some() || store.count_damaged_records() > 0);
+        assert!(scan_outcomes(&store).as_ref() == Some(&outcomes), "offsets={offsets:?}");
+    }
+    modify_file(&path, |bytes| bytes[SEGMENT_HEADER_BYTES] ^= 1);
+    list_files(&root.path().join("outcomes"), "index").iter().for_each(|path| fs::remove_file(path).unwrap());
+    let options = StoreOptions { drops_unknown_records: true, ..create_store_options() };
+    let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+    assert!(scan_outcomes(&store) == Some(outcomes));
+}
+
+#[test]
+fn record_that_verifies_under_another_sequence_number_is_quarantined() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, outcomes) = create_sparse_store(root.path());
+    modify_file(&path, |bytes| {
+        bytes[SEGMENT_HEADER_BYTES] ^= 1;
+        bytes[BITMAP_END + 2 * RECORD_BYTES] ^= 1;
+        bytes.truncate(bytes.len() - RECORD_BYTES);
+    });
+    let (store, damaged) = (open_store(root.path()).unwrap(), [outcomes[2], outcomes[85]]);
+    wait_until(|| store.count_damaged_records() > 0);
+    for outcome in &outcomes {
+        assert_eq!(store.read(outcome.key).ok(), (!damaged.contains(outcome)).then_some(Some(*outcome)));
+    }
+    store.repair(&damaged, &store.list_damaged_hashes(usize::MAX)).unwrap();
+    assert!(scan_outcomes(&store) == Some(outcomes));
+}
+
 #[test]
 fn scrubber_finds_damage_that_nobody_reads() {
     let root = tempfile::tempdir().unwrap();

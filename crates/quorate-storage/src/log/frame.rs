@@ -1,10 +1,11 @@
 //! The log's two framings: records within the byte stream, and frames of that stream within a segment.
 //!
 //! A record is its length (4 bytes, little-endian) and its bytes. A frame is one group commit: a header, whole records,
-//! and zeros up to the next block. No block is written twice, so a torn write cannot damage an earlier frame.
+//! a trailer, and zeros up to the next block. No block is written twice, so a torn write cannot damage an earlier frame.
 
 use bytes::{Buf, BufMut};
 
+use super::trailer::compute_trailer_bytes;
 use crate::control::{verify_checksum, write_checksum};
 use crate::error::DecodeError;
 
@@ -65,7 +66,7 @@ pub fn take_record<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 /// Returns the length of the longest run of whole records at the start of `records` that fits in `max_frame_bytes`.
 pub(super) fn measure_payload(records: &[u8], max_frame_bytes: usize) -> usize {
-    let max_payload_bytes = max_frame_bytes - FRAME_HEADER_BYTES;
+    let max_payload_bytes = max_frame_bytes - FRAME_HEADER_BYTES - compute_trailer_bytes(max_frame_bytes);
     if records.len() <= max_payload_bytes {
         return records.len();
     }
@@ -76,7 +77,7 @@ pub(super) fn measure_payload(records: &[u8], max_frame_bytes: usize) -> usize {
 
 /// Returns the space that a frame takes in a segment.
 pub(super) const fn compute_frame_bytes(payload_bytes: usize) -> usize {
-    (FRAME_HEADER_BYTES + payload_bytes).next_multiple_of(BLOCK_BYTES)
+    (FRAME_HEADER_BYTES + payload_bytes + compute_trailer_bytes(payload_bytes)).next_multiple_of(BLOCK_BYTES)
 }
 
 /// Stored little-endian in field order, followed by its CRC-32, which starts from the frame's offset.

@@ -10,6 +10,7 @@ mod replay;
 mod salvage;
 mod segments;
 mod threads;
+mod trailer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -4,11 +4,14 @@ use super::LogOptions;
 use super::frame::{BLOCK_BYTES, FrameHeader, RecordBatch};
 use super::segments::SegmentFiles;
 use crate::DataDirectory;
-use crate::error::{IoContext, Result};
+use crate::error::Result;
+use crate::file::StorageFile;
 
-/// The records of a corrupt log, in order. They may begin with records that a truncation had discarded.
+/// The records of a corrupt log, in order.
 #[derive(Debug, Default)]
 pub struct SalvagedLog {
+    /// A truncation had discarded these, and later records include their effects. Any number are lost among them.
+    pub discarded: RecordBatch,
     /// No record that the log needs is lost before the end of these.
     pub before_gap: RecordBatch,
     /// Any number of records are lost before and between these.
@@ -25,15 +28,17 @@ pub fn salvage_log(directory: &DataDirectory) -> Result<SalvagedLog> {
     let mut complete_position = files.start_position;
     for segment_number in files.first_number..files.end_number {
         let path = files.get_path(segment_number);
-        let bytes = if path.exists() { std::fs::read(&path).add_context("read", &path)? } else { Vec::new() };
+        let bytes = if path.exists() { StorageFile::open_read_only(&path)?.read_intact_bytes()? } else { Vec::new() };
         for offset in (0..bytes.len()).step_by(BLOCK_BYTES) {
             let Ok(header) = FrameHeader::decode(&bytes[offset..], segment_number, offset as u64) else { continue };
             let Ok(payload) = header.decode_payload(&bytes[offset..]) else { continue };
+            let (discarded, records) = files.split_at_start(&header, payload);
+            log.discarded.0.extend_from_slice(discarded);
             if header.start_position <= complete_position {
                 complete_position = complete_position.max(header.start_position + payload.len() as u64);
-                log.before_gap.0.extend_from_slice(payload);
+                log.before_gap.0.extend_from_slice(records);
             } else {
-                log.after_gap.0.extend_from_slice(payload);
+                log.after_gap.0.extend_from_slice(records);
             }
         }
     }

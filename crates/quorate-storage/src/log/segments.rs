@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use super::frame::FrameHeader;
 use crate::control::ControlFile;
 use crate::error::Result;
 use crate::file::{self, BACKGROUND_WRITE_BYTES, StorageFile};
@@ -56,6 +57,11 @@ impl SegmentFiles {
 
     pub fn get_path(&self, number: u64) -> PathBuf {
         self.directory.join(format!("{number:012}.segment"))
+    }
+
+    /// Splits the payload of `header` into the records that a truncation has discarded, and the others.
+    pub fn split_at_start<'a>(&self, header: &FrameHeader, payload: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+        payload.split_at(self.start_position.saturating_sub(header.start_position).min(payload.len() as u64) as usize)
     }
 
     /// Removes the files that an interrupted truncation or preparation left.

@@ -12,6 +12,7 @@ use quorate_scheduling::ThreadPacer;
 use super::frame::{self, BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader};
 use super::replay::Location;
 use super::segments::{SegmentFiles, Truncation};
+use super::trailer::write_trailer;
 use super::{LogListener, LogOptions, Ticket};
 use crate::error::{Result, StorageError};
 use crate::file::StorageFile;
@@ -21,7 +22,7 @@ const SPARE_SEGMENT_COUNT: usize = 2;
 /// Truncated segments are kept for reuse up to this size, which is several seconds of the highest write rate.
 const MAX_FREE_BYTES: u64 = 512 << 20;
 /// After this long without an append, an empty frame records that the last frame was synced. Without it, replay
-/// could not tell a flipped bit in the last frame from a torn write.
+/// could not tell an overwritten sector of the last frame from a torn write.
 const SEAL_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Segments {
@@ -205,17 +206,15 @@ impl Shared {
         let synced_position = self.synced_position.load(Ordering::Relaxed);
         queue.sealed_position = synced_position;
         let result = MutexGuard::unlocked(queue, || {
-            let (header_bytes, body) = frame.split_at_mut(FRAME_HEADER_BYTES);
-            let (payload, padding) = body.split_at_mut(payload_bytes);
             let header = FrameHeader {
                 segment_number: location.segment_number,
                 start_position,
                 synced_position,
                 payload_bytes: payload_bytes as u32,
-                payload_checksum: xxhash_rust::xxh3::xxh3_64(payload),
+                payload_checksum: xxhash_rust::xxh3::xxh3_64(&frame[FRAME_HEADER_BYTES..][..payload_bytes]),
             };
-            header_bytes.copy_from_slice(&header.encode(location.offset));
-            padding.fill(0);
+            frame[..FRAME_HEADER_BYTES].copy_from_slice(&header.encode(location.offset));
+            write_trailer(&header, frame);
             file.write_at(frame, location.offset).and_then(|()| file.sync())
         });
         match result {

@@ -121,7 +121,8 @@ impl Shared {
             return Ok(false);
         }
         let _rewrite_guard = self.quarantine.rewrite_lock.lock();
-        match apply_retention(&self.layout, segment_number, floor, self.get_pace())? {
+        let find_hashes = |sequences: &_| self.index.get_run(segment_number).find_hashes(sequences);
+        match apply_retention(&self.layout, segment_number, floor, self.get_pace(), &find_hashes)? {
             RetentionResult::Postponed { required_floor: slot } => *required_floor = slot,
             RetentionResult::Finished { dropped_count } => {
                 if let Some(dropped_count) = dropped_count {

@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use crate::control::{verify_checksum, write_checksum};
-use crate::error::{IoContext, Result};
+use crate::error::Result;
 use crate::file::StorageFile;
 
 const FILE_NAME: &str = "epochs";
@@ -24,7 +24,7 @@ impl Epochs {
         let path = directory.join(FILE_NAME);
         // Without the earlier epochs no earlier position is valid, so a damaged file needs no repair.
         let mut epochs = match path.exists() {
-            true => decode_epochs(&std::fs::read(&path).add_context("read", &path)?).unwrap_or_default(),
+            true => decode_epochs(&StorageFile::open_read_only(&path)?.read_intact_bytes()?).unwrap_or_default(),
             false => vec![[VERSION_1_EPOCH, 0]],
         };
         epochs.push([rand::random_range(1..=u64::MAX), outcome_count]);

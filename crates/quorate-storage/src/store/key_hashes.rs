@@ -4,6 +4,8 @@
 //! number. An entry is synced after its record and before the control file counts that, so a counted record has a current
 //! entry also after a power loss.
 
+use std::collections::{BTreeSet, HashMap};
+
 use quorate_types::IntentKey;
 
 use super::page::compute_index_hash;
@@ -39,7 +41,12 @@ impl KeyHashFile {
         self.file.sync()
     }
 
-    pub fn find_hash(&self, sequence: u64) -> Option<u64> {
+    /// Returns the hash of each of `sequences` that has an intact entry.
+    pub fn find_hashes(&self, sequences: &BTreeSet<u64>) -> HashMap<u64, u64> {
+        sequences.iter().filter_map(|&sequence| Some((sequence, self.find_hash(sequence)?))).collect()
+    }
+
+    fn find_hash(&self, sequence: u64) -> Option<u64> {
         let mut entry = [0; ENTRY_BYTES];
         self.file.read_at(&mut entry, self.get_offset(sequence)).ok()?;
         Some(u64::from_le_bytes(verify_checksum(&entry, sequence).ok()?.try_into().ok()?))

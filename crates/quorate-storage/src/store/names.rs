@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::OutcomeStore;
-use crate::error::{IoContext, Result};
+use crate::error::Result;
 use crate::file::StorageFile;
 
 const FILE_NAME: &str = "names";
@@ -15,9 +15,11 @@ impl OutcomeStore {
     /// Durably adds `names`, each a line of text, and returns all that the store has. Calls must not overlap.
     pub fn merge_names(&self, names: impl IntoIterator<Item = String>) -> Result<BTreeSet<String>> {
         let path = self.shared.layout.directory.join(FILE_NAME);
-        let bytes = if path.exists() { std::fs::read(&path).add_context("read", &path)? } else { Vec::new() };
+        let bytes = if path.exists() { StorageFile::open_read_only(&path)?.read_intact_bytes()? } else { Vec::new() };
         // An id is a hash of its name, so a damaged line matches no outcome.
-        let mut all_names: BTreeSet<_> = String::from_utf8_lossy(&bytes).lines().skip(1).map(str::to_owned).collect();
+        let text = String::from_utf8_lossy(&bytes);
+        let lines = text.split(['\n', '\0']).skip(1).filter(|line| !line.is_empty());
+        let mut all_names: BTreeSet<_> = lines.map(str::to_owned).collect();
         let stored_count = all_names.len();
         all_names.extend(names);
         if all_names.len() > stored_count {

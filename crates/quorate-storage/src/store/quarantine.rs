@@ -93,7 +93,9 @@ impl Shared {
     /// `replacements`. The segment stays suspect if its index run is corrupt too.
     pub fn repair_segment(&self, segment_number: u64, replacements: &mut HashMap<u64, Record>) -> Result<()> {
         let _rewrite_guard = self.quarantine.rewrite_lock.lock();
-        let mut records = salvage_segment(&self.layout, segment_number)?;
+        let mut records = salvage_segment(&self.layout, segment_number, &|sequences| {
+            self.index.get_run(segment_number).find_hashes(sequences)
+        })?;
         let sequences = list_damaged_sequences(&self.layout, segment_number, &records);
         let is_in_segment = |&(_, sequence): &(u64, u64)| self.layout.split_sequence(sequence).0 == segment_number;
         let (known, mut quarantined): (BTreeSet<_>, BTreeSet<_>) =

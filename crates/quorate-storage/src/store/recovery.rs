@@ -76,7 +76,8 @@ fn count_dropped_records(layout: &Layout, segment_number: u64) -> Result<u32> {
 /// segment is full. One with a damaged record is made full by dropping its unused indexes, so that only the index of the
 /// full segments ever refers to damage.
 fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Result<Option<Vec<Outcome>>> {
-    let mut records = salvage_stored_records(layout, segment_number)?;
+    let find_hashes = |sequences: &_| Ok(KeyHashFile::open(layout)?.find_hashes(sequences));
+    let mut records = salvage_stored_records(layout, segment_number, &find_hashes)?;
     let synced_length = synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
     let valid_count =
         records.iter().skip(synced_length).take_while(|record| !matches!(record, Record::Damaged)).count();
@@ -149,8 +150,8 @@ impl IndexRebuild<'_> {
     fn write_run(&self, segments: Range<u64>) -> Result<Run> {
         let mut collector = EntryCollector::default();
         for (segment_index, segment_number) in (0..).zip(segments.clone()) {
-            let mut records = salvage_segment(self.layout, segment_number)?;
-            let hashes = self.find_hashes(segment_number, &records)?;
+            let mut records = salvage_segment(self.layout, segment_number, &|sequences| self.find_hashes(sequences))?;
+            let hashes = self.find_hashes(&list_damaged_sequences(self.layout, segment_number, &records))?;
             let mut unknown_count = 0;
             for (index, record) in (0..).zip(&mut records) {
                 let offset = segment_index * self.layout.segment_capacity + index;
@@ -173,15 +174,13 @@ impl IndexRebuild<'_> {
         collector.write_run(self.layout, segments, self.pace)
     }
 
-    /// Returns the key hashes of the damaged `records` by sequence number, as far as they are known.
-    fn find_hashes(&self, segment_number: u64, records: &[Record]) -> Result<HashMap<u64, u64>> {
-        let sequences = list_damaged_sequences(self.layout, segment_number, records);
+    /// Returns the key hashes of `sequences`, as far as they are known.
+    fn find_hashes(&self, sequences: &BTreeSet<u64>) -> Result<HashMap<u64, u64>> {
         if sequences.is_empty() {
             return Ok(HashMap::new());
         }
-        let mut hashes = self.corrupt_run.map_or(Ok(HashMap::new()), |run| run.find_hashes(&sequences))?;
-        let file = KeyHashFile::open(self.layout)?;
-        hashes.extend(sequences.into_iter().filter_map(|sequence| Some((sequence, file.find_hash(sequence)?))));
+        let mut hashes = self.corrupt_run.map_or(Ok(HashMap::new()), |run| run.find_hashes(sequences))?;
+        hashes.extend(KeyHashFile::open(self.layout)?.find_hashes(sequences));
         Ok(hashes)
     }
 }

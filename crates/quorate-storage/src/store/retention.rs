@@ -4,6 +4,7 @@ use quorate_types::Slot;
 
 use super::output::Pace;
 use super::segment::{Layout, Record, salvage_segment, write_segment};
+use super::segment_salvage::FindHashes;
 use crate::error::Result;
 
 /// A segment is rewritten only if that frees at least one record in this many.
@@ -22,8 +23,9 @@ pub(super) fn apply_retention(
     segment_number: u64,
     floor: Slot,
     pace: Pace,
+    find_hashes: FindHashes,
 ) -> Result<RetentionResult> {
-    let mut records = salvage_segment(layout, segment_number)?;
+    let mut records = salvage_segment(layout, segment_number, find_hashes)?;
     let (mut slot_bound_count, mut required_floor) = (0, 0);
     for record in &mut records {
         if let Record::Intact(outcome) = record

@@ -13,6 +13,7 @@ use bytes::{Buf, BufMut};
 use quorate_types::Outcome;
 
 use super::output::{FileOutput, Pace};
+use super::segment_salvage::{FindHashes, salvage_sparse_segment};
 use super::table::OutcomeBytes;
 use crate::control::{verify_checksum, write_checksum};
 use crate::error::{DecodeError, Result};
@@ -99,20 +100,28 @@ pub(super) fn write_segment(layout: &Layout, number: u64, records: &[Record], pa
 }
 
 /// Returns one record for each index of a full segment. Those that the file lacks count as damaged.
-pub(super) fn salvage_segment(layout: &Layout, number: u64) -> Result<Vec<Record>> {
-    let mut records = salvage_stored_records(layout, number)?;
+pub(super) fn salvage_segment(layout: &Layout, number: u64, find_hashes: FindHashes) -> Result<Vec<Record>> {
+    let mut records = salvage_stored_records(layout, number, find_hashes)?;
     records.resize(layout.segment_capacity as usize, Record::Damaged);
     Ok(records)
 }
 
 /// Returns the records of a segment up to the end of its file.
-pub(super) fn salvage_stored_records(layout: &Layout, number: u64) -> Result<Vec<Record>> {
-    let reader = match SegmentReader::open(layout, number) {
-        Err(error) if error.is_corrupt() && !layout.get_segment_path(number).exists() => return Ok(Vec::new()),
-        // A record verifies only at its own offset, so a wrong guess of the layout yields no wrong outcome.
-        Err(error) if error.is_corrupt() => SegmentReader::open_as_dense(layout, number)?,
-        result => result?,
-    };
+pub(super) fn salvage_stored_records(layout: &Layout, number: u64, find_hashes: FindHashes) -> Result<Vec<Record>> {
+    match SegmentReader::open(layout, number) {
+        Err(error) if error.is_corrupt() && !layout.get_segment_path(number).exists() => Ok(Vec::new()),
+        Err(error) if error.is_corrupt() => {
+            // A record verifies only at its own offset, so a wrong guess of the layout yields no wrong outcome.
+            let dense = read_intact_records(layout, &SegmentReader::open_as_dense(layout, number)?)?;
+            let sparse = salvage_sparse_segment(layout, number, find_hashes)?;
+            let count_intact = |records: &[Record]| records.iter().filter(|r| matches!(r, Record::Intact(_))).count();
+            Ok(if count_intact(&sparse) > count_intact(&dense) { sparse } else { dense })
+        }
+        result => read_intact_records(layout, &result?),
+    }
+}
+
+fn read_intact_records(layout: &Layout, reader: &SegmentReader) -> Result<Vec<Record>> {
     let stored_count = reader.file.get_length()? / reader.record_bytes as u64;
     let end_index =
         if reader.dropped_count > 0 { layout.segment_capacity } else { stored_count.min(layout.segment_capacity) }
@@ -177,7 +186,7 @@ impl Layout {
     }
 
     /// Returns the length of a sparse segment's bitmap with its checksum.
-    fn get_bitmap_bytes(&self) -> usize {
+    pub fn get_bitmap_bytes(&self) -> usize {
         self.segment_capacity as usize / 8 + 4
     }
 

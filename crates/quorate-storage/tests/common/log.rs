@@ -1,8 +1,10 @@
 //! Log fixtures.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
+use quorate_storage::format::{BLOCK_BYTES, FrameHeader};
 use quorate_storage::{Log, LogListener, LogOptions, RecordBatch, StorageError, Ticket};
 
 pub const LOG_SEGMENT_BYTES: u64 = 512 << 10;
@@ -61,6 +63,37 @@ pub fn append_record(log: &Log, index: u64) -> Ticket {
     let mut batch = RecordBatch::new();
     batch.push(&create_record(index));
     log.append(&batch)
+}
+
+pub struct Frame {
+    pub path: PathBuf,
+    pub offset: usize,
+    pub header: FrameHeader,
+}
+
+/// Writes `record_count` records, one per frame, closes the log, and returns all frames, the closing empty one last.
+pub fn write_frames(root: &Path, record_count: u64) -> Vec<Frame> {
+    let log = open_log(root).unwrap().log;
+    for index in 0..record_count {
+        append_record(&log, index);
+        log.sync().unwrap();
+    }
+    drop(log);
+    list_frames(root)
+}
+
+/// Returns the frames with a valid header of a log that has not freed a segment.
+pub fn list_frames(root: &Path) -> Vec<Frame> {
+    let mut frames = Vec::new();
+    for (segment_number, path) in (1..).zip(super::list_files(&root.join("log"), "segment")) {
+        let bytes = fs::read(&path).unwrap();
+        for offset in (0..bytes.len()).step_by(BLOCK_BYTES) {
+            if let Ok(header) = FrameHeader::decode(&bytes[offset..], segment_number, offset as u64) {
+                frames.push(Frame { path: path.clone(), offset, header });
+            }
+        }
+    }
+    frames
 }
 
 /// Asserts that `indexes` are consecutive, and returns them as a range.
