@@ -73,6 +73,19 @@ fn assert_failure(output: Output, expected: &str) {
     assert!(!output.status.success() && message.contains(expected), "expected={expected}, message={message}");
 }
 
+fn send_http_request(url: &str, token: &str, method_and_path: &str, body: &str) -> Option<(u16, Value)> {
+    let mut stream = TcpStream::connect(url.strip_prefix("http://")?).ok()?;
+    let length = body.len();
+    let request = format!(
+        "{method_and_path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json\r\n\
+         Content-Length: {length}\r\n\r\n{body}"
+    );
+    let mut response = String::new();
+    stream.write_all(request.as_bytes()).and_then(|()| stream.read_to_string(&mut response)).ok()?;
+    let body = serde_json::from_str(response.split_once("\r\n\r\n")?.1).unwrap_or_default();
+    Some((response.split(' ').nth(1)?.parse().ok()?, body))
+}
+
 struct DevCluster {
     supervisor: Child,
     data_dir: PathBuf,
@@ -116,16 +129,7 @@ impl DevCluster {
     /// Returns the status code and the JSON body, or `None` if the executor does not answer.
     fn send_request(&self, index: usize, method_and_path: &str, body: &str) -> Option<(u16, Value)> {
         let description = self.get_description();
-        let mut stream = TcpStream::connect(description.executors[index].http_url.strip_prefix("http://")?).ok()?;
-        let (token, length) = (description.api_token, body.len());
-        let request = format!(
-            "{method_and_path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json\r\n\
-             Content-Length: {length}\r\n\r\n{body}"
-        );
-        let mut response = String::new();
-        stream.write_all(request.as_bytes()).and_then(|()| stream.read_to_string(&mut response)).ok()?;
-        let body = serde_json::from_str(response.split_once("\r\n\r\n")?.1).unwrap_or_default();
-        Some((response.split(' ').nth(1)?.parse().ok()?, body))
+        send_http_request(&description.executors[index].http_url, &description.api_token, method_and_path, body)
     }
 
     fn wait_until_ready(&self) {
@@ -482,6 +486,12 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
                     "{answer}"
                 );
             }
+        }
+        for signature in answered.iter().filter_map(|entry| entry["answer"]["signature"].as_str()) {
+            let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getTransaction", "params": [signature]});
+            let url = cluster.get_description().ledger.rpc_url;
+            let (_, reply) = send_http_request(&url, "", "POST /", &call.to_string()).unwrap();
+            assert_eq!(reply["result"]["transaction"]["signatures"][0], signature, "{reply}");
         }
         cluster.land_transfer(0, &format!("new/{start_index}"));
         let output = create_command(&cluster.data_dir, "outcomes --executor east-1").output().unwrap();

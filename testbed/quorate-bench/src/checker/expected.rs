@@ -10,6 +10,7 @@ use crate::load::history::RequestContent;
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use quorate_protocol::{Request, RequestFlags, Slot};
 use quorate_simulated_ledger::market::{AccountClass, Market, SAMPLE_POSITION_COUNT, corrupt_prices};
+use quorate_simulated_ledger::store::matches_stored_digest;
 use quorate_transaction::{
     Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body, parse_transaction,
 };
@@ -105,7 +106,7 @@ impl ExpectedTransactions {
         };
         let Ok(message) = self.builder.build_message(&request, &state) else { return false };
         let built = message.attach_signature(arrival.signature);
-        built.digest == arrival.digest && has_valid_signature(&built.bytes)
+        matches_stored_digest(&built.bytes, arrival.digest) && has_valid_signature(&built.bytes)
     }
 
     /// Returns the shared accounts of `slot`, numbered as the slot before it so that one update completes the state.

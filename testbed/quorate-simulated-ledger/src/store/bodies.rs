@@ -31,6 +31,11 @@ const ALIGNMENT_BYTES: usize = 4096;
 /// It finds the repeated keys. Higher levels add entropy coding, which gains little on hashes and signatures.
 const COMPRESSION_LEVEL: i32 = -1;
 
+/// Returns whether an arrival's `digest` is that of `body`. The releases up to b289f67 hashed all of its bytes.
+pub fn matches_stored_digest(body: &[u8], digest: Digest) -> bool {
+    Digest::from_transaction(body) == digest || Digest::from_bytes(body) == digest
+}
+
 fn format_segment_path(directory: &Path, first_ordinal: u64) -> PathBuf {
     directory.join(format!("{first_ordinal:020}"))
 }
@@ -184,7 +189,7 @@ impl BodyReader {
             self.load_chunk(ordinal)?;
         }
         let body = self.chunk_bodies.get((ordinal - self.chunk_first_ordinal) as usize)?;
-        (Digest::from_transaction(body) == digest).then_some(body)
+        matches_stored_digest(body, digest).then_some(body)
     }
 
     fn load_chunk(&mut self, ordinal: u64) -> Option<()> {

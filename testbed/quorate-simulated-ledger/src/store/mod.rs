@@ -18,7 +18,7 @@ mod slot_index;
 
 pub use arrival::{Arrival, RPC_SENDER_INDEX};
 pub use arrival_log::{FrameReader, LogWriter};
-pub use bodies::{BodyReader, BodyWriter, MIN_BODY_LIMIT_BYTES};
+pub use bodies::{BodyReader, BodyWriter, MIN_BODY_LIMIT_BYTES, matches_stored_digest};
 pub use genesis::Genesis;
 pub use history::{History, LandedTransaction};
 pub use log_frame::LogFrame;
