@@ -78,7 +78,7 @@ fn pong_for_another_connection_is_ignored() {
     }
     let mut replies = Vec::new();
     while replies.is_empty() {
-        ledger.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply)).unwrap();
+        ledger.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply));
     }
     assert!(matches!(replies[..], [LedgerReply::Pong { newest_slot: 2, .. }]), "replies={replies:?}");
 }

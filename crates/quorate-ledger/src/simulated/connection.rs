@@ -26,6 +26,8 @@ const PONG_TIMEOUT: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Submissions count as blocked after this long without the reply to a probe.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// While no pong arrives, the socket follows the routes at this interval.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A subscription is renewed after this many silent slots, and this time more.
 const FEED_TIMEOUT_SLOTS: u32 = 3;
 const FEED_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
@@ -35,6 +37,7 @@ struct Link {
     next_ping_at: Instant,
     next_probe_at: Instant,
     idle_at: Instant,
+    next_route_check_at: Instant,
     /// When the newest pong arrived, its round trip and its slot.
     pong: Option<(Instant, Duration, Slot)>,
     /// When the newest probe reply arrived, its content and its round trip.
@@ -69,6 +72,7 @@ impl SimulatedConnection {
             next_ping_at: now,
             next_probe_at: now,
             idle_at: now,
+            next_route_check_at: now + ROUTE_CHECK_INTERVAL,
             pong: None,
             probe_reply: None,
         };
@@ -107,6 +111,10 @@ impl LedgerConnection for SimulatedConnection {
     fn poll_link(&self, handle_receipt: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError> {
         let link = &mut *self.link.lock().expect("a receipt handler panicked");
         let now = Instant::now();
+        if now >= link.next_route_check_at {
+            link.next_route_check_at = now + ROUTE_CHECK_INTERVAL;
+            self.ledger.update_route();
+        }
         if now >= link.next_probe_at {
             link.next_probe_at = now + PROBE_INTERVAL;
             self.ledger.send_probe();
@@ -124,11 +132,12 @@ impl LedgerConnection for SimulatedConnection {
             LedgerReply::Pong { round_trip, sent_at, newest_slot, .. } => {
                 link.estimator.record_pong(self.convert_to_us(sent_at), round_trip.as_micros() as u64);
                 link.pong = Some((Instant::now(), round_trip, newest_slot));
+                link.next_route_check_at = now + ROUTE_CHECK_INTERVAL;
             }
             LedgerReply::ProbeReply { round_trip, hello } => {
                 link.probe_reply = Some((Instant::now(), hello, round_trip))
             }
-        })?;
+        });
         let now = Instant::now();
         let (newest_slot, hello) = (link.pong.map(|pong| pong.2), link.probe_reply.map(|reply| reply.1));
         let mut delay = link.estimator.update_estimate(self.convert_to_us(now));

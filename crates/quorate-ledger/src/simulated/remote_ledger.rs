@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use quorate_transaction::MAX_TRANSACTION_BYTES;
 use quorate_types::Slot;
 
 use super::deadline_send::{SendStatus, send_before_deadline};
-use super::socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns, is_icmp_error};
+use super::socket::{DatagramSocket, ReceiveBuffers, get_unix_time_ns};
 use super::subscription::{self, FeedStream};
 use super::wire::{Datagram, Hello, Ping, Receipt, SUBMISSION_BYTES};
 use crate::{Block, SendFailure, SendReport, StateMessage, Submission};
@@ -48,10 +48,12 @@ pub enum LedgerReply {
 }
 
 pub struct RemoteLedger {
-    feed_address: SocketAddr,
+    addresses: LedgerAddresses,
     sender_index: u8,
     socket: DatagramSocket,
     is_segmenting: AtomicBool,
+    /// Only a change of it is logged.
+    last_path_error: Mutex<Option<String>>,
     receive_buffers: Mutex<ReceiveBuffers>,
     /// Distinguishes this connection's pongs from delayed pongs for an earlier process.
     ping_nonce: u64,
@@ -63,26 +65,47 @@ thread_local! {
 }
 
 impl RemoteLedger {
-    /// Opens a local socket; the ledger need not be running. The arrival record names `sender_index` as the sender.
+    /// Opens a local socket; the ledger need not be running or have a route. The arrival record names `sender_index` as
+    /// the sender.
     pub fn connect(addresses: LedgerAddresses, sender_index: u8) -> io::Result<Self> {
-        let local_address = match addresses.submission {
-            SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
-            SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
-        };
-        let socket = DatagramSocket::bind(local_address)?;
-        socket.get_socket().connect(addresses.submission)?;
+        let socket = DatagramSocket::bind(get_wildcard_address(addresses.submission))?;
         socket.set_option(libc::SOL_SOCKET, libc::SO_SNDBUF, SOCKET_SEND_BUFFER_BYTES)?;
         // The kernel splits each write into datagrams of this size.
         socket.set_option(libc::SOL_UDP, libc::UDP_SEGMENT, SUBMISSION_BYTES as i32)?;
-        Ok(Self {
-            feed_address: addresses.feed,
+        let ledger = Self {
+            addresses,
             sender_index,
             socket,
             is_segmenting: AtomicBool::new(true),
+            last_path_error: Mutex::default(),
             receive_buffers: Mutex::default(),
             ping_nonce: rand::random(),
             created_at: Instant::now(),
-        })
+        };
+        ledger.update_route();
+        Ok(ledger)
+    }
+
+    /// Connects the socket again if the routes now give another source address, which `connect` fixes. Otherwise the
+    /// port stays, so that delayed replies still arrive.
+    pub fn update_route(&self) {
+        let (socket, destination) = (self.socket.get_socket(), self.addresses.submission);
+        let result = UdpSocket::bind(get_wildcard_address(destination)).and_then(|probe| {
+            probe.connect(destination)?;
+            if socket.peer_addr().is_err() || socket.local_addr()?.ip() != probe.local_addr()?.ip() {
+                self.socket.disconnect()?;
+                socket.connect(destination)?;
+            }
+            Ok(())
+        });
+        result.unwrap_or_else(|error| self.report_path_error(&error));
+    }
+
+    fn report_path_error(&self, error: &io::Error) {
+        let mut last_error = self.last_path_error.lock().expect("logging does not panic");
+        if last_error.replace(error.to_string()) != *last_error {
+            tracing::warn!(%error, address = %self.addresses.submission, "the path to the ledger reports an error");
+        }
     }
 
     /// Sends each submission at most once, and only if `clock()` (Unix microseconds) is at most its deadline directly
@@ -129,8 +152,8 @@ impl RemoteLedger {
             match send_before_deadline(self.socket.get_socket(), buffer, earliest_deadline_us, clock) {
                 Ok(SendStatus::Sent) => return (now_us, Ok(clock().saturating_sub(earliest_deadline_us))),
                 Ok(SendStatus::Expired) => now_us = clock().max(earliest_deadline_us + 1),
-                // The kernel reported an earlier datagram's error instead of sending this one.
-                Err(error) if is_icmp_error(&error) && !has_retried => has_retried = true,
+                // The kernel may have reported an earlier datagram's ICMP error instead of sending this one.
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock && !has_retried => has_retried = true,
                 Err(error) => return (now_us, Err(error)),
             }
         }
@@ -150,31 +173,35 @@ impl RemoteLedger {
         true
     }
 
-    /// Waits at most `timeout` for replies, and passes each to `handle_reply`. An unreachable ledger is not an error.
-    pub fn receive_receipts(&self, timeout: Duration, handle_reply: &mut dyn FnMut(LedgerReply)) -> io::Result<()> {
+    /// Waits at most `timeout` for replies, and passes each to `handle_reply`. An error counts as a lost datagram.
+    pub fn receive_receipts(&self, timeout: Duration, handle_reply: &mut dyn FnMut(LedgerReply)) {
         let mut buffers = self.receive_buffers.lock().expect("a reply handler panicked");
-        self.socket.receive_datagrams(&mut buffers, timeout, |bytes, metadata| match Datagram::decode(bytes) {
-            Ok(Datagram::Receipts(receipts)) => {
-                receipts.iter().for_each(|&receipt| handle_reply(LedgerReply::Receipt(receipt)));
-            }
-            Ok(Datagram::Pong { ping, newest_slot, ledger_time_ns }) if ping.nonce == self.ping_nonce => {
-                let elapsed = self.created_at.elapsed();
-                let sent_after = Duration::from_nanos(ping.sent_at_ns).min(elapsed);
-                let now = Duration::from_nanos(get_unix_time_ns());
-                let unread = metadata.timestamp.map_or(Duration::ZERO, |received| now.saturating_sub(received));
-                let (round_trip, sent_at) =
-                    ((elapsed - sent_after).saturating_sub(unread), self.created_at + sent_after);
-                handle_reply(LedgerReply::Pong { round_trip, sent_at, newest_slot, ledger_time_ns });
-            }
-            Ok(Datagram::ProbeReply { nonce, hello }) => {
-                let sent_after = Duration::from_micros(nonce.wrapping_sub(self.ping_nonce));
-                if let Some(round_trip) = self.created_at.elapsed().checked_sub(sent_after) {
-                    handle_reply(LedgerReply::ProbeReply { round_trip, hello });
+        let result =
+            self.socket.receive_datagrams(&mut buffers, timeout, |bytes, metadata| match Datagram::decode(bytes) {
+                Ok(Datagram::Receipts(receipts)) => {
+                    receipts.iter().for_each(|&receipt| handle_reply(LedgerReply::Receipt(receipt)));
                 }
-            }
-            _ => {}
-        })?;
-        Ok(())
+                Ok(Datagram::Pong { ping, newest_slot, ledger_time_ns }) if ping.nonce == self.ping_nonce => {
+                    let elapsed = self.created_at.elapsed();
+                    let sent_after = Duration::from_nanos(ping.sent_at_ns).min(elapsed);
+                    let now = Duration::from_nanos(get_unix_time_ns());
+                    let unread = metadata.timestamp.map_or(Duration::ZERO, |received| now.saturating_sub(received));
+                    let (round_trip, sent_at) =
+                        ((elapsed - sent_after).saturating_sub(unread), self.created_at + sent_after);
+                    handle_reply(LedgerReply::Pong { round_trip, sent_at, newest_slot, ledger_time_ns });
+                }
+                Ok(Datagram::ProbeReply { nonce, hello }) => {
+                    let sent_after = Duration::from_micros(nonce.wrapping_sub(self.ping_nonce));
+                    if let Some(round_trip) = self.created_at.elapsed().checked_sub(sent_after) {
+                        handle_reply(LedgerReply::ProbeReply { round_trip, hello });
+                    }
+                }
+                _ => {}
+            });
+        if let Err(error) = result {
+            self.disable_segmentation(&error);
+            self.report_path_error(&error);
+        }
     }
 
     /// Requests a [`LedgerReply::Pong`]. Either datagram may be lost.
@@ -199,12 +226,19 @@ impl RemoteLedger {
     /// Yields a snapshot of the slot four before the newest, then the update of every later slot. The stream fails after
     /// a silence of `timeout` beyond the link's delay.
     pub fn subscribe_state(&self, timeout: Duration) -> io::Result<FeedStream<StateMessage>> {
-        subscription::subscribe_state(self.feed_address, timeout)
+        subscription::subscribe_state(self.addresses.feed, timeout)
     }
 
     /// Yields the block of `from_slot` and of every later slot. Blocks before the ledger's first slot are empty.
     pub fn subscribe_blocks(&self, from_slot: Slot, timeout: Duration) -> io::Result<FeedStream<Block>> {
-        subscription::subscribe_blocks(self.feed_address, from_slot, timeout)
+        subscription::subscribe_blocks(self.addresses.feed, from_slot, timeout)
+    }
+}
+
+fn get_wildcard_address(destination: SocketAddr) -> SocketAddr {
+    match destination {
+        SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
     }
 }
 
@@ -231,8 +265,6 @@ fn record_result(submissions: &[Submission<'_>], now_us: u64, result: io::Result
 
 #[cfg(test)]
 mod tests {
-    use std::net::UdpSocket;
-
     use quorate_types::IntentKey;
 
     use super::*;

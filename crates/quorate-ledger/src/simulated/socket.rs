@@ -48,6 +48,14 @@ impl DatagramSocket {
         if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
+    /// Releases the peer, the source address and the port.
+    pub(crate) fn disconnect(&self) -> io::Result<()> {
+        let address = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
+        // SAFETY: the pointer refers to a live local, whose size is passed with it.
+        let result = unsafe { libc::connect(self.socket.as_raw_fd(), &address, size_of_val(&address) as _) };
+        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
     /// Lets the kernel and routers fragment a datagram that exceeds the MTU.
     pub(crate) fn allow_fragmentation(&self) -> io::Result<()> {
         if self.socket.local_addr()?.is_ipv6() {
@@ -63,7 +71,7 @@ impl DatagramSocket {
     }
 
     /// Waits at most `timeout` for datagrams and passes one batch of them to `handle_datagram`. Returns whether the
-    /// socket's queue was drained.
+    /// socket's queue was drained. A connected socket fails with each ICMP reply to its datagrams.
     pub fn receive_datagrams(
         &self,
         buffers: &mut ReceiveBuffers,
@@ -79,7 +87,7 @@ impl DatagramSocket {
         let mut metadata = [RecvMeta::default(); BUFFER_COUNT];
         let batch_count = match self.state.recv((&self.socket).into(), &mut slices, &mut metadata) {
             Ok(batch_count) => batch_count,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock || is_icmp_error(&error) => 0,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error),
         };
         for (slice, metadata) in slices.iter().zip(&metadata[..batch_count]) {
@@ -107,10 +115,4 @@ impl DatagramSocket {
         // SAFETY: both pointers refer to live locals, and a null signal mask is permitted.
         unsafe { libc::ppoll(&mut descriptor, 1, &timeout, std::ptr::null()) > 0 }
     }
-}
-
-/// Returns whether `error` reports an ICMP reply to an earlier datagram of a connected socket.
-pub(crate) fn is_icmp_error(error: &io::Error) -> bool {
-    use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
-    matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
 }

@@ -29,7 +29,7 @@ impl LedgerProbe {
     }
 
     /// Sends one ping and passes each pong of the next `interval` to `handle_pong`.
-    fn exchange_ping(&self, interval: Duration, mut handle_pong: impl FnMut(ClockSample, Slot)) -> anyhow::Result<()> {
+    fn exchange_ping(&self, interval: Duration, mut handle_pong: impl FnMut(ClockSample, Slot)) {
         let end = Instant::now() + interval;
         self.ledger.send_ping();
         while let Some(timeout) = end.checked_duration_since(Instant::now()) {
@@ -40,9 +40,8 @@ impl LedgerProbe {
                     let ledger_time_us = (ledger_time_ns / 1000) as i64;
                     handle_pong(ClockSample { sent_at_us, ledger_time_us, received_at_us }, newest_slot);
                 }
-            })?;
+            });
         }
-        Ok(())
     }
 
     /// Returns a time, on the generator's clock, at which a slot ended.
@@ -54,7 +53,7 @@ impl LedgerProbe {
                 if slot > *first_slot.get_or_insert(slot) {
                     boundary_us.get_or_insert(sample.sent_at_us.midpoint(sample.received_at_us));
                 }
-            })?;
+            });
             if let Some(boundary_us) = boundary_us {
                 return Ok(boundary_us);
             }
@@ -65,7 +64,7 @@ impl LedgerProbe {
     /// Appends clock samples to `history` until `is_finished` is set.
     pub fn record_clock_samples(&self, history: &HistorySender, is_finished: &AtomicBool) -> anyhow::Result<()> {
         while !is_finished.load(Ordering::Relaxed) {
-            self.exchange_ping(CLOCK_PING_INTERVAL, |sample, _| history.append(Record::ClockSample(sample)))?;
+            self.exchange_ping(CLOCK_PING_INTERVAL, |sample, _| history.append(Record::ClockSample(sample)));
         }
         Ok(())
     }

@@ -106,12 +106,12 @@ impl Load {
                     std::thread::sleep(Duration::from_micros(100));
                 }
             }
-            Ok(SenderReport { sent_count, ..receiver.join().unwrap()? })
+            Ok(SenderReport { sent_count, ..receiver.join().unwrap() })
         })
     }
 }
 
-fn receive_receipts(ledger: &RemoteLedger, started_at: Instant, ends_at: Instant) -> Result<SenderReport> {
+fn receive_receipts(ledger: &RemoteLedger, started_at: Instant, ends_at: Instant) -> SenderReport {
     let mut report = SenderReport {
         sent_count: 0,
         receipt_count: 0,
@@ -129,7 +129,7 @@ fn receive_receipts(ledger: &RemoteLedger, started_at: Instant, ends_at: Instant
             report.receipt_count += 1;
             report.accepted_count += u64::from(receipt.verdict.is_accepted());
             report.rejected_count += u64::from(matches!(receipt.verdict, Verdict::Rejected(_)));
-        })?;
+        });
     }
-    Ok(report)
+    report
 }

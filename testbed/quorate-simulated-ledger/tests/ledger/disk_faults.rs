@@ -90,7 +90,7 @@ impl LedgerProcess {
                 landings.insert(receipt.tag, slot);
             }
         };
-        self.client.receive_receipts(RECEIPT_TIMEOUT, &mut handle_reply).unwrap();
+        self.client.receive_receipts(RECEIPT_TIMEOUT, &mut handle_reply);
     }
 }
 

@@ -112,7 +112,7 @@ impl Fixture {
                     verdicts.insert(receipt.tag, receipt.verdict);
                 }
             };
-            self.client.receive_receipts(TIMEOUT, &mut handle_reply).unwrap();
+            self.client.receive_receipts(TIMEOUT, &mut handle_reply);
         }
         tags.iter().map(|tag| verdicts[tag]).collect()
     }

@@ -84,7 +84,7 @@ fn garbage_is_ignored_and_a_receipt_goes_only_to_its_sender() {
 
     fixture.client.send_ping();
     let mut replies = Vec::new();
-    fixture.client.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply)).unwrap();
+    fixture.client.receive_receipts(TIMEOUT, &mut |reply| replies.push(reply));
     assert!(matches!(replies[..], [LedgerReply::Pong { newest_slot: INITIAL_SLOT, .. }]), "replies={replies:?}");
 }
 
