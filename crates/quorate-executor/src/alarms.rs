@@ -85,6 +85,11 @@ impl Alarms {
         Ok(())
     }
 
+    /// Logs a failure of [`Alarms::sync`]. The alarms stay in memory, and the next call repeats the write.
+    pub fn try_sync(&self) {
+        self.sync().unwrap_or_else(|error| tracing::error!(%error, "cannot store the alarms"));
+    }
+
     /// Returns the number of alarms that were cleared.
     pub fn clear(&self) -> Result<u64, StorageError> {
         let count = std::mem::take(&mut self.record.lock().count);

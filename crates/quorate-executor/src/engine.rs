@@ -2,9 +2,9 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_protocol::node::{Backup, NodeState};
@@ -13,10 +13,15 @@ use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::ActionValidator;
 use tokio::sync::watch;
 
+use crate::clock::get_monotonic_us;
 use crate::driver::ProcessNode;
 use crate::dry_run_pool::DryRunPool;
 use crate::explain::explain_intent;
 use crate::pinning::pin_request;
+use crate::published_health::PublishedHealth;
+
+/// A caller holds one of the gateway's blocking permits for at most twice this long.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ExecutorEngine {
     pub node: Arc<ProcessNode>,
@@ -24,7 +29,7 @@ pub struct ExecutorEngine {
     pub dry_run_pool: OnceLock<DryRunPool>,
     pub config: Arc<ExecutorConfig>,
     pub state_sender: watch::Sender<NodeState>,
-    pub health: Arc<Mutex<HealthStatus>>,
+    pub health: Arc<PublishedHealth>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
 }
 
@@ -45,8 +50,9 @@ impl ExecutorEngine {
         if matches!(self.get_store().probe(request.key), Probe::Found(_)) {
             return Some(add_timeout((request, waiter)));
         }
-        let is_unavailable = self.health.lock().is_ledger_unavailable();
-        if is_unavailable || self.node.get_driver().ledger.get_connection().is_saturated() {
+        let health = self.health.find_status(get_monotonic_us());
+        let is_unavailable = health.is_some_and(|health| health.is_ledger_unavailable());
+        if is_unavailable || health.is_none() || self.node.get_driver().ledger.get_connection().is_saturated() {
             let rejection = if is_unavailable { Rejection::LedgerUnavailable } else { Rejection::Overloaded };
             waiter.send_reply(Reply::Rejected(rejection));
             return None;
@@ -111,13 +117,17 @@ impl Engine for ExecutorEngine {
     }
 
     fn get_health(&self) -> HealthStatus {
-        *self.health.lock()
+        self.health.get_status(get_monotonic_us())
     }
 
-    fn get_status(&self) -> ExecutorStatus {
+    fn is_responsive(&self) -> bool {
+        self.health.find_status(get_monotonic_us()).is_some()
+    }
+
+    fn get_status(&self) -> Option<ExecutorStatus> {
         let (sender, receiver) = crossbeam_channel::bounded(1);
-        self.status_requests.send(sender).expect("the network thread never ends");
-        receiver.recv().expect("the network thread answers every request")
+        self.status_requests.send_timeout(sender, STATUS_TIMEOUT).ok()?;
+        receiver.recv_timeout(STATUS_TIMEOUT).ok()
     }
 
     fn explain(&self, key: IntentKey) -> io::Result<(Explanation, Option<Outcome>)> {

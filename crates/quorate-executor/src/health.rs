@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
@@ -11,6 +10,7 @@ use quorate_protocol::{
 };
 
 use crate::driver::{ProcessDriver, ProcessNode};
+use crate::published_health::PublishedHealth;
 
 /// Each update takes the lock of every shard's counters.
 const UPDATE_INTERVAL_US: u64 = 20_000;
@@ -22,14 +22,14 @@ pub struct HealthPublisher {
     config: Arc<ExecutorConfig>,
     monitor: HealthMonitor,
     node_hashes: [u32; 2],
-    published: Arc<Mutex<HealthStatus>>,
+    published: Arc<PublishedHealth>,
     logged: HealthStatus,
     next_update_us: u64,
     next_log_us: u64,
 }
 
 impl HealthPublisher {
-    pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>, published: Arc<Mutex<HealthStatus>>) -> Self {
+    pub fn new(node: Arc<ProcessNode>, config: Arc<ExecutorConfig>, published: Arc<PublishedHealth>) -> Self {
         let monitor = HealthMonitor::new(node.get_driver().slot_us);
         Self {
             node_hashes: config.hash_own_nodes(),
@@ -54,7 +54,7 @@ impl HealthPublisher {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
         let input = self.collect_input(control.get_followed_slot());
         let health = control.update_health(now_us, &mut self.monitor, &input);
-        *self.published.lock() = health;
+        self.published.publish_status(health, now_us);
         if health != self.logged && now_us >= self.next_log_us {
             (self.logged, self.next_log_us) = (health, now_us + LOG_INTERVAL_US);
             self.log_health(&health);

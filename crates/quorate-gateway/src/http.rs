@@ -40,7 +40,7 @@ const UNREAD_BODY_CODES: [ErrorCode; 5] = [
 pub(crate) fn create_router(service: Arc<Service>) -> Router {
     Router::new()
         .merge(crate::status_page::create_router())
-        .route("/healthz", get(async || "ok\n"))
+        .route("/healthz", get(get_liveness))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
         .route("/v1/intents", post(submit_intent))
@@ -155,6 +155,13 @@ struct OutcomeParameters {
     token: Option<String>,
     limit: Option<usize>,
     wait_ms: Option<u32>,
+}
+
+async fn get_liveness(State(service): State<Arc<Service>>) -> (StatusCode, &'static str) {
+    match service.engine.is_responsive() {
+        true => (StatusCode::OK, "ok\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive\n"),
+    }
 }
 
 /// Probes poll this during every recovery, so its 503 is not counted as an API error.

@@ -67,10 +67,10 @@ impl Service {
         let mut interval = tokio::time::interval(RECORD_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         interval.reset();
-        while self.run_blocking(|service| Ok(service.update_names())).await.is_ok()
-            && let Ok(status) = self.get_status().await
-        {
-            self.history.record_sample(status);
+        while self.run_blocking(|service| Ok(service.update_names())).await.is_ok() {
+            if let Ok(status) = self.get_status().await {
+                self.history.record_sample(status);
+            }
             interval.tick().await;
         }
     }
@@ -112,6 +112,7 @@ impl Service {
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {
         let (status, names) =
             self.run_blocking(|service| Ok((service.engine.get_status(), service.names.lock().clone()))).await?;
+        let status = status.ok_or_else(|| ErrorCode::Overloaded.with_message("the executor's network thread hangs"))?;
         let NodeState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
         Ok(ExecutorStatus {
             name: self.settings.get_executor_name().to_owned(),

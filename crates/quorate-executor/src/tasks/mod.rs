@@ -135,7 +135,7 @@ impl Tasks {
                 .find_signed(|signer| builder.has_key(signer))
                 .filter(|entry| entry.intent_key.is_none() || !watched.contains(entry.fee_payer.as_array()));
             driver.alarms.raise_for_block(block.slot, &foreign.map(|entry| entry.signature).collect::<Vec<_>>());
-            driver.alarms.sync()?;
+            driver.alarms.try_sync();
             block_on(self.node.scan_block(block.slot, iter_entries(&block)));
             Ok(())
         })
