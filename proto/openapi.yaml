@@ -204,6 +204,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/alarms/clear:
     post:
       operationId: clearAlarms
@@ -469,7 +470,7 @@ components:
         slot: { type: integer, minimum: 0 }
         voters: { type: array, items: { type: string } }
         conflict:
-          description: The action that ran differs from this request's. Null, for unknown, if pinned_slot is null.
+          description: The action that ran differs from this request's. Null, for unknown, after a read or a settlement, and if pinned_slot is null.
           type: [boolean, "null"]
         has_failed:
           description: The ledger executed the transaction with an error. It paid its fee, and the id is used up.

@@ -143,7 +143,7 @@ def check_final_answers(intent: Intent) -> Iterator[Finding]:
             yield "answer_details", f"answer={answer}, landing={landing}"
         # An executor that knows a landing only from its block gives no pin, and cannot compare actions.
         elif (response["pinned_slot"], response["conflict"]) != (None, None):
-            is_conflict = answer.request is not None and get_action_label(answer.request) != landing.action_label
+            is_conflict = None if answer.request is None else get_action_label(answer.request) != landing.action_label
             if (response["pinned_slot"], response["conflict"]) != (landing.pinned_slot, is_conflict):
                 yield "answer_details", f"answer={answer}, landing={landing}"
 

@@ -85,7 +85,7 @@ def test_id_lands_once_and_keeps_its_first_outcome(audit: Audit, intent_id: str)
     assert (status_code, answer["intent_id"], answer["status"]) == (200, intent_id, "submitted")
     assert answer["conflict"] is False and len(answer["voters"]) >= 3
     assert answer["pinned_slot"] < answer["slot"] <= answer["pinned_slot"] + 8
-    assert read_intent(audit, intent_id) == (200, answer)
+    assert read_intent(audit, intent_id) == (200, answer | {"conflict": None})
     assert post_intent(audit, intent_id) == (200, answer | {"conflict": True})
     expired_ms = int(time.time() * 1000) - 60_000
     assert post_intent(audit, intent_id, triggered_at_ms=expired_ms) == (200, answer | {"conflict": True})

@@ -39,7 +39,7 @@ def create_history() -> History:
         NAMES,
         [
             Exchange("x", "a", request, 10.1, 10.2, 200, answer, "submitted", token_name="bot"),
-            Exchange("x", "b", None, 20.0, 20.1, 200, copy.deepcopy(answer)),
+            Exchange("x", "b", None, 20.0, 20.1, 200, copy.deepcopy(answer) | {"conflict": None}),
         ],
         landings=[Landing(compute_intent_key("x"), "s", 11, 10, "liquidation", transfer_lamports=5, fee_lamports=5000)],
         exports=[Export(15.0, 5.0, "bot", 0, [row])],
@@ -92,6 +92,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[History], None]]] = [
     ("refused_never_lands", edit_exchange(1, response=REFUSAL)),
     ("submitted_has_landed", lambda history: history.landings.clear()),
     ("answer_details", edit_answer(0, conflict=True)),
+    ("answer_details", edit_answer(1, conflict=False)),
     ("error_has_no_effect", edit_exchange(0, status_code=503, response=ERROR)),
     ("silent_minority", add_period("minority")),
     ("minority_is_pending", add_period("minority")),

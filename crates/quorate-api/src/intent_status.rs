@@ -24,7 +24,7 @@ pub enum IntentStatus {
         pinned_slot: Option<Slot>,
         slot: Slot,
         voters: ExecutorSet,
-        /// The action that ran differs from this request's. `None` if that is unknown, like `pinned_slot`.
+        /// The action that ran differs from this request's. `None` after a read or a settlement, and if `pinned_slot` is.
         is_conflict: Option<bool>,
         /// If the ledger executed the transaction with an error: the JSON text of Solana's `meta.err`.
         execution_error: Option<String>,

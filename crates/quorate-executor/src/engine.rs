@@ -8,7 +8,7 @@ use crossbeam_channel::Sender;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_protocol::node::{Backup, NodeState};
-use quorate_protocol::{HealthStatus, IntentKey, Outcome, RefusalReason, Request, Slot};
+use quorate_protocol::{HealthStatus, IntentKey, Outcome, RefusalReason, Request, Slot, TokenId};
 use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::ActionValidator;
 use tokio::sync::watch;
@@ -99,7 +99,7 @@ impl Engine for ExecutorEngine {
         self.node.query(key, bound_slot, waiter, timeout_us);
     }
 
-    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: Waiter) {
+    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, _token: TokenId, waiter: Waiter) {
         let timeout_us = get_timeout_us(&waiter);
         self.node.settle(key, bound_slot, waiter, timeout_us);
     }

@@ -18,13 +18,13 @@ use quorate_config::Scope;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::calls::IdOperation;
 use crate::datagrams::DatagramSessions;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::stream::IntentStream;
 use crate::tokens::{Authentication, Caller};
 use crate::wait::Wait;
+use crate::waiting_call::IdOperation;
 
 /// An outcome stream sends a page at least this often, empty if need be, and checks its token each time.
 const OUTCOME_PAGE_INTERVAL: Duration = Duration::from_secs(5);

@@ -22,12 +22,13 @@ use quorate_config::Scope;
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::calls::{IdOperation, resolve_wait_ms};
+use crate::calls::resolve_wait_ms;
 use crate::history::Sample;
 use crate::outcomes::OutcomeReader;
 use crate::service::Service;
 use crate::tokens::{Authentication, Caller};
 use crate::wait::{CallResult, Wait};
+use crate::waiting_call::IdOperation;
 
 const UNREAD_BODY_CODES: [ErrorCode; 5] = [
     ErrorCode::Unauthenticated,

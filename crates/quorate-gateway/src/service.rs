@@ -167,10 +167,13 @@ impl Service {
 
     /// Takes no blocking permit, so that an emergency stop never waits behind readers.
     pub async fn set_stopped(&self, caller: &Caller, is_stopped: bool) -> Result<StopState, ApiError> {
-        tracing::warn!(token = caller.record.name, is_stopped, "setting the emergency stop");
         let engine = self.engine.clone();
         let result = tokio::task::spawn_blocking(move || engine.set_stopped(is_stopped)).await;
-        result.map_err(|error| ErrorCode::Internal.with_message(error))?.map_err(report_disk_error)?;
+        result.map_err(|error| ErrorCode::Internal.with_message(error))?.map_err(|error| match error.kind() {
+            std::io::ErrorKind::ResourceBusy => ErrorCode::Recovering.with_message(error),
+            _ => report_disk_error(error),
+        })?;
+        tracing::warn!(token = caller.record.name, is_stopped, "set the emergency stop");
         Ok(StopState {
             executor: self.settings.get_executor_name().to_owned(),
             is_stopped,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
@@ -64,11 +65,8 @@ pub(crate) struct RequestValidator<'a> {
 }
 
 impl RequestValidator<'_> {
-    pub fn validate_intent(&self, intent: &Intent, token: TokenId) -> Result<Request, ApiError> {
-        if !(1..=MAX_WINDOW_MS).contains(&intent.window_ms) {
-            return Err(ApiError::from_field("window_ms", intent.window_ms, format_args!("1 to {MAX_WINDOW_MS}")));
-        }
-        let body = self.actions.validate_request(&intent.action, &intent.options, &intent.intent_id, token)?;
+    /// `body` is the result of [`ActionValidator::validate_request`] for `intent`.
+    pub fn validate_intent(&self, intent: &Intent, body: Bytes, token: TokenId) -> Result<Request, ApiError> {
         let bound_slot = self.validate_intent_id(&intent.intent_id)?;
         let triggered_at_ms = intent.triggered_at_ms.unwrap_or(self.time_ms.saturating_sub(self.max_time_lead_ms));
         self.check_trigger_time(triggered_at_ms)?;
@@ -101,12 +99,17 @@ impl RequestValidator<'_> {
         check_ready(&self.state)?;
         let Some(slot) = bound_slot else { return Ok(None) };
         self.check_pin_lead("the slot of intent_id", slot)?;
+        Ok(bound_slot)
+    }
+
+    /// Fails if an id with `bound_slot` can no longer be started or settled. Its outcome may still be stored.
+    pub fn check_retention(&self, intent_id: &str, bound_slot: Option<Slot>) -> Result<(), ApiError> {
         let oldest_slot = self.state.retention_floor;
-        if slot < oldest_slot {
+        if bound_slot.is_some_and(|slot| slot < oldest_slot) {
             let message = format_args!("intent_id {intent_id:?} is older than the oldest retained slot, {oldest_slot}");
             return Err(ErrorCode::OutsideRetention.with_message(message));
         }
-        Ok(bound_slot)
+        Ok(())
     }
 
     fn check_trigger_time(&self, triggered_at_ms: u64) -> Result<(), ApiError> {
@@ -137,6 +140,13 @@ impl RequestValidator<'_> {
             )));
         }
         Ok(())
+    }
+}
+
+pub(crate) fn validate_window(intent: &Intent) -> Result<(), ApiError> {
+    match intent.window_ms {
+        1..=MAX_WINDOW_MS => Ok(()),
+        window_ms => Err(ApiError::from_field("window_ms", window_ms, format_args!("1 to {MAX_WINDOW_MS}"))),
     }
 }
 

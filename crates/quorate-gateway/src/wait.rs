@@ -8,9 +8,10 @@ use quorate_api::{ApiError, Intent, IntentStatus};
 use quorate_protocol::PendingReason;
 use serde::Deserialize;
 
-use crate::calls::{CallEvent, CallTable, IdOperation};
+use crate::calls::{CallEvent, CallTable};
 use crate::service::Service;
 use crate::tokens::Caller;
+use crate::waiting_call::IdOperation;
 
 /// The query parameters of the HTTP calls that wait for an intent.
 #[derive(Clone, Copy, Deserialize)]
@@ -57,7 +58,7 @@ pub(crate) struct CallResult {
 impl Service {
     pub async fn submit_intent(&self, caller: &Caller, intent: &Intent, wait: Wait) -> Result<CallResult, ApiError> {
         let mut calls = CallTable::new(caller.usage.clone());
-        calls.stage_intent(&self.create_validator(), 0, intent, wait.wait_ms)?;
+        calls.stage_intent(self, &self.create_validator(), 0, intent, wait.wait_ms)?;
         calls.flush_intents(self);
         self.wait_for_result(calls, wait.wait_for).await
     }

@@ -16,11 +16,12 @@ async fn every_action_kind_is_submitted_and_can_be_read() {
     let (fixture, market) = (Fixture::start(), Market::new(1, 10));
     for kind in ActionKind::ALL {
         let intent = Intent::new(format!("bot/{kind:?}"), market.generate_action(kind, 3, 1_000));
-        let (status, body) = fixture.submit(&intent).await;
+        let (status, mut body) = fixture.submit(&intent).await;
         assert_eq!(
             (status, &body["status"], &body["voters"]),
             (200, &json!("submitted"), &json!(["us-east-1", "us-east-2"]))
         );
+        assert_eq!(body["conflict"].take(), false);
         assert_eq!(fixture.get(&format!("/v1/intents/{}", intent.intent_id)).await, (200, body));
         let request = fixture.engine.list_requests().pop().unwrap();
         assert_eq!(quorate_transaction::decode_body(&request.body).unwrap(), (intent.action, intent.options));

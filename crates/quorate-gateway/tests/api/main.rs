@@ -8,6 +8,7 @@ mod fixture;
 mod grpc;
 mod http;
 mod isolation;
+mod known_ids;
 mod outcomes;
 mod references;
 mod scripted_engine;

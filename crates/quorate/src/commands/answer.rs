@@ -51,7 +51,7 @@ fn describe_status(status: &IntentStatus, executor_names: &[String]) -> String {
             let conflict = match is_conflict {
                 Some(true) => "\nconflict: another action ran under this id",
                 Some(false) => "",
-                None => "\nconflict: unknown, because no reachable executor knows which action ran",
+                None => "\nconflict: unknown; read the transaction to know which action ran",
             };
             let (signature, voters) = (format_signature(signature), list_names(*voters, executor_names).join(", "));
             format!("{summary}\nsignature: {signature}\nvoters: {voters}{conflict}")

@@ -550,8 +550,8 @@ export const SetStoppedRequestSchema: GenMessage<SetStoppedRequest> = /*@__PURE_
  */
 export const Executor: GenService<{
   /**
-   * Carries any number of concurrent calls. The first response has `hello` and `state`. If the stream ends with an
-   * error code, the calls that have no reply had no effect.
+   * Carries any number of concurrent calls. The first response has `hello` and `state`. A call that has no reply when
+   * the stream ends is in doubt, whatever the stream's status.
    *
    * @generated from rpc quorate.v1.Executor.StreamIntents
    */

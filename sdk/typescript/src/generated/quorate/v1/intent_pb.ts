@@ -85,14 +85,15 @@ export type Intent = Message<"quorate.v1.Intent"> & {
   computeUnitLimit?: number;
 
   /**
-   * Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate.
+   * Micro-lamports per compute unit. Defaults to the pinned slot's fee estimate; for Solana's, see docs/solana.md.
    *
    * @generated from field: optional uint64 compute_unit_price = 10;
    */
   computeUnitPrice?: bigint;
 
   /**
-   * One of the cluster's fee payers. Defaults to the first.
+   * One of the cluster's fee payers. Defaults to the first that the action names as a signer, or else to the default
+   * fee payer at the pinned slot.
    *
    * @generated from field: optional bytes fee_payer = 11;
    */
@@ -378,7 +379,8 @@ export type Submitted = Message<"quorate.v1.Submitted"> & {
   voterMask: number;
 
   /**
-   * The action that ran differs from this request's. Absent, for unknown, if pinned_slot is absent.
+   * The action or the named fee payer that ran differs from this request's. Absent, for unknown, after a read or a
+   * settlement, which have no action, and if pinned_slot is absent.
    *
    * @generated from field: optional bool conflict = 5;
    */
@@ -433,7 +435,8 @@ export type Refused = Message<"quorate.v1.Refused"> & {
   reason: string;
 
   /**
-   * Only for a dry run: the values behind the reason, for people. ExplainIntent has those of other intents.
+   * For a dry run: the values behind the reason, for people. ExplainIntent has those of other intents. For
+   * "ledger_timeout" on Solana: why an endpoint did not take the transaction.
    *
    * @generated from field: optional string detail = 2;
    */
@@ -500,7 +503,7 @@ export const CertifiedSchema: GenMessage<Certified> = /*@__PURE__*/
   messageDesc(file_quorate_v1_intent, 12);
 
 /**
- * The call had no effect.
+ * The call had no effect. Another call for the same id may have had one.
  *
  * @generated from message quorate.v1.Error
  */

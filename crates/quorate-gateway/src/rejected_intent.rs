@@ -1,0 +1,44 @@
+//! A request that this executor does not take now, although the cluster may have taken an earlier copy.
+//!
+//! Limits, keys and the emergency stop change. The gateway therefore reads the id from a quorum before it gives the
+//! error, and a known id gets its answer instead.
+
+use quorate_api::{ApiError, IntentStatus};
+use quorate_protocol::{ActionHash, Answer, PendingReason};
+use quorate_transaction::compute_action_hash;
+
+use crate::engine::Reply;
+
+/// A shorter wait would end before the peers deny an unused id, and so turn every error into `pending`.
+pub(crate) const MIN_READ_TIMEOUT_MS: u32 = 1_000;
+
+pub(crate) struct RejectedIntent {
+    error: ApiError,
+    /// The hashes of the action and of the whole body, which outcomes from before format version 3 hold.
+    action_hashes: [ActionHash; 2],
+}
+
+impl RejectedIntent {
+    pub fn new(error: ApiError, body: &[u8]) -> Self {
+        let body_hash = ActionHash::from_body(&[body]);
+        Self { error, action_hashes: [compute_action_hash(body).unwrap_or(body_hash), body_hash] }
+    }
+
+    /// Returns the request's result, given the `reply` to the read of its id. Returns `None` if `reply` is an error
+    /// that takes precedence, because it leaves open whether the id is known.
+    pub fn resolve_reply(&self, reply: Reply) -> Option<Result<IntentStatus, ApiError>> {
+        match reply {
+            Reply::Answer(Answer::Unknown) => Some(Err(self.error.clone())),
+            Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) | Reply::Rejected(_)
+                if self.error.is_transient() =>
+            {
+                Some(Err(self.error.clone()))
+            }
+            Reply::Answer(Answer::Final { outcome, .. }) => {
+                let is_conflict = outcome.action_hash.is_some_and(|hash| !self.action_hashes.contains(&hash));
+                IntentStatus::from_answer(Answer::Final { outcome, is_conflict }).map(Ok)
+            }
+            _ => None,
+        }
+    }
+}

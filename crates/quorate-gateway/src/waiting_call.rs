@@ -1,0 +1,113 @@
+//! One call that waits for the engine, and what its client gets for the engine's reply.
+
+use bytes::Bytes;
+use quorate_api::{ApiError, ErrorCode, IntentStatus};
+use quorate_config::Scope;
+use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason, Slot};
+use quorate_storage::Probe;
+
+use crate::engine::{Rejection, Reply};
+use crate::rejected_intent::RejectedIntent;
+use crate::service::Service;
+use crate::validator::convert_rejection;
+
+/// A client tries the stopped executors in turn. If their reads outlasted its window, the last copy would be refused and
+/// use up the id. An intent with less time left gets its answer from a resend after the window.
+const MIN_STOPPED_READ_WINDOW_MS: u64 = 3_000;
+
+/// A call that names an intent by its id alone.
+#[derive(Clone, Copy)]
+pub(crate) enum IdOperation {
+    Get,
+    Settle,
+}
+
+impl IdOperation {
+    pub fn get_scope(self) -> Scope {
+        match self {
+            Self::Get => Scope::Read,
+            Self::Settle => Scope::Submit,
+        }
+    }
+}
+
+pub(crate) struct WaitingCall {
+    pub tag: u64,
+    /// `None` for reads and for triggers that arrived after their window, which would distort the histogram.
+    pub triggered_at_ms: Option<u64>,
+    /// For the message of `unknown_intent`.
+    pub key: IntentKey,
+    pub kind: CallKind,
+}
+
+pub(crate) enum CallKind {
+    /// The fields serve for a read of the id if the engine rejects the request.
+    Submit {
+        body: Bytes,
+        bound_slot: Option<Slot>,
+        deadline_ms: u64,
+        timeout_ms: u32,
+    },
+    DryRun,
+    Id(IdOperation),
+    /// The read that precedes an error.
+    Rejected(Box<RejectedIntent>),
+}
+
+impl WaitingCall {
+    /// Returns whether the engine's `rejection` of a request needs a read first, because its id may be known.
+    pub fn needs_read(&self, service: &Service, rejection: Rejection) -> bool {
+        let may_have_outcome = || service.engine.get_outcome_store().probe(self.key) != Probe::Absent;
+        let has_time = matches!(self.kind, CallKind::Submit { deadline_ms, .. }
+            if deadline_ms >= service.engine.get_time_ms() + MIN_STOPPED_READ_WINDOW_MS);
+        service.get_engine_state().has_quorum
+            && match rejection {
+                Rejection::Stopped => has_time || may_have_outcome(),
+                Rejection::StaleFeed | Rejection::LedgerUnavailable | Rejection::TableUnavailable => may_have_outcome(),
+                // A read gets the same rejection.
+                Rejection::Overloaded | Rejection::Recovering | Rejection::Damaged => false,
+            }
+    }
+
+    /// Converts the reply that ends the call.
+    pub fn convert_reply(&self, service: &Service, reply: Reply) -> Result<IntentStatus, ApiError> {
+        let Self { key, kind, .. } = self;
+        if let CallKind::Rejected(intent) = kind
+            && let Some(result) = intent.resolve_reply(reply)
+        {
+            return result;
+        }
+        match reply {
+            Reply::Accepted | Reply::Promoted => unreachable!("reply={reply:?} ends no call: key={key}"),
+            Reply::Rejected(rejection) => Err(convert_rejection(rejection)),
+            // A dry run leaves nothing to explain. Other answers omit the detail, so that they are equal everywhere,
+            // unless an endpoint has told why the transaction did not go out.
+            Reply::Answer(Answer::Final {
+                outcome: Outcome { status: OutcomeStatus::Refused { reason }, .. }, ..
+            }) if matches!(kind, CallKind::DryRun) || reason == RefusalReason::LedgerTimeout => {
+                let detail = service.engine.find_refusal_detail(*key, reason);
+                Ok(IntentStatus::Refused { reason: reason.to_code().into(), detail })
+            }
+            // The engine took the call before the slot left the retention, so the call may have had an effect.
+            Reply::Answer(Answer::OutsideRetention)
+                if matches!(kind, CallKind::Submit { .. } | CallKind::Id(IdOperation::Settle)) =>
+            {
+                let has_quorum = service.get_engine_state().has_quorum;
+                let reason = if has_quorum { PendingReason::InProgress } else { PendingReason::NoQuorum };
+                Ok(IntentStatus::Pending { reason: reason.to_code().into() })
+            }
+            Reply::Answer(Answer::OutsideRetention) => Err(ErrorCode::OutsideRetention
+                .with_message(format_args!("the slot of intent key {key} has left the retention"))),
+            Reply::Answer(answer) => {
+                let mut status = IntentStatus::from_answer(answer).ok_or_else(|| {
+                    ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))
+                })?;
+                // Such a call has no action to compare.
+                if let (CallKind::Id(_), IntentStatus::Submitted { is_conflict, .. }) = (kind, &mut status) {
+                    *is_conflict = None;
+                }
+                Ok(status)
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! A call for an id that the cluster has accepted gets an answer, and that answer claims only what was compared.
+
+use quorate_api::Intent;
+use quorate_gateway::{NodeState, Rejection, Reply};
+use quorate_protocol::{ActionHash, Answer, IntentKey, Outcome, PendingReason};
+use quorate_transaction::{Address, TransactionOptions, encode_body};
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, create_intent, get_error};
+use crate::scripted_engine::{READY, Script, create_outcome};
+
+fn add_landing(fixture: &Fixture, intent: &Intent) {
+    let action_hash = Some(ActionHash::from_body(&[&encode_body(&intent.action, &intent.options).unwrap()]));
+    let outcome = create_outcome(IntentKey::from_intent_id(&intent.intent_id));
+    fixture.engine.add_outcomes([Outcome { action_hash, ..outcome }]);
+}
+
+fn create_intent_with_retired_fee_payer(intent_id: &str) -> Intent {
+    let options = TransactionOptions { fee_payer: Some(Address::from([9; 32])), ..TransactionOptions::default() };
+    Intent { options, ..create_intent(intent_id) }
+}
+
+fn get_conflict((status, body): (u16, Value)) -> Value {
+    assert_eq!((status, &body["status"]), (200, &json!("submitted")), "{body}");
+    body["conflict"].clone()
+}
+
+#[tokio::test]
+async fn conflict_is_null_for_a_call_without_an_action() {
+    let fixture = Fixture::start();
+    assert_eq!(get_conflict(fixture.submit(&create_intent("a")).await), false);
+    assert_eq!(get_conflict(fixture.post("/v1/settlements/a", "").await), Value::Null);
+    assert_eq!(get_conflict(fixture.get("/v1/intents/a").await), Value::Null);
+}
+
+#[tokio::test]
+async fn accepted_call_is_pending_when_its_slot_leaves_the_retention() {
+    let fixture = Fixture::start();
+    *fixture.engine.script.lock() = Script::Reply(Reply::Answer(Answer::OutsideRetention));
+    assert_eq!(fixture.submit(&create_intent("@999:a")).await.0, 202);
+    assert_eq!(fixture.post("/v1/settlements/@999:a", "").await.0, 202);
+    assert_eq!(get_error(&fixture.get("/v1/intents/@999:a").await), (410, "outside_retention"));
+}
+
+#[tokio::test]
+async fn request_that_the_configuration_rejects_gets_the_answer_of_a_known_id() {
+    let fixture = Fixture::start();
+    let intent = create_intent_with_retired_fee_payer("landed");
+    assert_eq!(fixture.submit(&intent).await.0, 400);
+    add_landing(&fixture, &intent);
+    add_landing(&fixture, &create_intent("other"));
+    assert_eq!(get_conflict(fixture.submit(&intent).await), false);
+    assert_eq!(get_conflict(fixture.submit(&create_intent_with_retired_fee_payer("other")).await), true);
+    assert_eq!(fixture.submit(&Intent { is_dry_run: true, ..intent.clone() }).await.0, 400);
+
+    let cases = [
+        (Reply::Answer(Answer::Pending(PendingReason::InProgress)), 202),
+        (Reply::Answer(Answer::Pending(PendingReason::NoQuorum)), 202),
+        (Reply::Rejected(Rejection::Damaged), 503),
+    ];
+    for (reply, expected_status) in cases {
+        *fixture.engine.script.lock() = Script::Reply(reply);
+        assert_eq!(fixture.submit(&intent).await.0, expected_status, "reply={reply:?}");
+    }
+    assert_eq!(fixture.engine.list_requests(), []);
+}
+
+#[tokio::test]
+async fn request_that_the_engine_rejects_gets_the_answer_of_a_known_id() {
+    let fixture = Fixture::start();
+    let intent = create_intent("landed");
+    add_landing(&fixture, &intent);
+    let cases = [
+        (Rejection::StaleFeed, "stale_feed"),
+        (Rejection::LedgerUnavailable, "ledger_unavailable"),
+        (Rejection::Stopped, "stopped"),
+    ];
+    for (rejection, code) in cases {
+        *fixture.engine.script.lock() = Script::Reject(rejection);
+        assert_eq!(get_conflict(fixture.submit(&intent).await), false, "code={code}");
+        assert_eq!(get_error(&fixture.submit(&create_intent("unused")).await), (503, code));
+    }
+    let long_window = Intent { window_ms: 60_000, ..create_intent("unused") };
+    assert_eq!(get_error(&fixture.submit(&long_window).await), (503, "stopped"));
+    fixture.engine.state.send_replace(NodeState { has_quorum: false, ..READY });
+    assert_eq!(get_error(&fixture.submit(&intent).await), (503, "stopped"));
+}
+
+#[tokio::test]
+async fn id_below_the_retention_floor_is_only_read() {
+    let fixture = Fixture::start();
+    fixture.engine.state.send_replace(NodeState { retention_floor: 900, ..READY });
+    let intent = create_intent("@899:kept");
+    add_landing(&fixture, &intent);
+    assert_eq!(get_conflict(fixture.submit(&intent).await), false);
+    assert_eq!(get_conflict(fixture.post("/v1/settlements/@899:kept", "").await), Value::Null);
+    assert_eq!(get_error(&fixture.post("/v1/settlements/@899:dropped", "").await), (410, "outside_retention"));
+    assert_eq!(fixture.engine.list_requests(), []);
+}
