@@ -113,7 +113,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The configuration file of {{ $labels.instance }} is not in force."
-          description: quorate status shows the error. The earlier limits and keys still apply.
+          description: quorate status shows the error. The earlier limits, keys or tokens still apply.
+
+      - alert: QuorateTokensDiffer
+        expr: max by (job) (quorate_tokens_hash) != min by (job) (quorate_tokens_hash)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The executors accept different tokens, so a revoked secret may still work."
+          description: quorate status names the executors. Copy every configuration again.
 
       - alert: QuorateEmergencyStop
         expr: max by (job) (quorate_stopped) == 1

@@ -758,6 +758,7 @@ components:
       properties:
         hash: { type: string }
         limits_hash: { type: string }
+        tokens_hash: { type: string }
         transaction_limits: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         keys: { type: array, items: { type: string } }
         strategies: { type: array, items: { type: string } }

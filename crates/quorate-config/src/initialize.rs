@@ -20,6 +20,7 @@ use crate::signers::KeyEntry;
 use crate::tokens::{Token, TokenGrant, TokenSet};
 use crate::topology::Topology;
 
+const TOKEN_FILE: &str = "token";
 const TPU_IDENTITY_FILE: &str = "tpu-identity.json";
 
 /// Where one executor runs and what it connects to.
@@ -218,12 +219,16 @@ pub(crate) fn write_client_directory(
     let config = ClientConfig {
         version: FORMAT_VERSION,
         region: None,
-        token_file: "token".into(),
+        token_file: TOKEN_FILE.into(),
         ca_file: Some(CA_FILE.into()),
         endpoints: build_endpoints(executor_config),
         base_directory: get_directory(path).to_owned(),
     };
-    write_text(&config.base_directory.join(&config.token_file), &format!("{}\n", token.expose_secret()))?;
+    write_token_file(&config.base_directory, token)?;
     write_text(&config.base_directory.join(CA_FILE), ca_pem)?;
     write_toml(path, &config)
+}
+
+pub(crate) fn write_token_file(client_directory: &Path, token: &Token) -> Result<(), ConfigError> {
+    write_text(&client_directory.join(TOKEN_FILE), &format!("{}\n", token.expose_secret()))
 }

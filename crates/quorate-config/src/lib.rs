@@ -38,5 +38,5 @@ use quorate_api::config::{client_config, error};
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use signers::KeyEntry;
 pub use summary::ConfigurationSummary;
-pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet};
+pub use tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
 pub use topology::{Link, Region, Topology};

@@ -161,6 +161,16 @@ impl TokenSet {
     }
 }
 
+/// Returns equal values for `records` that permit the same, in any order.
+pub fn compute_tokens_hash<'a>(records: impl Iterator<Item = &'a TokenRecord>) -> u32 {
+    let format_record = |TokenRecord { name, sha256, scopes, max_requests_per_s, .. }: &TokenRecord| {
+        let scopes: BTreeSet<_> = scopes.iter().map(|scope| scope.to_name()).collect();
+        format!("{name} {} {} {max_requests_per_s}\n", hex::encode(sha256.0), Vec::from_iter(scopes).join(","))
+    };
+    let lines: BTreeSet<_> = records.map(format_record).collect();
+    u32::from_be_bytes(*Sha256::digest(String::from_iter(lines)).first_chunk().expect("a SHA-256 digest has 32 bytes"))
+}
+
 fn validate_record(TokenRecord { name, scopes, max_requests_per_s, .. }: &TokenRecord) -> Result<(), ConfigError> {
     check_name("token.name", name)?;
     check_value(!scopes.is_empty(), format_args!("token {name}: scopes"), scopes, "expected at least one scope")?;

@@ -231,3 +231,24 @@ fn loopback_tls_is_optional_and_survives_a_replacement() {
     assert_eq!(config.api_tls, initialized.configs[4].api_tls);
     assert_eq!(config.executors[4].api_url, "https://127.3.0.9:7400");
 }
+
+#[test]
+fn renewing_keys_and_rotating_a_secret_change_no_setting() {
+    let settings = r#""10.3.0.1", listen_address = "192.168.0.7", api_host = "tokyo.example.com""#;
+    let (initialized, directory) = create_cluster(&CLUSTER_FILE.replace(r#""10.3.0.1""#, settings));
+    let client_path = initialized.layout.get_client_config_path("liquidator");
+    let client_text = format!("region = \"us-east\"\n{}", fs::read_to_string(&client_path).unwrap());
+    fs::write(&client_path, &client_text).unwrap();
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    cluster.replace_machine("ap-northeast-1", &Machine::from_address("10.3.0.1".parse().unwrap())).unwrap();
+    cluster.rotate_token("liquidator").unwrap();
+
+    for (config, previous) in cluster.get_configs().iter().zip(&initialized.configs) {
+        let mut expected = previous.clone();
+        expected.executors[4].peer_public_key = config.executors[4].peer_public_key;
+        expected.executors[4].certificate_sha256 = config.executors[4].certificate_sha256;
+        assert_eq!(*config, expected);
+        assert_ne!(config, previous);
+    }
+    assert_eq!(fs::read_to_string(&client_path).unwrap(), client_text);
+}

@@ -129,6 +129,7 @@ impl StatusSources<'_> {
             strategies: status.summary.strategies.clone(),
             reload_error: status.reload_error.clone(),
             fee_payers,
+            ..Configuration::default()
         }
     }
 

@@ -112,7 +112,8 @@ impl Service {
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {
         let (status, names) =
             self.run_blocking(|service| Ok((service.engine.get_status(), service.names.lock().clone()))).await?;
-        let status = status.ok_or_else(|| ErrorCode::Overloaded.with_message("the executor's network thread hangs"))?;
+        let mut status = status.ok_or_else(|| ErrorCode::Overloaded.with_message("the executor's network thread hangs"))?;
+        status.configuration.iter_mut().for_each(|configuration| self.tokens.complete_configuration(configuration));
         let NodeState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
         Ok(ExecutorStatus {
             name: self.settings.get_executor_name().to_owned(),

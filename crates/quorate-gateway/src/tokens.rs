@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use axum::http::{HeaderMap, header};
+use parking_lot::Mutex;
 use quorate_api::limits::MAX_WAITING_CALL_COUNT;
+use quorate_api::proto::Configuration;
 use quorate_api::{ApiError, ErrorCode};
-use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet};
+use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
 use quorate_protocol::{MAX_EXECUTOR_COUNT, TokenId};
 use tokio::signal::unix::Signal;
 use tokio::sync::Semaphore;
@@ -57,6 +59,20 @@ pub(crate) struct Usage {
     quota: Arc<Quota>,
     /// Keeps the token's reads from occupying every blocking thread.
     pub read_permits: Semaphore,
+}
+
+impl Usage {
+    fn new(token_name: &str, pool: &Arc<ResourcePool>) -> Arc<Self> {
+        Arc::new(Self {
+            token_id: TokenId::from_name(token_name),
+            call_rate: RateLimiter::new(),
+            backup_rate: RateLimiter::new(),
+            call_count: AtomicU64::new(0),
+            waiting_call_count: AtomicUsize::new(0),
+            quota: Quota::new(pool.clone()),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+        })
+    }
 }
 
 /// The holder of a valid token.
@@ -116,11 +132,14 @@ pub(crate) struct TokenTable {
     path: PathBuf,
     pool: Arc<ResourcePool>,
     callers: ArcSwap<HashMap<TokenHash, Arc<Caller>>>,
+    /// Why the file is not in force.
+    reload_error: Mutex<Option<String>>,
 }
 
 impl TokenTable {
     pub fn load(path: PathBuf, connection_capacity: usize) -> Result<Self, ConfigError> {
-        let table = Self { path, pool: ResourcePool::new(connection_capacity), callers: ArcSwap::default() };
+        let pool = ResourcePool::new(connection_capacity);
+        let table = Self { path, pool, callers: ArcSwap::default(), reload_error: Mutex::default() };
         table.reload()?;
         Ok(table)
     }
@@ -133,24 +152,12 @@ impl TokenTable {
         if records.len() == previous.len() && records.iter().all(is_known) {
             return Ok(false);
         }
+        // Both secrets of a rotation share the limits of their name.
+        let mut usages: HashMap<_, _> =
+            previous.values().map(|caller| (caller.record.name.clone(), caller.usage.clone())).collect();
         let callers = records.into_iter().map(|record| {
-            let usage = previous
-                .get(&record.sha256)
-                .filter(|caller| caller.record.name == record.name)
-                .map(|caller| caller.usage.clone())
-                .unwrap_or_else(|| {
-                    let (call_count, waiting_call_count) = Default::default();
-                    Arc::new(Usage {
-                        token_id: TokenId::from_name(&record.name),
-                        call_rate: RateLimiter::new(),
-                        backup_rate: RateLimiter::new(),
-                        call_count,
-                        waiting_call_count,
-                        quota: Quota::new(self.pool.clone()),
-                        read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
-                    })
-                });
-            (record.sha256, Arc::new(Caller { record, usage }))
+            let usage = usages.entry(record.name.clone()).or_insert_with(|| Usage::new(&record.name, &self.pool));
+            (record.sha256, Arc::new(Caller { record, usage: usage.clone() }))
         });
         self.callers.store(Arc::new(callers.collect()));
         Ok(true)
@@ -158,7 +165,6 @@ impl TokenTable {
 
     /// Reads the file again on each `hangup` and once a second.
     pub async fn reload_continuously(self: Arc<Self>, mut hangup: Signal) {
-        let mut last_error = None;
         loop {
             _ = tokio::time::timeout(RELOAD_INTERVAL, hangup.recv()).await;
             let table = self.clone();
@@ -167,11 +173,20 @@ impl TokenTable {
                 tracing::info!(token_count = self.callers.load().len(), "reloaded the tokens");
             }
             let error = result.err().map(|error| error.to_string());
+            let last_error = std::mem::replace(&mut *self.reload_error.lock(), error.clone());
             if let Some(message) = error.as_ref().filter(|_| error != last_error) {
                 tracing::error!(error = message, "cannot reload the tokens; the earlier tokens stay in force");
             }
-            last_error = error;
         }
+    }
+
+    /// Adds the tokens in force, and why their file is not, to the engine's `configuration`.
+    pub fn complete_configuration(&self, configuration: &mut Configuration) {
+        let hash = compute_tokens_hash(self.callers.load().values().map(|caller| &caller.record));
+        configuration.tokens_hash = format!("{hash:08x}");
+        let errors = configuration.reload_error.take().into_iter().chain(self.reload_error.lock().clone());
+        configuration.reload_error =
+            errors.reduce(|first, last| if first == last { first } else { first + "; " + &last });
     }
 
     pub fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, ApiError> {
@@ -196,10 +211,8 @@ impl TokenTable {
 
     /// Returns each token's name and number of calls. During a rotation a name has two secrets.
     pub fn list_call_counts(&self) -> Vec<(String, u64)> {
-        let mut counts = BTreeMap::new();
-        for caller in self.callers.load().values() {
-            *counts.entry(caller.record.name.clone()).or_default() += caller.usage.call_count.load(Relaxed);
-        }
+        let get_count = |caller: &Arc<Caller>| (caller.record.name.clone(), caller.usage.call_count.load(Relaxed));
+        let counts: BTreeMap<_, _> = self.callers.load().values().map(get_count).collect();
         counts.into_iter().collect()
     }
 }

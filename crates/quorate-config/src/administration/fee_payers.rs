@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use quorate_protocol::Slot;
 
 use super::ClusterDirectory;
-use crate::error::{ConfigError, WithPath, check_value};
+use crate::error::{ConfigError, check_value};
 use crate::fee_payers::FeePayerEntry;
 use crate::keys::{Keypair, PublicKey};
 
@@ -19,13 +19,8 @@ impl ClusterDirectory {
     pub fn add_fee_payer(&mut self, keypair: &Keypair) -> Result<(), ConfigError> {
         let address = keypair.get_public_key();
         check_value(self.find_fee_payer(address).is_err(), "fee payer", address, "it is already configured")?;
-        let entry = FeePayerEntry::new(address, None);
-        let configs = self.prepare_configs(|config| {
-            config.fee_payers.retain(|existing| existing.address != address);
-            config.fee_payers.push(entry.clone());
-        })?;
-        configs.iter().try_for_each(|config| keypair.save(&config.base_directory.join(&entry.key_file)))?;
-        self.save_configs(configs)
+        let entries = [self.get_fee_payers(), &[FeePayerEntry::new(address, None)]].concat();
+        self.save_key_list(&entries, Some(keypair))
     }
 
     /// Makes `address` the default for requests pinned at or after `from_slot`. Every executor must run with the new
@@ -41,18 +36,20 @@ impl ClusterDirectory {
         let latest_slot = self.get_default_slots().max().unwrap_or_default();
         let requirement = format_args!("expected a slot after {latest_slot}, where the previous default starts");
         check_value(from_slot > latest_slot, "default_from_slot", from_slot, requirement)?;
-        let configs = self.prepare_configs(|config| {
-            let entries = config.fee_payers.iter_mut().filter(|entry| entry.address == address);
-            entries.for_each(|entry| entry.default_from_slot = Some(from_slot));
-        })?;
-        self.save_configs(configs)
+        let mut entries = self.get_fee_payers().to_vec();
+        let matches = entries.iter_mut().filter(|entry| entry.address == address);
+        matches.for_each(|entry| entry.default_from_slot = Some(from_slot));
+        self.save_key_list(&entries, None)
     }
 
     /// Removes a key from all executors. Refuses one whose transactions, as the default, could still land at
     /// `current_slot`. Returns the path at which the key is kept, because the account may hold funds.
     pub fn retire_fee_payer(&mut self, address: PublicKey, current_slot: Slot) -> Result<PathBuf, ConfigError> {
-        let entry = self.find_fee_payer(address)?.clone();
-        if let Some(own_slot) = entry.default_from_slot {
+        let default_from_slot = match self.find_fee_payer(address) {
+            Err(_) if self.has_key::<FeePayerEntry>(address)? => None,
+            entry => entry?.default_from_slot,
+        };
+        if let Some(own_slot) = default_from_slot {
             let reject = |requirement: &str| ConfigError::from_value("fee payer", address, requirement);
             if self.get_default_slots().any(|slot| slot < own_slot) {
                 return Err(reject("an earlier default must be retired first"));
@@ -64,13 +61,7 @@ impl ClusterDirectory {
             let requirement = format_args!("transactions of {address} can land until slot {last_slot}");
             check_value(current_slot > last_slot, "current slot", current_slot, requirement)?;
         }
-        let configs = self.prepare_configs(|config| config.fee_payers.retain(|entry| entry.address != address))?;
-        let kept_path = self.layout.get_retired_key_path("fee-payer", address);
-        entry.load_keypair(&self.configs[0].base_directory)?.save(&kept_path)?;
-        self.save_configs(configs)?;
-        let paths = self.configs.iter().map(|config| config.base_directory.join(&entry.key_file));
-        paths.filter(|path| path.exists()).try_for_each(|path| std::fs::remove_file(&path).with_path(&path))?;
-        Ok(kept_path)
+        self.retire_key::<FeePayerEntry>(address)
     }
 
     fn find_fee_payer(&self, address: PublicKey) -> Result<&FeePayerEntry, ConfigError> {

@@ -3,6 +3,7 @@
 //! Each change rewrites the files of all executors. The operator then copies them to the machines, one at a time.
 
 mod fee_payers;
+mod key_lists;
 mod replacement;
 mod signers;
 mod tokens;

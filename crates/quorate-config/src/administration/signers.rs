@@ -4,7 +4,8 @@
 use std::path::PathBuf;
 
 use super::ClusterDirectory;
-use crate::error::{ConfigError, WithPath, check_value};
+use crate::error::{ConfigError, check_value};
+use crate::executor_config::ExecutorConfig;
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey};
 use crate::signers::KeyEntry;
 
@@ -16,25 +17,15 @@ impl ClusterDirectory {
     pub fn add_authority(&mut self, keypair: &Keypair) -> Result<(), ConfigError> {
         let address = keypair.get_public_key();
         check_value(self.find_authority(address).is_err(), "authority", address, "it is already configured")?;
-        let entry = KeyEntry::from_authority(address);
-        let configs = self.prepare_configs(|config| {
-            config.authorities.retain(|existing| existing.address != address);
-            config.authorities.push(entry.clone());
-        })?;
-        configs.iter().try_for_each(|config| keypair.save(&config.base_directory.join(&entry.key_file)))?;
-        self.save_configs(configs)
+        self.save_key_list(&[self.get_authorities(), &[KeyEntry::from_authority(address)]].concat(), Some(keypair))
     }
 
     /// Removes a key from all executors. Returns the path at which the key is kept, because it may own accounts.
     pub fn retire_authority(&mut self, address: PublicKey) -> Result<PathBuf, ConfigError> {
-        let entry = self.find_authority(address)?.clone();
-        let configs = self.prepare_configs(|config| config.authorities.retain(|entry| entry.address != address))?;
-        let kept_path = self.layout.get_retired_key_path("authority", address);
-        entry.load_keypair("authority", &self.configs[0].base_directory)?.save(&kept_path)?;
-        self.save_configs(configs)?;
-        let paths = self.configs.iter().map(|config| config.base_directory.join(&entry.key_file));
-        paths.filter(|path| path.exists()).try_for_each(|path| std::fs::remove_file(&path).with_path(&path))?;
-        Ok(kept_path)
+        if !self.has_key::<KeyEntry>(address)? {
+            self.find_authority(address)?;
+        }
+        self.retire_key::<KeyEntry>(address)
     }
 
     /// Gives a cluster that has none a secret. It never replaces one: an earlier temporary signer may hold funds.
@@ -42,7 +33,12 @@ impl ClusterDirectory {
         if let Some(entry) = &self.configs[0].signer_secret {
             return Err(ConfigError::from_value("signer_secret.address", entry.address, "the cluster has a secret"));
         }
-        let keypair = Keypair::generate(KeyAlgorithm::Ed25519);
+        // An interrupted run may have given some executors a secret.
+        let load_secret = |config: &ExecutorConfig| {
+            Some(config.signer_secret.as_ref()?.load_keypair("signer_secret", &config.base_directory))
+        };
+        let keypair = self.configs.iter().find_map(load_secret).transpose()?;
+        let keypair = keypair.unwrap_or_else(|| Keypair::generate(KeyAlgorithm::Ed25519));
         let entry = KeyEntry::from_signer_secret(keypair.get_public_key());
         let configs = self.prepare_configs(|config| config.signer_secret = Some(entry.clone()))?;
         configs.iter().try_for_each(|config| keypair.save(&config.base_directory.join(&entry.key_file)))?;

@@ -1,7 +1,7 @@
 //! The HTTP API. The fixture checks each exchange against the OpenAPI file.
 
 use quorate_api::{Intent, format_intent_json};
-use quorate_config::{Scope, Token, TokenGrant};
+use quorate_config::{Scope, Token, TokenGrant, TokenHash, TokenRecord};
 use quorate_gateway::{Engine, GatewayError, NodeState, Rejection, Reply};
 use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason};
 use quorate_simulated_ledger::market::{ActionKind, Market};
@@ -183,11 +183,14 @@ async fn emergency_stop_works_while_the_token_exceeds_its_rate() {
 #[tokio::test]
 async fn tokens_rotate_without_a_restart() {
     let mut fixture = Fixture::start();
+    let get_configuration = async |fixture: &Fixture| fixture.get("/v1/status").await.1["configuration"].take();
+    let first_hash = get_configuration(&fixture).await["tokens_hash"].take();
     std::fs::write(fixture.get_tokens_path(), "not toml").unwrap();
     // SAFETY: `raise` has no preconditions, and the gateway has installed a handler for SIGHUP.
     assert_eq!(unsafe { libc::raise(libc::SIGHUP) }, 0);
-    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    assert_eq!(fixture.get("/v1/status").await.0, 200);
+    wait_until(async || get_configuration(&fixture).await["reload_error"].to_string().contains("tokens.toml")).await;
+    assert_eq!(get_configuration(&fixture).await["tokens_hash"], first_hash);
+    assert!(fixture.get("/metrics").await.1.as_str().unwrap().contains("\nquorate_reload_failed 1"));
 
     fixture.tokens.records.clear();
     let grant = TokenGrant { name: "new".into(), scopes: vec![Scope::Read], max_requests_per_s: 1_000 };
@@ -196,6 +199,25 @@ async fn tokens_rotate_without_a_restart() {
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
     fixture.token = new_token;
     assert_eq!(fixture.get("/v1/status").await.0, 200);
+    assert_ne!(get_configuration(&fixture).await["tokens_hash"], first_hash);
+    wait_until(async || get_configuration(&fixture).await["reload_error"].is_null()).await;
+}
+
+#[tokio::test]
+async fn both_secrets_of_a_rotation_share_one_rate() {
+    let mut fixture = Fixture::start();
+    let previous_secret = fixture.issue_token("rotated", &[Scope::Read], 1);
+    let (record, new_secret) = (fixture.tokens.records.last_mut().unwrap(), Token::generate());
+    let newer = TokenRecord { sha256: TokenHash::from_token(new_secret.expose_secret()), ..record.clone() };
+    record.is_previous = true;
+    fixture.tokens.records.push(newer);
+    fixture.restart(None).unwrap();
+    // With a rate of its own, the new secret would pass once per attempt.
+    wait_until(async || {
+        let get_status = async |token| fixture.send_request(Method::GET, "/v1/status", Some(token), Vec::new()).await.0;
+        get_status(&previous_secret).await == 200 && get_status(&new_secret).await == 429
+    })
+    .await;
 }
 
 #[test]

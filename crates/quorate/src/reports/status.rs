@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use quorate_api::proto::{CapStatus, ExecutorStatus, Problem};
+use quorate_api::proto::{CapStatus, Configuration, ExecutorStatus, Problem};
 use serde::Serialize;
 
 use super::{ExecutorFailure, call_all, format_optional, write_failures, write_table};
@@ -38,10 +38,12 @@ impl ClusterStatus {
         let (executors, failures) = call_all(executors, ExecutorClient::get_status).await;
         let is_serving = |status: &ExecutorStatus| matches!(status.verdict.as_str(), "serving" | "degraded");
         let best = executors.iter().max_by_key(|status| (is_serving(status), status.is_ready, status.quorum_margin));
+        let mut problems = best.map(|status| status.problems.clone()).unwrap_or_default();
+        problems.extend(list_file_problems(&executors));
         Self {
             is_serving: best.is_some_and(is_serving),
             quorum_margin: best.filter(|status| status.is_ready).map(|status| status.quorum_margin),
-            problems: best.map(|status| status.problems.clone()).unwrap_or_default(),
+            problems,
             executors,
             failures,
         }
@@ -107,12 +109,39 @@ impl ClusterStatus {
     }
 }
 
+/// Returns the problems of the executors' files, which their heartbeats do not carry.
+fn list_file_problems(statuses: &[ExecutorStatus]) -> Vec<Problem> {
+    let configurations: Vec<_> =
+        statuses.iter().filter_map(|status| Some((&status.name, status.configuration.as_ref()?))).collect();
+    let has_other_tokens = |own: &Configuration| {
+        let equal_count = configurations.iter().filter(|(_, other)| other.tokens_hash == own.tokens_hash).count();
+        2 * equal_count <= configurations.len()
+    };
+    let find_problem = |code: &str, description: &str, has_problem: &dyn Fn(&Configuration) -> bool| {
+        let matches = configurations.iter().filter(|(_, configuration)| has_problem(configuration));
+        let executors: Vec<_> = matches.map(|&(name, _)| name.clone()).collect();
+        (!executors.is_empty()).then(|| Problem { code: code.into(), description: description.into(), executors })
+    };
+    let problems = [
+        find_problem(
+            "tokens_differ",
+            "It accepts other tokens than the majority, perhaps a revoked one.",
+            &has_other_tokens,
+        ),
+        find_problem("reload_failed", "A configuration file on its disk is not in force.", &|own| {
+            own.reload_error.is_some()
+        }),
+    ];
+    problems.into_iter().flatten().collect()
+}
+
 fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
     let Some(configuration) = &status.configuration else { return Vec::new() };
     let keys = configuration.keys.iter().map(|key| format!("key {key}"));
     let strategies = configuration.strategies.iter().map(|strategy| format!("strategy {strategy}"));
     let limits = configuration.transaction_limits.iter().map(|(key, maximum)| format!("{key} = {maximum}"));
-    keys.chain(strategies).chain([format!("limits {}", configuration.limits_hash)]).chain(limits).collect()
+    let hashes = [format!("limits {}", configuration.limits_hash), format!("tokens {}", configuration.tokens_hash)];
+    keys.chain(strategies).chain(hashes).chain(limits).collect()
 }
 
 fn list_caps(status: &ExecutorStatus) -> Vec<String> {
@@ -164,5 +193,29 @@ impl fmt::Display for ClusterStatus {
         let header = "EXECUTOR\tPEER\tHEALTH\tROUND TRIP\tCLOCK\tLAG\tMISMATCHES\tHANDSHAKE ERROR";
         write_table(formatter, header, self.list_link_rows())?;
         write_failures(formatter, &self.failures)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn executor_with_other_tokens_or_an_invalid_file_is_a_problem() {
+        let create_status = |name: &str, tokens_hash: &str, reload_error: Option<&str>| ExecutorStatus {
+            name: name.into(),
+            configuration: Some(Configuration {
+                tokens_hash: tokens_hash.into(),
+                reload_error: reload_error.map(Into::into),
+                ..Configuration::default()
+            }),
+            ..ExecutorStatus::default()
+        };
+        let statuses =
+            [create_status("a", "new", None), create_status("b", "new", Some("cut")), create_status("c", "old", None)];
+        assert_eq!(list_file_problems(&statuses[..1]), []);
+        let problems = list_file_problems(&statuses);
+        let actual: Vec<_> = problems.iter().map(|problem| (&*problem.code, problem.executors.join(","))).collect();
+        assert_eq!(actual, [("tokens_differ", "c".into()), ("reload_failed", "b".into())]);
     }
 }
