@@ -110,9 +110,15 @@ impl Service {
     }
 
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {
-        let (status, names) =
-            self.run_blocking(|service| Ok((service.engine.get_status(), service.names.lock().clone()))).await?;
-        let mut status = status.ok_or_else(|| ErrorCode::Overloaded.with_message("the executor's network thread hangs"))?;
+        let collect_status = |service: &Self| {
+            let report_timeout = || ErrorCode::Overloaded.with_message("the executor's network thread hangs");
+let mut status = service.engine.get_status().ok_or_else(report_timeout)?;
+            // A settlement or a late resend can be recorded just before its slot leaves the retention.
+            let last_dropped_ms = service.engine.get_outcome_store().find_last_dropped_time_ms();
+            status.retained_since_ms = status.retained_since_ms.max(last_dropped_ms.map(|time_ms| time_ms + 1));
+            Ok((status, service.names.lock().clone()))
+        };
+        let (mut status, names) = self.run_blocking(collect_status).await?;
         status.configuration.iter_mut().for_each(|configuration| self.tokens.complete_configuration(configuration));
         let NodeState { pin_slot, is_ready, has_quorum, is_stopped, .. } = self.get_engine_state();
         Ok(ExecutorStatus {

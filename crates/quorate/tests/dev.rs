@@ -513,6 +513,12 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
             "{export}"
         );
         let target = format!("GET /v1/outcomes?cursor={}", expected["cursor"].as_str().unwrap());
-        assert_eq!(cluster.send_request(0, &target, "").unwrap().1["outcomes"], json!(rows[3..]));
+        // An export has the median of the executors' times.
+        let remove_times = |mut rows: Value| {
+            rows.as_array_mut().unwrap().iter_mut().for_each(|row| row["time_ms"] = row["time_ms"].is_null().into());
+            rows
+        };
+        let page = cluster.send_request(0, &target, "").unwrap().1["outcomes"].take();
+        assert_eq!(remove_times(page), remove_times(json!(rows[3..])));
     }
 }

@@ -59,6 +59,14 @@ impl OutcomeStore {
         Ok(page)
     }
 
+    /// Returns the latest time in the newest segment from which the retention has dropped outcomes. It reads the disk.
+    pub fn find_last_dropped_time_ms(&self) -> Option<u64> {
+        let segment_number = self.shared.dropped_counts.lock().iter().rposition(|&count| count > 0)?;
+        let last_ms = self.shared.time_ranges.find_range(segment_number as u64)?.last_ms;
+        // The range of a damaged segment is unbounded.
+        (last_ms < u64::MAX).then_some(last_ms)
+    }
+
     /// Returns whether a full segment is known to hold no match.
     fn can_skip_segment(&self, segment_number: u64, filter: &OutcomeFilter) -> bool {
         if *filter == OutcomeFilter::default() {

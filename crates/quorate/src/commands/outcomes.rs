@@ -5,9 +5,12 @@ use std::io::{BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
-use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
+use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
+use quorate_api::parse_intent_id;
+use quorate_api::proto::StreamOutcomesRequest;
+use quorate_types::IntentKey;
 
 use super::client_arguments::ClientArguments;
 use crate::reports::{ComparedPages, ExportFormat, ExportSource, OutcomeWriter};
@@ -34,7 +37,7 @@ pub struct Arguments {
     ids: Option<PathBuf>,
     #[arg(long, value_enum, default_value = "json", conflicts_with = "json")]
     format: ExportFormat,
-    /// The executor to read. Use the same one for adjacent periods [default: the first that is up to date]
+    /// The executor whose order the rows have. It must be up to date [default: the first that is up to date]
     #[arg(long, value_name = "NAME")]
     executor: Option<String>,
 }
@@ -53,29 +56,56 @@ fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
 
 fn read_ids(path: &Path) -> anyhow::Result<Vec<String>> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --ids {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty()).map(str::to_owned).collect())
+    parse_ids(&text).with_context(|| format!("--ids {}", path.display()))
+}
+
+/// Returns each id once. Files that were concatenated may have a byte order mark on any line.
+fn parse_ids(text: &str) -> anyhow::Result<Vec<String>> {
+    let (mut intent_ids, mut seen_ids) = (Vec::new(), HashSet::new());
+    for (line_number, line) in (1..).zip(text.lines()) {
+        let intent_id = line.trim_start_matches('\u{feff}');
+        if !intent_id.trim().is_empty() && seen_ids.insert(intent_id) {
+            parse_intent_id(intent_id).with_context(|| format!("line {line_number}"))?;
+            intent_ids.push(intent_id.to_owned());
+        }
+    }
+    Ok(intent_ids)
 }
 
 /// Returns the ids that have no outcome.
 async fn export_ids(
-    mut intent_ids: Vec<String>,
+    intent_ids: Vec<String>,
     source: &mut ExportSource,
     writer: &mut OutcomeWriter<impl Write>,
 ) -> anyhow::Result<Vec<String>> {
-    let (mut outcomes, mut outside_retention_ids) = (Vec::new(), Vec::new());
-    for executor in [&source.executor].into_iter().chain(&source.quorum_peers) {
-        let found = executor.find_retained_outcomes(&intent_ids).await?;
-        let found_ids = found.outcomes.iter().flat_map(|outcome| &outcome.intent_id);
-        let explained_ids: HashSet<_> = found_ids.chain(&found.outside_retention_ids).collect();
-        intent_ids.retain(|intent_id| !explained_ids.contains(intent_id));
-        outcomes.extend(found.outcomes);
-        outside_retention_ids.extend(found.outside_retention_ids);
+    let mut unused_ids = Vec::new();
+    for intent_ids in intent_ids.chunks(MAX_OUTCOME_PAGE_LENGTH) {
+        let mut found = source.find_outcomes_by_id(intent_ids).await;
+        for intent_id in intent_ids {
+            let Some(merged) = found.remove(intent_id) else {
+                unused_ids.push(intent_id.clone());
+                continue;
+            };
+            let row = merged.and_then(|merged| source.select_row(merged, &(0..u64::MAX), None));
+            row.iter().try_for_each(|row| writer.write_outcome(row))?;
+        }
     }
-    source.complete_outcomes(&mut outcomes, None).await;
-    outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))?;
-    let describe_gap = |intent_id| format!("{intent_id:?} has left the retention, and may have landed");
-    source.gaps.extend(outside_retention_ids.iter().map(describe_gap));
-    Ok(intent_ids)
+    check_white_space(&unused_ids, source).await?;
+    Ok(unused_ids)
+}
+
+/// White space may be part of an id. Fails if one of `unused_ids` has an outcome without it.
+async fn check_white_space(unused_ids: &[String], source: &mut ExportSource) -> anyhow::Result<()> {
+    let padded_ids = unused_ids.iter().filter(|intent_id| intent_id.trim() != *intent_id);
+    let keys: Vec<_> = padded_ids.clone().map(|id| IntentKey::from_intent_id(id.trim()).to_string()).collect();
+    let found = source.find_outcomes_by_key(&keys).await;
+    if let Some((intent_id, _)) = padded_ids.zip(&keys).find(|(_, key)| found.contains_key(*key)) {
+        bail!(
+            "--ids: the line {intent_id:?} has no outcome, but {:?} has one; remove the white space",
+            intent_id.trim()
+        );
+    }
+    Ok(())
 }
 
 async fn export_period(
@@ -83,23 +113,17 @@ async fn export_period(
     source: &mut ExportSource,
     writer: &mut OutcomeWriter<impl Write>,
 ) -> anyhow::Result<()> {
-    source.check_retention(since_ms)?;
-    source.check_version_1_outcomes(since_ms).await?;
+    source.check_version_1_outcomes(since_ms).await;
     let request = StreamOutcomesRequest { cursor: None, since_ms, until_ms, token: token.clone() };
-    let (mut pages, mut row_count) = (ComparedPages::new(&source.executor, &source.quorum_peers, &request), 0);
-    let mut write_rows = async |source: &mut ExportSource, mut outcomes: Vec<StoredOutcome>| {
-        source.complete_outcomes(&mut outcomes, token.as_deref()).await;
-        row_count += outcomes.len();
-        outcomes.iter().try_for_each(|outcome| writer.write_outcome(outcome))
-    };
-    while let Some(outcomes) = pages.read_page().await? {
-        write_rows(source, outcomes).await?;
-    }
-    // The peers' times differ, so only the first peer that has a landing decides its period.
+    let (mut pages, mut row_count) = (ComparedPages::new(source, &request), 0);
     let period_ms = since_ms.unwrap_or(0)..until_ms.unwrap_or(u64::MAX);
-    let mut overlooked = source.find_overlooked_landings(pages.into_unlisted_keys()).await?;
-    overlooked.retain(|landing| period_ms.contains(&landing.time_ms.unwrap_or(0)));
-    write_rows(source, overlooked).await?;
+    while let Some(outcomes) = pages.read_page(source).await {
+        for row in outcomes.into_iter().filter_map(|merged| source.select_row(merged, &period_ms, token.as_deref())) {
+            writer.write_outcome(&row)?;
+            row_count += 1;
+        }
+    }
+    source.check_retention(since_ms).await?;
     if let Some(token) = token.filter(|_| row_count == 0) {
         let names = &source.token_names;
         ensure!(names.contains(&token), "--token: expected one of {names:?}, got {token:?}");
@@ -124,7 +148,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Vec::new(),
         result => result?,
     };
-    let (name, gaps) = (source.executor.get_name(), source.list_gaps());
+    let (name, gaps) = (source.get_executors()[0].get_name(), source.list_gaps());
     unused_ids.iter().for_each(|intent_id| eprintln!("{name} has no outcome of {intent_id:?}"));
     gaps.iter().for_each(|gap| eprintln!("the export from {name} is incomplete: {gap}"));
     Ok(match (gaps.is_empty(), unused_ids.is_empty()) {
@@ -137,6 +161,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ids_are_read_once_and_without_byte_order_marks_or_blank_lines() {
+        let text = "\u{feff}first\r\n  \n\u{feff}second\nfirst\n\na b \n";
+        assert_eq!(parse_ids(text).unwrap(), ["first", "second", "a b "]);
+        assert_eq!(parse_ids("first\n\n@bad\n").unwrap_err().to_string(), "line 3");
+    }
 
     #[test]
     fn time_needs_an_unambiguous_form() {

@@ -1,4 +1,4 @@
-//! Reads the outcomes of an export, and compares their keys with those of other executors.
+//! Reads the outcomes of a period from every executor that answers.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -8,77 +8,155 @@ use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
 use quorate_client::{ExecutorClient, OutcomeSubscription};
 use quorate_types::ExecutorSet;
 
-/// An executor sends a page at least every 5 s, and a subscription resumes after a restart.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+use super::export_copies::{MergedOutcome, list_unknown_fields};
+use super::export_source::ExportSource;
+
+/// A peer's stream is read this far beyond the first stream's time, so that it has listed the same outcomes.
+const READ_AHEAD_MS: u64 = 1_000;
+const LOOKUP_KEY_COUNT: usize = 10_000;
 
 /// The matching outcomes that one executor had stored when it sent the first page.
 pub struct OutcomePages {
-    executor_name: String,
     subscription: OutcomeSubscription,
     end_position: Option<u64>,
     is_finished: bool,
     row_count: usize,
+    /// The median time in the last page. Times ascend only roughly, because a recovery appends older outcomes.
+    time_ms: u64,
 }
 
 impl OutcomePages {
     pub fn new(executor: &ExecutorClient, request: StreamOutcomesRequest) -> Self {
-        let (executor_name, subscription) =
-            (executor.get_name().to_owned(), executor.subscribe_matching_outcomes(request));
-        Self { executor_name, subscription, end_position: None, is_finished: false, row_count: 0 }
+        let subscription = executor.subscribe_matching_outcomes(request);
+        Self { subscription, end_position: None, is_finished: false, row_count: 0, time_ms: 0 }
     }
 
     /// Returns no outcome only at the end.
-    pub async fn read_page(&mut self) -> anyhow::Result<Vec<StoredOutcome>> {
+    pub async fn read_page(&mut self, timeout: Duration) -> anyhow::Result<Vec<StoredOutcome>> {
         while !self.is_finished {
-            let page = tokio::time::timeout(PAGE_TIMEOUT, self.subscription.read_page()).await;
-            let page =
-                page.with_context(|| format!("the export is incomplete: {} sent no page", self.executor_name))??;
+            let page = tokio::time::timeout(timeout, self.subscription.read_page()).await;
+            let page = page.with_context(|| format!("no page in {timeout:?}"))??;
             self.is_finished = page.position >= *self.end_position.get_or_insert(page.end_position);
             self.row_count += page.outcomes.len();
             if !page.outcomes.is_empty() {
+                let mut times_ms: Vec<_> = page.outcomes.iter().map(|outcome| outcome.time_ms.unwrap_or(0)).collect();
+                self.time_ms = *times_ms.select_nth_unstable(page.outcomes.len() / 2).1;
                 return Ok(page.outcomes);
             }
         }
         Ok(Vec::new())
     }
+
+    fn is_behind(&self, other: &Self) -> bool {
+        // Outcomes of format version 1 have no time.
+        let is_behind = match (self.time_ms, other.time_ms) {
+            (0, 0) => self.row_count < other.row_count,
+            (time_ms, other_ms) => time_ms < other_ms + READ_AHEAD_MS,
+        };
+        !self.is_finished && (is_behind || other.is_finished)
+    }
 }
 
-/// Reads several executors at the same pace, so that memory grows only with the differences between their streams.
+#[derive(Default)]
+struct Listings {
+    /// The indexes of the streams that have listed the outcome.
+    indexes: ExecutorSet,
+    times_ms: Vec<u64>,
+    is_returned: bool,
+}
+
+/// Reads all executors at the same pace, so that memory grows only with the differences between their streams.
 pub struct ComparedPages {
+    /// By the executor's index in the [`ExportSource`].
     streams: Vec<OutcomePages>,
-    /// By intent key: the indexes of the streams that have listed a landing, until all have.
-    unmatched: HashMap<String, ExecutorSet>,
+    /// By intent key, until the outcome is returned and every stream has listed it.
+    listings: HashMap<String, Listings>,
+    /// Once all streams have ended: the intent keys that the first has not listed.
+    remaining_keys: Option<Vec<String>>,
 }
 
 impl ComparedPages {
-    pub fn new(source: &ExecutorClient, peers: &[ExecutorClient], request: &StreamOutcomesRequest) -> Self {
-        let streams = [source].into_iter().chain(peers).map(|executor| OutcomePages::new(executor, request.clone()));
-        Self { streams: streams.collect(), unmatched: HashMap::new() }
+    pub fn new(source: &ExportSource, request: &StreamOutcomesRequest) -> Self {
+        let streams = source.get_executors().iter().map(|executor| OutcomePages::new(executor, request.clone()));
+        Self { streams: streams.collect(), listings: HashMap::new(), remaining_keys: None }
     }
 
-    /// Returns the source's next page, or `None` once every stream has ended.
-    pub async fn read_page(&mut self) -> anyhow::Result<Option<Vec<StoredOutcome>>> {
-        loop {
-            let open_streams = self.streams.iter_mut().enumerate().filter(|(_, stream)| !stream.is_finished);
-            let Some((index, stream)) = open_streams.min_by_key(|(_, stream)| stream.row_count) else {
-                return Ok(None);
-            };
-            let outcomes = stream.read_page().await?;
-            for landing in outcomes.iter().filter(|outcome| outcome.signature.is_some()) {
-                let indexes = self.unmatched.entry(landing.intent_key.clone()).or_default();
-                indexes.insert(index);
-                if indexes.len() == self.streams.len() {
-                    self.unmatched.remove(&landing.intent_key);
-                }
-            }
-            if index == 0 {
-                return Ok(Some(outcomes));
+    /// Returns the next outcomes that any executor lists, each once, or `None` at the end. They are in the order of the
+    /// first executor that still answers, and those that only others list come last.
+    pub async fn read_page(&mut self, source: &mut ExportSource) -> Option<Vec<MergedOutcome>> {
+        let first_index = source.get_answering().iter().next();
+        let Some(first_index) = first_index.filter(|_| self.has_open_stream(source)) else {
+            return self.find_remaining_outcomes(source).await;
+        };
+        let outcomes = self.read_stream(source, first_index).await;
+        for index in 0..self.streams.len() {
+            while index != first_index
+                && source.get_answering().contains(index)
+                && self.streams[index].is_behind(&self.streams[first_index])
+            {
+                self.read_stream(source, index).await;
             }
         }
+        let (mut merged, mut incomplete_keys) = (Vec::new(), Vec::new());
+        for outcome in outcomes {
+            let Some(listings) = self.listings.get_mut(&outcome.intent_key).filter(|entry| !entry.is_returned) else {
+                continue;
+            };
+            listings.is_returned = true;
+            let (times_ms, is_listed_by_all) =
+                (std::mem::take(&mut listings.times_ms), (source.get_answering() - listings.indexes).is_empty());
+            if is_listed_by_all {
+                self.listings.remove(&outcome.intent_key);
+            }
+            if !is_listed_by_all || list_unknown_fields(&outcome).next().is_some() {
+                incomplete_keys.push(outcome.intent_key.clone());
+            }
+            merged.push(MergedOutcome { outcome, times_ms });
+        }
+        let mut completed = source.find_outcomes_by_key(&incomplete_keys).await;
+        Some(merged.into_iter().map(|listed| completed.remove(&listed.outcome.intent_key).unwrap_or(listed)).collect())
     }
 
-    /// Returns the intent keys of the landings that only peers have listed.
-    pub fn into_unlisted_keys(self) -> Vec<String> {
-        self.unmatched.into_iter().filter(|(_, indexes)| !indexes.contains(0)).map(|(key, _)| key).collect()
+    fn has_open_stream(&self, source: &ExportSource) -> bool {
+        source.get_answering().iter().any(|index| !self.streams[index].is_finished)
+    }
+
+    /// Returns no outcome if the stream has ended or fails.
+    async fn read_stream(&mut self, source: &mut ExportSource, index: usize) -> Vec<StoredOutcome> {
+        let result = self.streams[index].read_page(source.choose_timeout()).await;
+        let outcomes = result.inspect_err(|error| source.record_failure(index, error)).unwrap_or_default();
+        for outcome in &outcomes {
+            let listings = self.listings.entry(outcome.intent_key.clone()).or_default();
+            if !listings.indexes.contains(index) {
+                listings.indexes.insert(index);
+                listings.times_ms.extend(outcome.time_ms);
+            }
+            if listings.is_returned && (source.get_answering() - listings.indexes).is_empty() {
+                self.listings.remove(&outcome.intent_key);
+            }
+        }
+        outcomes
+    }
+
+    async fn find_remaining_outcomes(&mut self, source: &mut ExportSource) -> Option<Vec<MergedOutcome>> {
+        let remaining_keys = self.remaining_keys.get_or_insert_with(|| {
+            let mut entries: Vec<_> = self.listings.drain().filter(|(_, listings)| !listings.is_returned).collect();
+            entries.sort_by_key(|(_, listings)| std::cmp::Reverse(listings.times_ms.first().copied()));
+            entries.into_iter().map(|(key, _)| key).collect()
+        });
+        let keys = remaining_keys.split_off(remaining_keys.len().saturating_sub(LOOKUP_KEY_COUNT));
+        if keys.is_empty() {
+            return None;
+        }
+        let mut found = source.find_outcomes_by_key(&keys).await;
+        let mut outcomes = Vec::new();
+        for key in keys.iter().rev() {
+            match found.remove(key) {
+                Some(merged) if source.is_after_start(&merged.outcome) => {}
+                Some(merged) => outcomes.push(merged),
+                None => source.count_gap("the executors no longer supply", "listed outcomes", key),
+            }
+        }
+        Some(outcomes)
     }
 }

@@ -3,6 +3,7 @@
 mod alarms;
 mod explanation;
 mod export;
+mod export_copies;
 mod export_pages;
 mod export_source;
 mod status;
