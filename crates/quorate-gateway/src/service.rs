@@ -112,7 +112,7 @@ impl Service {
     pub async fn get_status(self: &Arc<Self>) -> Result<ExecutorStatus, ApiError> {
         let collect_status = |service: &Self| {
             let report_timeout = || ErrorCode::Overloaded.with_message("the executor's network thread hangs");
-let mut status = service.engine.get_status().ok_or_else(report_timeout)?;
+            let mut status = service.engine.get_status().ok_or_else(report_timeout)?;
             // A settlement or a late resend can be recorded just before its slot leaves the retention.
             let last_dropped_ms = service.engine.get_outcome_store().find_last_dropped_time_ms();
             status.retained_since_ms = status.retained_since_ms.max(last_dropped_ms.map(|time_ms| time_ms + 1));

@@ -127,8 +127,10 @@ async fn stale_default_pin_is_replaced() {
 async fn settle_returns_the_outcome_and_submits_nothing() {
     let fixture = Fixture::start();
     let client = Client::connect(fixture.get_client_options()).await.unwrap();
-    let answer = client.submit(&create_intent("a")).await;
-    assert_eq!(client.settle("a").await, answer);
+    let mut answer = client.submit(&create_intent("a")).await.unwrap();
+    let IntentStatus::Submitted { is_conflict, .. } = &mut answer.status else { panic!("answer={answer:?}") };
+    assert_eq!(is_conflict.take(), Some(false));
+    assert_eq!(client.settle("a").await, Ok(answer));
     assert!(matches!(client.settle("b").await.unwrap().status, IntentStatus::Refused { .. }));
     assert_eq!(fixture.engine.list_requests().len(), 1);
 }

@@ -52,11 +52,35 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     assert!(exit_code == 1 && text.starts_with("error: --token: expected one of"), "{text}");
 
     let ids_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&ids_file, "\u{feff}=first\r\nnever fired\r\n").unwrap();
+    std::fs::write(&ids_file, "\u{feff}=first\r\nnever fired\r\n=first\r\n").unwrap();
     let (exit_code, text) =
         cluster.run_command(&["outcomes", "--format", "csv", "--ids", ids_file.path().to_str().unwrap()]);
     assert_eq!((exit_code, text.lines().count()), (4, 3), "{text}");
     assert!(text.contains(&format!(",{token},'=first,")) && text.contains("no outcome of \"never fired\""), "{text}");
+    std::fs::write(&ids_file, "unseen \n").unwrap();
+    let (exit_code, text) = cluster.run_command(&["outcomes", "--ids", ids_file.path().to_str().unwrap()]);
+    assert!(exit_code == 1 && text.contains("remove the white space"), "{text}");
+}
+
+#[tokio::test]
+async fn landing_keeps_its_period_at_an_executor_that_was_paused() {
+    let cluster = TestCluster::start().await;
+    let name = &cluster.description.executors[0].name;
+    let fault_id = cluster.apply_fault(FaultKind::Pause, name);
+    assert_eq!(cluster.submit(2, &create_intent("missed", 1)).await["status"], "submitted");
+    let get_time_ms = async || cluster.get(2, "/v1/status").await.1["time_ms"].as_u64().unwrap();
+    let boundary_ms = get_time_ms().await + 200;
+    wait_until(async || get_time_ms().await > boundary_ms + 1_000).await;
+    cluster.cluster.undo_fault(fault_id).unwrap();
+    for (bound, expected_count) in [("--until", 1), ("--since", 0)] {
+        let arguments = ["outcomes", "--executor", name, bound, &boundary_ms.to_string()];
+        wait_until(async || {
+            let (exit_code, text) = cluster.run_command(&arguments);
+            assert!(exit_code != 0 || text.lines().count() == expected_count, "bound={bound}: {text}");
+            exit_code == 0
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

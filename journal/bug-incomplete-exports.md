@@ -1,0 +1,27 @@
+# An incomplete export exited with 0
+
+Reports: export_period_after_pause, export_overtaken_by_retention, export_token_omits_refusals, token_export_omits_refusals,
+export_omits_late_refusal, ids_file. Independent testers (models) found them.
+
+**Symptom.** An export lacked up to all of a period's rows without a message, or counted a repeated id twice.
+
+**Cause.** One executor's times decided the period, and a paused executor's are late. Only landings were compared with the peers. The
+retention was checked before the first page, against an estimate that ignores late refusals. Refusals without a token were dropped.
+
+**Fix.** The export reads every ready executor, and writes each outcome that any of them lists. Its time is the median of the copies'
+times. If a missing copy could move it across the period's bound, that is a gap. An executor that fails meanwhile is left out, which is
+a gap only if no quorum remains. The retention is checked after the last page, and an executor also reports the latest time in the
+newest segment that it has dropped from. With `--token`, a refusal without a token is a gap. `--ids` drops repeats, byte order marks
+and blank lines, fails on an id that is known only without its white space, and its look-ups have a timeout.
+
+**Cost.** An export reads five streams instead of three. Under load and with an executor down, it usually exits with 3 for the
+outcomes within milliseconds of a bound. A `--token` export over refusals that were stored without a token exits with 3 for good.
+
+**Rejected.** The earliest time of any copy: an export cannot tell that the holder of that copy is missing, and one wrong clock would decide.
+
+**Open.** A replaced disk copies a peer's times, which can move the median by the milliseconds between the executors' receipts. An
+outcome that close to a bound can then change sides between two exports. Only a time that the executors agree on would end that.
+Export adjacent periods before or after a replacement, or skip known keys.
+
+**Tests.** `landing_keeps_its_period_at_an_executor_that_was_paused` and `outcomes_are_exported_by_period_token_and_id` in
+`crates/quorate/tests/api/exports.rs`, and the unit tests of `export_copies.rs`, `export_source.rs` and `commands/outcomes.rs`.
