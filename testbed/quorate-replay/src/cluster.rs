@@ -150,7 +150,11 @@ impl ReplayCluster {
             Task::FetchState { peer, request } => {
                 let (client, mut server) = MemoryStream::create_pair();
                 self.spawn_task(peer, async move |node| drop(node.serve_catch_up(index, &mut server).await));
-                self.spawn_task(index, async move |node| node.fetch_state(peer, *request, Ok(client), |_| ()).await);
+                // The replay's only copies are those of empty stores, which need no further stream.
+                let connect = async |_| Err(std::io::ErrorKind::Unsupported.into());
+                self.spawn_task(index, async move |node| {
+                    node.fetch_state(peer, *request, Ok(client), connect, |_| ()).await
+                });
             }
             Task::ScanBlocks { followed_slot } => {
                 let ledger = Rc::clone(&self.ledger);
@@ -164,6 +168,7 @@ impl ReplayCluster {
                 });
             }
             Task::Activate => self.spawn_task(index, async |node| node.activate().await),
+            Task::ReportWait(_) => {}
         }
     }
 }

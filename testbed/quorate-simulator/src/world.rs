@@ -26,6 +26,8 @@ struct Machine {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FaultId(usize);
 
+pub struct UnmountedDisk(ExecutorIndex, Disk);
+
 pub struct World {
     pub(crate) environment: Environment,
     machines: Vec<Machine>,
@@ -331,6 +333,30 @@ impl World {
     /// Damages the record of `key` on the disk of `target`, if it is synced.
     pub fn damage_outcome(&mut self, target: ExecutorIndex, key: IntentKey) {
         self.access_disk(target, |disk| disk.store.damage_record(key));
+    }
+
+    /// Damages the log of `target`, which is down, except its newest `intact_count` records.
+    pub fn damage_log_start(&mut self, target: ExecutorIndex, intact_count: usize) {
+        self.machines[target].disk.log.damage_start(intact_count);
+    }
+
+    /// Makes the data directory of `target`, which is down, a copy that its next process recognizes.
+    pub fn move_disk(&mut self, target: ExecutorIndex) {
+        self.machines[target].disk.has_moved = true;
+    }
+
+    /// Exchanges the disk of `target`, which is down, for an empty one. Returns the first for [`World::mount_disk`].
+    pub fn unmount_disk(&mut self, target: ExecutorIndex) -> UnmountedDisk {
+        UnmountedDisk(target, std::mem::take(&mut self.machines[target].disk))
+    }
+
+    pub fn mount_disk(&mut self, UnmountedDisk(target, disk): UnmountedDisk) {
+        self.machines[target].disk = disk;
+    }
+
+    /// Returns the number of records that were ever appended to the log of `target`.
+    pub fn count_log_records(&mut self, target: ExecutorIndex) -> u64 {
+        self.access_disk(target, |disk| disk.log.get_end())
     }
 
     /// Returns the number of damaged records, summed over the executors.

@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use quorate_protocol::node::{CatchUpStream, CopyCounts};
 use quorate_protocol::wire::CatchUpFrame;
 use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Slot};
-use quorate_scheduling::Placement;
+use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
 
@@ -57,9 +57,9 @@ pub(super) type EarlyConnections = HashMap<ExecutorIndex, JoinHandle<io::Result<
 pub(super) fn start_early_connections(streams: &StreamEndpoint, peers: ExecutorSet) -> EarlyConnections {
     let start_connection = |peer| {
         let streams = streams.clone();
-        (peer, std::thread::spawn(move || streams.connect(peer, READ_TIMEOUT)))
+        Some((peer, std::thread::Builder::new().spawn(move || streams.connect(peer, READ_TIMEOUT)).ok()?))
     };
-    peers.iter().map(start_connection).collect()
+    peers.iter().filter_map(start_connection).collect()
 }
 
 impl Tasks {
@@ -68,7 +68,8 @@ impl Tasks {
         let early_connection = self.early_connections.lock().remove(&peer);
         let early_stream = early_connection.and_then(|thread| thread.join().expect("a connect does not panic").ok());
         let stream = early_stream.map_or_else(|| self.connect(peer), |stream| self.start_stream(stream));
-        block_on(self.node.fetch_state(peer, request, stream, |result| {
+        let connect = async |peer| self.connect(peer);
+        block_on(self.node.fetch_state(peer, request, stream, connect, |result| {
             let (peer, duration_ms) =
                 (&self.config.topology.get_executor_names()[peer], started_at.elapsed().as_millis());
             match result {
@@ -103,13 +104,17 @@ impl Tasks {
                 continue;
             }
             let connection = Arc::clone(&connection_counter);
-            self.spawn("catch-up-serve", Placement::Idle, move |tasks| {
+            let tasks = Arc::clone(self);
+            let spawned = std::thread::Builder::new().name("catch-up-serve".to_owned()).spawn(move || {
+                place_thread(Placement::Idle);
                 let (_connection, source) = (connection, incoming.get_source());
                 if let Err(error) = tasks.serve_peer(incoming) {
                     tracing::info!(%source, "a catch-up stream ended early: {error:#}");
                 }
-                Ok(())
             });
+            if let Err(error) = spawned {
+                tracing::warn!("closed a catch-up connection whose thread cannot start: {error}");
+            }
         }
     }
 

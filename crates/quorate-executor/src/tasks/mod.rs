@@ -81,10 +81,17 @@ impl Tasks {
             }
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 tasks.early_connections.lock().clear();
+                tasks.node.get_driver().disk.directory.record_location()?;
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
                 Ok(())
             }),
+            Task::ReportWait(wait) => {
+                tracing::warn!(
+                    "recovery is not complete: {}",
+                    wait.describe(self.config.topology.get_executor_names())
+                );
+            }
         }
     }
 

@@ -59,4 +59,8 @@ pub struct Heartbeat {
     pub highest_outcome_slot: Slot,
     /// No outcome of the sender from this sequence number on is a refusal.
     pub refusal_end: u64,
+    /// See [`LocalStatus::ledger_id`](super::LocalStatus::ledger_id).
+    pub ledger_id: u32,
+    /// The sender's disk is no source for a recovery. Unlike the phase, this shows before the sender has an incarnation.
+    pub is_disk_incomplete: bool,
 }

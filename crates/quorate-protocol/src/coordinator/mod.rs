@@ -8,6 +8,7 @@ mod fee_payers;
 mod heartbeat;
 mod progress;
 mod recovery;
+mod recovery_wait;
 mod refusal_copies;
 mod stop;
 mod view;
@@ -19,8 +20,9 @@ use smallvec::SmallVec;
 
 pub use clock::CLOCK_TOLERANCE_US;
 pub use heartbeat::{Heartbeat, Phase};
-pub use progress::{LogPosition, Progress, StorePosition};
+pub use progress::{Checkpoint, LogPosition, Progress, StorePosition};
 pub use recovery::{CatchUpReply, CatchUpRequest, CatchUpScope};
+pub use recovery_wait::RecoveryWait;
 pub use view::{PeerStatus, View};
 
 use self::clock::PeerClock;
@@ -81,6 +83,8 @@ pub struct LocalStatus {
     pub wall_offset_us: i64,
     /// The newest slot on the state feed, once one has arrived that the ledger completed or reported after the start.
     pub newest_slot: Option<Slot>,
+    /// The first bytes of the ledger's genesis hash, or zero while that is unknown.
+    pub ledger_id: u32,
     /// See [`Heartbeat::incomplete_slots`].
     pub incomplete_slots: u8,
     /// The lowest followed slot among the shards, whose outcomes through it are appended to the log.
@@ -119,6 +123,8 @@ pub struct Coordinator {
     silent: ExecutorSet,
     /// The peers with an emergency stop. A peer's silence or restart does not remove it.
     stopped_peers: ExecutorSet,
+    /// The executors that each peer has reported as stopped.
+    relayed_stops: [ExecutorSet; MAX_EXECUTOR_COUNT],
     /// The heartbeats from this time on have the present state of this executor's stop.
     stop_changed_us: u64,
     view: View,
@@ -126,6 +132,8 @@ pub struct Coordinator {
     clock_offset_us: Option<i64>,
     effects: VecDeque<Effect>,
     appended_sequence: LogSequence,
+    /// The incarnations of the newest progress record.
+    appended_incarnations: Incarnations,
     synced_sequence: LogSequence,
     next_heartbeat_us: u64,
     next_progress_us: u64,
@@ -136,10 +144,16 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// `progress` is the newest on the disk, and `initial_outcome_count` the store's length before the log's replay.
-    pub fn new(cluster: Arc<Cluster>, progress: Progress, initial_outcome_count: u64, nonce: u64) -> Self {
+    pub fn new(cluster: Arc<Cluster>, mut progress: Progress, initial_outcome_count: u64, nonce: u64) -> Self {
+        // This disk was once complete, and was then declared old. Every peer's reply is safe for such a disk too, and a
+        // peer that has seen more of its log says so again.
+        if !progress.is_complete && progress.log_position != LogPosition::default() {
+            (progress.is_complete, progress.has_unknown_landing) = (true, true);
+        }
         Self {
             silent: cluster.peers,
             stopped_peers: ExecutorSet::EMPTY,
+            relayed_stops: Default::default(),
             stop_changed_us: 0,
             view: View::default(),
             cluster,
@@ -148,6 +162,7 @@ impl Coordinator {
             effects: [Effect::MergeIncarnations(progress.incarnations)].into(),
             newest_slot: (0, 0),
             refusal_copies: RefusalCopies::new(&progress),
+            appended_incarnations: progress.incarnations,
             progress,
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
             local: LocalStatus::default(),
@@ -191,7 +206,6 @@ impl Coordinator {
     /// Handles a packet's header. Returns false if the sender is superseded; the driver then drops the packet.
     pub fn handle_packet(&mut self, now_us: u64, sender: ExecutorIndex, incarnations: &Incarnations) -> bool {
         self.merge_incarnations(incarnations);
-        self.recovery.heard.insert(sender);
         let is_current = self.progress.incarnations.is_current(sender, incarnations.0[sender]);
         if is_current {
             if self.silent.contains(sender) {
@@ -224,6 +238,7 @@ impl Coordinator {
 
     /// Handles a heartbeat from a packet that [`Coordinator::handle_packet`] accepted.
     pub fn handle_heartbeat(&mut self, now_us: u64, sender: ExecutorIndex, heartbeat: &Heartbeat) {
+        self.recovery.note_heartbeat(sender, heartbeat);
         let peer = &mut self.peers[sender];
         // A starting process still uses its predecessor's incarnation, and may have another monotonic clock.
         if heartbeat.phase == Phase::Starting {
@@ -262,6 +277,21 @@ impl Coordinator {
         self.progress.outcome_count = self.progress.outcome_count.max(count);
     }
 
+    /// Returns what the store will hold after its next sync. The shards have followed the blocks through `scanned_slot`.
+    pub fn create_checkpoint(&self, scanned_slot: Slot) -> Checkpoint {
+        let Progress { followed_slot, copy_positions, .. } = self.progress;
+        Checkpoint { followed_slot, scanned_slot: scanned_slot.max(self.get_scanned_slot()), copy_positions }
+    }
+
+    /// Reports that the store has synced since `checkpoint` was created.
+    pub fn set_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.progress.checkpoint = Some(checkpoint);
+    }
+
+    fn get_scanned_slot(&self) -> Slot {
+        self.progress.checkpoint.map_or(0, |checkpoint| checkpoint.scanned_slot)
+    }
+
     /// Raises the retention floor. The driver drops outcomes below it only after a later progress record is synced, and
     /// every shard has the new view.
     pub fn raise_retention_floor(&mut self, slot: Slot) {
@@ -272,6 +302,7 @@ impl Coordinator {
     /// Appends the present progress to the log, and returns its sequence.
     pub fn append_progress(&mut self) -> LogSequence {
         self.appended_sequence += 1;
+        self.appended_incarnations = self.progress.incarnations;
         // Heartbeats report the synced sequence, so every record from the end of recovery on must hold its own.
         if self.recovery.completion_sequence.is_some() {
             self.progress.log_position.sequence = self.appended_sequence;
@@ -344,6 +375,8 @@ impl Coordinator {
             outcome_count: self.local.outcome_count,
             highest_outcome_slot: self.local.highest_outcome_slot,
             refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
+            ledger_id: self.local.ledger_id,
+            is_disk_incomplete: !self.progress.is_complete,
         }
     }
 
@@ -424,7 +457,7 @@ impl Coordinator {
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
-            is_majority_stopped: self.get_stopped_executors().len() >= self.cluster.get_quorum_size(),
+            is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(reached),
         };
     }

@@ -21,12 +21,25 @@ pub struct StorePosition {
     pub outcome_count: u64,
 }
 
+/// What the synced outcome store holds by itself, whatever the log has lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// See [`Progress::followed_slot`].
+    pub followed_slot: Slot,
+    /// The block scanner resumes after this slot. A recovery advances it, but not `followed_slot`, so that its sources
+    /// still send the landings that the scanner has overlooked.
+    pub scanned_slot: Slot,
+    /// See [`Progress::copy_positions`].
+    pub copy_positions: [StorePosition; MAX_EXECUTOR_COUNT],
+}
+
 /// The default is the state of an empty or corrupt disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// The disk has completed `init` or a recovery, and no peer has proven it old.
     pub is_complete: bool,
-    /// Recovery met a landing that the replying peers did not know either, which suggests a stale disk.
+    /// The disk may be stale: recovery met a landing that the replying peers did not know either, the log has a gap,
+    /// or a peer knows a later start. A cold start then needs every peer's reply.
     pub has_unknown_landing: bool,
     pub incarnations: Incarnations,
     /// The position of this record, or of the last one written after a recovery.
@@ -44,6 +57,8 @@ pub struct Progress {
     /// Outcomes of slot-bound ids below this slot may have been dropped, here or at a peer that was copied.
     pub retention_floor: Slot,
     pub fee_payers: FeePayerTable,
+    /// It was read before a sync of the store that `outcome_count` covers.
+    pub checkpoint: Option<Checkpoint>,
 }
 
 impl Progress {

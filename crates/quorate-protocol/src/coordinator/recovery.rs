@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Coordinator, Effect, LogPosition, Phase, Progress, StorePosition};
+use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase, Progress, RecoveryWait, StorePosition};
 use crate::{
     ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus,
     Slot,
@@ -14,6 +14,8 @@ const FETCH_RETRY_US: u64 = 100_000;
 const DISCOVERY_MARGIN_US: u64 = 100_000;
 /// The other copies stop waiting for the bulk once it has added no outcome for this long.
 const BULK_TIMEOUT_US: u64 = 500_000;
+/// A cold start begins if the normal rule depends on a source whose copies have failed for this long.
+const SOURCE_TIMEOUT_US: u64 = 3_000_000;
 /// TCP, TLS and the request take one round trip each.
 const SETUP_ROUND_TRIP_COUNT: u64 = 3;
 
@@ -75,6 +77,10 @@ pub(super) struct Source {
     /// The peer's newest slot when the copy began.
     newest_slot: Slot,
     retry_us: u64,
+    /// When the first copy since the last reply began.
+    first_attempt_us: Option<u64>,
+    /// The last copy has failed.
+    has_failed: bool,
     reply: Option<CatchUpReply>,
 }
 
@@ -91,8 +97,13 @@ pub(super) struct Recovery {
     pub nonce: u64,
     /// The length of the outcome store before this process wrote to it.
     pub initial_outcome_count: u64,
-    /// The peers whose incarnations were merged since the start.
-    pub heard: ExecutorSet,
+    /// The ledger of each peer from which a heartbeat, and so its incarnations, has arrived since the start.
+    pub ledger_ids: [Option<u32>; MAX_EXECUTOR_COUNT],
+    /// The peers whose newest heartbeat reports an incomplete disk.
+    pub incomplete_peers: ExecutorSet,
+    pub wait: Option<RecoveryWait>,
+    /// See [`Coordinator::mark_disk_moved`].
+    pub has_disk_moved: bool,
     /// The log sequence that holds the chosen incarnation, and the time of the choice.
     pub incarnation_record: Option<(LogSequence, u64)>,
     pub sources: [Source; MAX_EXECUTOR_COUNT],
@@ -110,13 +121,26 @@ pub(super) struct Recovery {
     pub completion_sequence: Option<LogSequence>,
 }
 
+impl Recovery {
+    pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
+        self.ledger_ids[sender] = Some(heartbeat.ledger_id);
+        self.incomplete_peers.remove(sender);
+        if heartbeat.is_disk_incomplete {
+            self.incomplete_peers.insert(sender);
+        }
+    }
+}
+
 impl Coordinator {
     /// Appends the requester's incarnation, which must be synced before [`Coordinator::create_catch_up_reply`]. Returns
     /// the position of the first outcome to send, or `None` if this executor is no source.
     pub fn accept_catch_up(&mut self, request: &CatchUpRequest) -> Option<StorePosition> {
         self.merge_incarnations(&request.incarnations);
         let incarnation = self.incarnation.filter(|_| request.scope.permits_source(self.phase))?;
-        self.append_progress();
+        // A requester may repeat a failing copy for hours, and the log of a recovering source is not truncated.
+        if self.phase == Phase::Active || self.appended_incarnations != self.progress.incarnations {
+            self.append_progress();
+        }
         Some(StorePosition { incarnation, outcome_count: self.progress.resolve_position(&request.position) })
     }
 
@@ -144,8 +168,15 @@ impl Coordinator {
             return;
         }
         self.recovery.bulk.take_if(|bulk| bulk.source == peer);
-        self.recovery.sources[peer] =
-            Source { is_copying: false, retry_us: now_us + FETCH_RETRY_US, reply, ..self.recovery.sources[peer] };
+        let source = &mut self.recovery.sources[peer];
+        *source = Source {
+            is_copying: false,
+            retry_us: now_us + FETCH_RETRY_US,
+            first_attempt_us: source.first_attempt_us.filter(|_| reply.is_none()),
+            has_failed: reply.is_none(),
+            reply,
+            ..*source
+        };
         if let Some(reply) = reply {
             self.merge_incarnations(&reply.incarnations);
             self.check_seen_position(reply.seen_position);
@@ -174,13 +205,22 @@ impl Coordinator {
         self.recovery.bulk.take_if(|bulk| bulk.expiry_us <= now_us);
     }
 
+    /// Reports that the data directory was copied or moved since its last recovery. It may be an old backup, or the
+    /// original may be running, so a cold start needs every peer's reply.
+    pub fn mark_disk_moved(&mut self) {
+        self.recovery.has_disk_moved = true;
+    }
+
     /// Reports an [`Event::UnknownLanding`](crate::Event::UnknownLanding).
     pub fn handle_unknown_landing(&mut self, slot: Slot) {
         let is_before_start = self.incarnation.is_some_and(|incarnation| slot <= incarnation.slot);
+        // The retention drops an outcome by its pin, which can be a whole lifetime older than the landing.
+        let floor = self.progress.retention_floor;
+        let may_be_dropped = floor > 0 && slot < floor + self.cluster.settings.lifetime_slots;
         if self.phase != Phase::Active
             && self.recovery.completion_sequence.is_none()
             && is_before_start
-            && slot >= self.progress.retention_floor
+            && !may_be_dropped
             && !std::mem::replace(&mut self.progress.has_unknown_landing, true)
         {
             self.append_progress();
@@ -206,6 +246,7 @@ impl Coordinator {
     }
 
     pub(super) fn advance_recovery(&mut self, now_us: u64) {
+        self.recovery.wait = None;
         if let Some(sequence) = self.recovery.completion_sequence {
             if sequence <= self.synced_sequence {
                 self.phase = Phase::Active;
@@ -241,14 +282,25 @@ impl Coordinator {
         self.expire_bulk(now_us);
         let reachable = self.cluster.peers - self.silent;
         let active = reachable.filter(|peer| self.peers[peer].is_active());
+        let is_failing = |Source { has_failed, first_attempt_us, .. }| {
+            has_failed && first_attempt_us.is_some_and(|attempt_us| now_us >= attempt_us + SOURCE_TIMEOUT_US)
+        };
+        let failing = active.filter(|peer| is_failing(self.recovery.sources[peer]));
         if active.len() >= quorum_size {
             // Every active peer is asked, and the first replies suffice.
             self.fetch_state(now_us, active - active_replied);
-        } else if self.progress.is_complete && is_discovery_over {
+        }
+        // A failing source still counts as active below, so such a cold start needs as many replies as the normal rule.
+        if (active - failing).len() < quorum_size && self.progress.is_complete && is_discovery_over {
             self.recovery.is_cold_start = true;
             let sources = active | reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Recovering);
             self.fetch_state(now_us, sources - replied);
         }
+        let missing = self.cluster.peers - replied;
+        self.recovery.wait = Some(match self.progress.is_complete {
+            false if active.len() < quorum_size => RecoveryWait::ActivePeers { missing: self.cluster.peers - active },
+            _ => RecoveryWait::Replies { missing, failing },
+        });
         // A cold start goes on when others complete it first. The normal rule would need new copies, under load.
         if self.recovery.is_cold_start && self.progress.is_complete && replied.len() + 1 >= quorum_size {
             self.start_block_scan(self.progress.followed_slot);
@@ -256,16 +308,17 @@ impl Coordinator {
             // The peers' slots count too, because this executor's own ledger node may have fallen behind its votes.
             let source_slot = replied.iter().map(|peer| self.recovery.sources[peer].newest_slot).fold(0, Slot::max);
             let start_slot = incarnation.slot.max(*self.recovery.cold_start_slot.get_or_insert(source_slot));
-            let has_waited = self.local.followed_slot >= start_slot + self.cluster.settings.lifetime_slots;
+            let end_slot = start_slot + self.cluster.settings.lifetime_slots;
             // An unknown landing calls for every reply that can be had. A rebuilding peer has none to give.
-            let rebuilding = reachable.filter(|peer| self.peers[peer].heartbeat.phase == Phase::Rebuilding);
+            let awaited = missing - (reachable & self.recovery.incomplete_peers);
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
             let has_replies = active.len() < quorum_size || replied.len() >= quorum_size;
-            if has_waited
-                && has_replies
-                && (!self.progress.has_unknown_landing || replied | rebuilding == self.cluster.peers)
-                && self.decide_stop(replied, is_discovery_over)
-            {
+            if (self.progress.has_unknown_landing || self.recovery.has_disk_moved) && !awaited.is_empty() {
+                self.recovery.wait = Some(RecoveryWait::EveryPeer { missing: awaited });
+            } else if self.local.followed_slot < end_slot {
+                let followed_slot = self.local.followed_slot;
+                self.recovery.wait = Some(RecoveryWait::Blocks { followed_slot, end_slot });
+            } else if has_replies && self.decide_stop(replied, is_discovery_over) {
                 self.complete_recovery(incarnation);
             }
         }
@@ -274,20 +327,41 @@ impl Coordinator {
     /// Chooses an incarnation above all that the disk and enough peers know. It is announced only after its sync.
     fn choose_incarnation(&mut self, now_us: u64) {
         let known = self.progress.incarnations.0[self.cluster.get_own_index()];
-        // An incarnation is synced before it is announced, so a later one than this disk's last start proves it old.
+        // An incarnation is synced before it is announced, so a later one than this disk's last start ran on another disk.
+        // That process may have voted, even if no peer that is heard has seen it active.
         if known > self.progress.starts.last().map_or_else(Incarnation::default, |start| start.incarnation) {
-            self.progress.is_complete = false;
+            self.progress.has_unknown_landing = true;
         }
-        let peer_count = self.cluster.get_quorum_size() - usize::from(self.progress.is_complete);
-        let Some(newest_slot) = self.local.newest_slot.filter(|_| self.recovery.heard.len() >= peer_count) else {
-            return;
+        let Some(newest_slot) = self.local.newest_slot else {
+            return self.recovery.wait = Some(RecoveryWait::Ledger);
         };
+        self.recovery.wait = self.find_missing_peers();
+        if self.recovery.wait.is_some() {
+            return;
+        }
         let known = self.progress.starts.last().map_or(known, |start| known.max(start.incarnation));
         let incarnation =
             Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce: self.recovery.nonce };
         self.incarnation = Some(incarnation);
         self.progress.record_start(StorePosition { incarnation, outcome_count: self.recovery.initial_outcome_count });
         self.recovery.incarnation_record = Some((self.append_progress(), now_us));
+    }
+
+    /// Returns the peers that this executor must hear before it chooses an incarnation, which all of them then store.
+    fn find_missing_peers(&self) -> Option<RecoveryWait> {
+        let (peers, quorum_size) = (self.cluster.peers, self.cluster.get_quorum_size());
+        // Every later incarnation would inherit the slot of another ledger, and its cold start would wait for that slot.
+        let heard = peers.filter(|peer| self.recovery.ledger_ids[peer] == Some(self.local.ledger_id));
+        let foreign = (peers - heard).filter(|peer| self.recovery.ledger_ids[peer].is_some_and(|id| id != 0));
+        // An empty directory may stand in for an unmounted volume, which an incarnation would make look stale. It
+        // therefore takes none before it can recover.
+        let active = (heard - self.silent).filter(|peer| self.peers[peer].is_active());
+        let wait = match self.progress.is_complete {
+            true if heard.len() + 1 < quorum_size => RecoveryWait::Heartbeats { missing: peers - heard },
+            false if active.len() < quorum_size => RecoveryWait::ActivePeers { missing: peers - active },
+            _ => return None,
+        };
+        Some(if foreign.is_empty() { wait } else { RecoveryWait::SameLedger { foreign } })
     }
 
     /// Returns the reply of `peer` if it comes from a complete disk, and neither side's incarnation is superseded.
@@ -307,6 +381,7 @@ impl Coordinator {
             // The blocks are scanned for the fee payers of every source.
             if !source.is_copying && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {
                 source.is_copying = true;
+                source.first_attempt_us.get_or_insert(now_us);
                 source.newest_slot = self.peers[peer].heartbeat.newest_slot;
                 let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
                 let expiry_us = now_us + SETUP_ROUND_TRIP_COUNT * round_trip_us + BULK_TIMEOUT_US;
@@ -335,11 +410,13 @@ impl Coordinator {
     fn start_block_scan(&mut self, followed_slot: Slot) {
         if !std::mem::replace(&mut self.recovery.is_scanning, true) {
             self.progress.followed_slot = followed_slot;
+            let followed_slot = followed_slot.max(self.get_scanned_slot());
             self.effects.push_back(Effect::StartBlockScan { followed_slot });
         }
     }
 
     fn complete_recovery(&mut self, incarnation: Incarnation) {
+        self.recovery.wait = None;
         self.progress.is_complete = true;
         self.progress.has_unknown_landing = false;
         self.progress.log_position = LogPosition { incarnation, sequence: self.appended_sequence + 1 };

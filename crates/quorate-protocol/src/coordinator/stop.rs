@@ -10,7 +10,17 @@ impl Coordinator {
             self.stopped_peers.insert(sender);
         } else if heartbeat.phase == Phase::Active {
             self.stopped_peers.remove(sender);
+            self.relayed_stops.iter_mut().for_each(|stopped| stopped.remove(sender));
         }
+        let known = if heartbeat.phase == Phase::Active { ExecutorSet::EMPTY } else { self.relayed_stops[sender] };
+        self.relayed_stops[sender] = known | heartbeat.stopped;
+    }
+
+    /// Returns whether a majority is stopped. The peers' reports stand in for those of `unreached` that this executor
+    /// cannot observe. Such a report is neither passed on nor adopted, so it cannot outlast a resume.
+    pub(super) fn is_majority_stopped(&self, unreached: ExecutorSet) -> bool {
+        let relayed = self.relayed_stops.iter().fold(ExecutorSet::EMPTY, |all, &stopped| all | stopped);
+        (self.get_stopped_executors() | (relayed & unreached)).len() >= self.cluster.get_quorum_size()
     }
 
     /// Returns the executors that are stopped as far as this one knows.
@@ -19,12 +29,20 @@ impl Coordinator {
         if self.local.is_stopped { self.stopped_peers | own } else { self.stopped_peers }
     }
 
-    /// Returns whether this executor is stopped, once each of `active` that hears it has reported the same.
+    /// Returns whether this executor is stopped, once each of `active` has reported the same. A
+    /// peer that has contact only with other peers learns of the stop from them, and cannot acknowledge it.
     pub(super) fn find_acknowledged_stop(&self, active: ExecutorSet) -> Option<bool> {
         let own_index = self.cluster.get_own_index();
-        let heartbeats = active.iter().map(|peer| &self.peers[peer].heartbeat);
+        let heard = self.cluster.peers - self.silent;
+        let is_indirect = |peer: ExecutorIndex| match heard.contains(peer) {
+            true => active.contains(peer) && self.peers[peer].heartbeat.silent.contains(own_index),
+            false => active.iter().any(|other| !self.peers[other].heartbeat.silent.contains(peer)),
+        };
+        if self.cluster.peers.iter().any(is_indirect) {
+            return None;
+        }
+        let mut heartbeats = active.iter().map(|peer| &self.peers[peer].heartbeat);
         heartbeats
-            .filter(|heartbeat| !heartbeat.silent.contains(own_index))
             // An older heartbeat may acknowledge an earlier stop, whose end the peer has yet to hear of.
             .all(|heartbeat| {
                 heartbeat.clock.echo.is_some_and(|(sent_us, _)| sent_us >= self.stop_changed_us)

@@ -1,32 +1,60 @@
 //! Keeps the log short by discarding records that the outcome store or a later record has replaced.
 
+use std::sync::atomic::Ordering;
+
 use super::{ControlInput, Driver, Node, ShardInput};
-use crate::Slot;
+use crate::{Checkpoint, Slot};
+
+/// A recovery cannot truncate the log, so its checkpoints are at least this fraction of its duration apart. The log then
+/// grows with the logarithm of the wait, and a restart repeats at most that fraction of a block scan.
+const RECOVERY_INTERVAL_DIVISOR: u64 = 16;
 
 impl<D: Driver> Node<D> {
     /// Runs for the life of the executor.
     pub async fn run_checkpoints(&self) -> ! {
+        let (started_us, mut next_us) = (self.driver.get_monotonic_us(), 0);
         let mut previous_log_end = None;
         loop {
             self.driver.sleep(self.settings.checkpoint_interval_us).await;
+            // Only the activation counts the logged charges, and it needs both their votes and their copied outcomes.
+            if !self.is_ready() {
+                previous_log_end = None;
+                let now_us = self.driver.get_monotonic_us();
+                if now_us >= next_us {
+                    next_us = now_us + (now_us - started_us) / RECOVERY_INTERVAL_DIVISOR;
+                    self.store_checkpoint().await;
+                }
+                continue;
+            }
             let log_end = self.driver.get_log_end();
             self.ask_shards(ShardInput::StartLogEpoch).await;
             self.append_spending_counters();
-            let outcome_count = self.driver.sync_store().await;
-            let retention_floor = self.store_progress(outcome_count, 0).await;
-            let truncation_ticket = previous_log_end.replace(log_end);
-            // Only the activation counts the logged charges, and it needs both their votes and their copied outcomes.
-            if self.is_ready() {
-                truncation_ticket.into_iter().for_each(|ticket| self.driver.truncate_log(ticket));
-                self.driver.set_retention_floor(retention_floor);
-            }
+            let deletion_floor = self.store_checkpoint().await;
+            previous_log_end.replace(log_end).into_iter().for_each(|ticket| self.driver.truncate_log(ticket));
+            self.driver.set_retention_floor(deletion_floor);
         }
+    }
+
+    /// Returns the retention floor as far as this executor's own setting accounts for it. Outcomes between this slot and
+    /// the view's floor are kept, but an absent one proves nothing.
+    pub(super) fn get_own_retention_floor(&self) -> Slot {
+        let own_floor = self.settings.compute_retention_floor(self.feed_slot.load(Ordering::Relaxed));
+        self.view.load().retention_floor.min(own_floor)
+    }
+
+    /// Syncs the store and the progress. Returns the slot below which the store may then drop outcomes. The progress may
+    /// have a higher floor from a peer, which says only that outcomes may be missing.
+    async fn store_checkpoint(&self) -> Slot {
+        let checkpoint = self.ask_control(ControlInput::CreateCheckpoint).await;
+        let outcome_count = self.driver.sync_store().await;
+        let retention_floor = self.store_progress(Some((Box::new(checkpoint), outcome_count)), 0).await;
+        retention_floor.min(self.settings.compute_retention_floor(checkpoint.followed_slot))
     }
 
     /// Syncs the progress with at least these values, and returns its retention floor. Every shard then has that floor,
     /// and so cannot take a dropped outcome for one that never was.
-    pub(super) async fn store_progress(&self, outcome_count: u64, retention_floor: Slot) -> Slot {
-        let create_input = |reply| ControlInput::AppendCheckpoint { outcome_count, retention_floor, reply };
+    pub(super) async fn store_progress(&self, synced: Option<(Box<Checkpoint>, u64)>, retention_floor: Slot) -> Slot {
+        let create_input = |reply| ControlInput::AppendCheckpoint { synced, retention_floor, reply };
         let retention_floor = self.ask_control(create_input).await;
         self.driver.sync_log().await;
         self.ask_shards(ShardInput::Flush).await;

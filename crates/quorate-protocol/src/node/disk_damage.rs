@@ -30,15 +30,17 @@ pub fn assess_disk_damage(
     let before_gap = gap_index
         .map(|index| records.split_at(index))
         .and_then(|(before, after)| find_newest_progress(before).filter(|_| !after.iter().any(is_progress_reset)));
-    let (damage, progress) = match (newest, before_gap) {
-        (Some(newest), Some(before_gap)) if is_store_whole => {
-            // The lost records may be outcomes, on which the later positions rely, or votes, as on a stale disk.
-            let (followed_slot, copy_positions) = (before_gap.followed_slot, before_gap.copy_positions);
-            (
-                DiskDamage::LogGap,
-                Progress { followed_slot, copy_positions, has_unknown_landing: true, ..newest.clone() },
-            )
-        }
+    // The lost records may be outcomes, on which the later positions rely, or votes, as on a stale disk. A checkpoint
+    // relies on the store alone.
+    let checkpoint = newest.filter(|newest| newest.is_complete).and_then(|newest| newest.checkpoint);
+    let positions = before_gap
+        .map(|progress| (progress.followed_slot, progress.copy_positions))
+        .or(checkpoint.map(|checkpoint| (checkpoint.followed_slot, checkpoint.copy_positions)));
+    let (damage, progress) = match (newest, positions) {
+        (Some(newest), Some((followed_slot, copy_positions))) if is_store_whole => (
+            DiskDamage::LogGap,
+            Progress { followed_slot, copy_positions, has_unknown_landing: true, ..newest.clone() },
+        ),
         _ => (DiskDamage::UnknownLoss, Progress::default()),
     };
     records.retain(|record| !matches!(record, LogRecord::Progress(_)));
@@ -61,6 +63,19 @@ fn is_progress_reset(record: &LogRecord) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Checkpoint;
+
+    #[test]
+    fn gap_before_every_progress_record_falls_back_to_the_checkpoint() {
+        let checkpoint = Some(Checkpoint { followed_slot: 290, scanned_slot: 290, ..Checkpoint::default() });
+        let progress = Progress { followed_slot: 300, outcome_count: 5, checkpoint, ..Progress::from_init() };
+        let log = vec![LogRecord::Progress(Box::new(progress.clone()))];
+        assert_eq!(assess_disk_damage(&mut log.clone(), Some(0), Some(4)), Some(DiskDamage::UnknownLoss));
+        let mut log = log;
+        assert_eq!(assess_disk_damage(&mut log, Some(0), Some(5)), Some(DiskDamage::LogGap));
+        let expected = Progress { followed_slot: 290, has_unknown_landing: true, ..progress };
+        assert_eq!(find_newest_progress(&log), Some(&expected));
+    }
 
     #[test]
     fn gap_in_the_log_does_not_restore_the_progress_from_before_a_loss() {

@@ -13,6 +13,8 @@ pub struct Replay {
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
     pub spending: Counters,
+    /// The driver sets this if the data directory was copied or moved since its last recovery.
+    pub has_disk_moved: bool,
 }
 
 /// Replays `records` over a store of `outcome_count` outcomes. `is_formatted` says whether `init` created the directory.
@@ -46,7 +48,7 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
         }
     }
     let unfinished = unfinished.into_values().collect();
-    Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending }
+    Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending, has_disk_moved: false }
 }
 
 /// The shards append their records in another order than they count.

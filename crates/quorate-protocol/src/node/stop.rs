@@ -12,7 +12,12 @@ const POLL_INTERVAL_US: u64 = 2_000;
 impl<D: Driver> Node<D> {
     /// Applies or lifts this executor's stop, and waits until the reachable peers know of it. Once this has returned on
     /// a majority, a peer that missed the stop sends nothing either.
+    ///
+    /// A resume fails with [`io::ErrorKind::ResourceBusy`] during the recovery, which may still adopt a peer's stop.
     pub async fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
+        if !is_stopped && !self.is_ready() {
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, "an executor resumes only after its recovery"));
+        }
         self.driver.store_stop(is_stopped)?;
         let end_us = self.driver.get_monotonic_us() + ACKNOWLEDGEMENT_TIMEOUT_US;
         while self.get_view().acknowledged_stop != Some(self.driver.is_stopped())

@@ -5,9 +5,12 @@ use std::io::{self, Read, Write};
 use serde::{Deserialize, Serialize};
 
 use super::{PROTOCOL_VERSION, decode_value, encode_value};
-use crate::{CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, Slot, StorePosition, UnfinishedIntent};
+use crate::{
+    CatchUpReply, CatchUpRequest, Counters, IntentKey, Outcome, RequestSummary, Slot, StorePosition, UnfinishedIntent,
+};
 
-const MAX_FRAME_BYTES: usize = 1 << 20;
+/// Far above the largest frame: an unfinished intent grows with its requests and their charges.
+const MAX_FRAME_BYTES: usize = 64 << 20;
 
 /// The requester sends `Request`. In a recovery the peer sends pages, `Outcomes`, `Unfinished`, `Spending` and `Reply`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +36,10 @@ pub enum CatchUpFrame {
     /// What the requester needs of the peer's store, from the previous page to this position.
     OutcomePage(Vec<Outcome>, StorePosition),
     KeyPage(Vec<IntentKey>, StorePosition),
+    /// Instead of `Request`, any number of times: the keys of landings whose copies lack details.
+    DetailRequest(Vec<IntentKey>),
+    /// The peer's outcomes of those keys, and the requests of those that it has not finished.
+    Details(Vec<Outcome>, Vec<(IntentKey, RequestSummary)>),
 }
 
 impl CatchUpFrame {
@@ -45,7 +52,7 @@ impl CatchUpFrame {
     pub fn write_to(&self, writer: &mut impl Write) -> io::Result<()> {
         let mut bytes = vec![0; 4];
         encode_value(&(PROTOCOL_VERSION, self), &mut bytes);
-        let length = (bytes.len() - 4) as u32;
+        let length = check_frame_length(bytes.len() - 4)? as u32;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         writer.write_all(&bytes)?;
         writer.flush()
@@ -54,11 +61,7 @@ impl CatchUpFrame {
     pub fn read_from(reader: &mut impl Read) -> io::Result<Self> {
         let mut length_bytes = [0; 4];
         reader.read_exact(&mut length_bytes)?;
-        let length = u32::from_le_bytes(length_bytes) as usize;
-        if length > MAX_FRAME_BYTES {
-            return Err(io::Error::other(format!("catch-up frame length={length} exceeds {MAX_FRAME_BYTES}")));
-        }
-        let mut bytes = vec![0; length];
+        let mut bytes = vec![0; check_frame_length(u32::from_le_bytes(length_bytes) as usize)?];
         reader.read_exact(&mut bytes)?;
         match bytes.split_first() {
             Some((&PROTOCOL_VERSION, mut rest)) => decode_value(&mut rest).map_err(io::Error::other),
@@ -68,6 +71,13 @@ impl CatchUpFrame {
             ))),
         }
     }
+}
+
+fn check_frame_length(length: usize) -> io::Result<usize> {
+    if length > MAX_FRAME_BYTES {
+        return Err(io::Error::other(format!("catch-up frame length={length} exceeds {MAX_FRAME_BYTES}")));
+    }
+    Ok(length)
 }
 
 #[cfg(test)]
@@ -85,7 +95,7 @@ mod tests {
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("19000000030201{}0101ac020900", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("19000000040201{}0101ac020900", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

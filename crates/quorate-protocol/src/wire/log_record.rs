@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
-use crate::{Counters, FeePayerTable, IntentKey, IntentKind, Outcome, Progress, Record, RequestSummary};
+use crate::{Checkpoint, Counters, FeePayerTable, IntentKey, IntentKind, Outcome, Progress, Record, RequestSummary};
 
-pub const LOG_FORMAT_VERSION: u8 = 3;
+pub const LOG_FORMAT_VERSION: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -35,6 +35,7 @@ impl LogRecord {
         match input {
             [1, rest @ ..] => Self::decode_version_1(rest),
             [2, rest @ ..] => Self::decode_version_2(rest),
+            [3, rest @ ..] => Self::decode_version_3(rest),
             _ => {
                 check_version(&mut input, LOG_FORMAT_VERSION)?;
                 decode_value(&mut input)
@@ -42,9 +43,17 @@ impl LogRecord {
         }
     }
 
-    /// In version 2 an intent has no requests.
-    fn decode_version_2(mut input: &[u8]) -> Result<Self, DecodeError> {
-        let [0, rest @ ..] = input else { return decode_value(&mut input) };
+    /// In version 3 the progress ends before its checkpoint.
+    fn decode_version_3(mut input: &[u8]) -> Result<Self, DecodeError> {
+        let [2, ..] = input else { return decode_value(&mut input) };
+        let mut bytes = input.to_vec();
+        encode_value(&None::<Checkpoint>, &mut bytes);
+        decode_value(&mut &bytes[..])
+    }
+
+    /// In version 2 an intent has no requests either.
+    fn decode_version_2(input: &[u8]) -> Result<Self, DecodeError> {
+        let [0, rest @ ..] = input else { return Self::decode_version_3(input) };
         let (terms, record) = decode_value(&mut &rest[..])?;
         Ok(Self::Intent { terms, record, requests: SmallVec::new() })
     }

@@ -6,10 +6,10 @@ use quorate_protocol::wire::{
     Frame, HeaderCodec, IntentTerms, LandingReport, LogRecord, Message, VoteCheck, decode_frame, encode_value,
 };
 use quorate_protocol::{
-    ActionHash, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Counter, Execution, ExecutionError, ExecutorSet,
-    FeePayerId, FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition, Outcome,
-    OutcomeDetails, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags, RequestSummary,
-    Resource, Signature, StorePosition, TokenId,
+    ActionHash, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Execution, ExecutionError,
+    ExecutorSet, FeePayerId, FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition,
+    Outcome, OutcomeDetails, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags,
+    RequestSummary, Resource, Signature, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -100,6 +100,7 @@ pub fn list_frames() -> Vec<Frame> {
         seen_position: Some(LOG_POSITION),
         outcome_count: 10,
         highest_outcome_slot: 11,
+        ledger_id: 23,
         ..Heartbeat::default()
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
@@ -157,7 +158,9 @@ fn encodings_match_the_golden_vectors() {
         assert_eq!(decode_frame(&mut &bytes[..], 5), Ok(frame));
         encodings.push(("frame", bytes));
     }
-    for record in list_log_records() {
+    let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
+    let progress = Progress { checkpoint: Some(checkpoint), ..Progress::default() };
+    for record in list_log_records().into_iter().chain([LogRecord::Progress(Box::new(progress))]) {
         let bytes = collect_bytes(|bytes| record.encode(bytes));
         assert_eq!(LogRecord::decode(&bytes), Ok(record));
         encodings.push(("log_record", bytes));
@@ -224,4 +227,9 @@ fn log_records_of_format_version_2_decode() {
     let mut expected = list_log_records();
     expected[0] = LogRecord::Intent { terms: TERMS, record: create_record(), requests: Default::default() };
     assert_eq!(decode_log_records(include_str!("version_2_log_records.txt")), expected[..4]);
+}
+
+#[test]
+fn log_records_of_format_version_3_decode() {
+    assert_eq!(decode_log_records(include_str!("version_3_log_records.txt")), list_log_records());
 }

@@ -1,21 +1,23 @@
 //! The number of replies with which a recovery ends.
 
 use quorate_protocol::{
-    CatchUpReply, Coordinator, Effect, ExecutorIndex, FeePayerReport, Heartbeat, LocalStatus, LogPosition, Phase,
+    CatchUpReply, Coordinator, Effect, ExecutorIndex, ExecutorSet, FeePayerReport, Heartbeat, LocalStatus, LogPosition,
+    Phase, Progress, RecoveryWait,
 };
 
-use crate::coordinators::create_coordinator;
+use crate::coordinators::{create_cluster, create_coordinator};
 
 /// A recovering executor of five that has followed the ledger beyond the wait of a cold start.
 struct Fixture {
     coordinator: Coordinator,
     now_us: u64,
+    peer_ledger_id: u32,
 }
 
 impl Fixture {
     /// Returns an executor that found too few active peers, and has the replies of two.
     fn from_cold_start() -> Self {
-        let mut fixture = Self { coordinator: create_coordinator(5), now_us: 0 };
+        let mut fixture = Self { coordinator: create_coordinator(5), now_us: 0, peer_ledger_id: 0 };
         fixture.run_for_one_second(Phase::Recovering);
         fixture.receive_reply(1, Phase::Recovering);
         fixture.receive_reply(2, Phase::Recovering);
@@ -29,7 +31,8 @@ impl Fixture {
             let incarnations = self.coordinator.get_progress().incarnations;
             for peer in 1..5 {
                 assert!(self.coordinator.handle_packet(self.now_us, peer, &incarnations));
-                let mut heartbeat = Heartbeat { phase: peer_phase, ..Heartbeat::default() };
+                let mut heartbeat =
+                    Heartbeat { phase: peer_phase, ledger_id: self.peer_ledger_id, ..Heartbeat::default() };
                 heartbeat.clock.sent_us = self.now_us;
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
                 self.coordinator.handle_fee_payer_report(peer, &FeePayerReport::default());
@@ -80,4 +83,41 @@ fn reply_of_a_rebuilding_peer_does_not_count() {
     fixture.receive_reply(2, Phase::Rebuilding);
     fixture.run_for_one_second(Phase::Recovering);
     assert_eq!(fixture.coordinator.get_phase(), Phase::Recovering);
+}
+
+#[test]
+fn executor_on_another_ledger_takes_no_incarnation() {
+    let mut fixture = Fixture { coordinator: create_coordinator(5), now_us: 0, peer_ledger_id: 7 };
+    fixture.run_for_one_second(Phase::Active);
+    assert_eq!(fixture.coordinator.get_progress().incarnations, Default::default());
+    assert_eq!(
+        fixture.coordinator.get_recovery_wait(),
+        Some(RecoveryWait::SameLedger { foreign: ExecutorSet(0b11110) })
+    );
+}
+
+#[test]
+fn landing_whose_pin_may_be_below_the_retention_floor_is_no_sign_of_a_stale_disk() {
+    for (slot, expected) in [(57, false), (58, true)] {
+        let mut fixture = Fixture::from_cold_start();
+        fixture.coordinator.raise_retention_floor(50);
+        fixture.coordinator.handle_unknown_landing(slot);
+        assert_eq!(fixture.coordinator.get_progress().has_unknown_landing, expected, "slot={slot}");
+    }
+}
+
+/// Earlier versions declared an intact disk incomplete once a peer knew a later start.
+#[test]
+fn disk_that_was_declared_old_starts_with_the_reply_of_every_peer() {
+    let log_position = LogPosition { sequence: 9, ..LogPosition::default() };
+    let coordinator =
+        Coordinator::new(create_cluster(5).into(), Progress { log_position, ..Progress::default() }, 0, 1);
+    let mut fixture = Fixture { coordinator, now_us: 0, peer_ledger_id: 0 };
+    for peer in 1..5 {
+        fixture.run_for_one_second(Phase::Recovering);
+        assert_eq!(fixture.coordinator.get_phase(), Phase::Recovering, "peer={peer}");
+        fixture.receive_reply(peer, Phase::Recovering);
+    }
+    fixture.run_for_one_second(Phase::Recovering);
+    assert_eq!(fixture.coordinator.get_phase(), Phase::Active);
 }

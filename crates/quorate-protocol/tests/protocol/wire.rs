@@ -59,9 +59,8 @@ proptest! {
     #[test]
     fn other_format_version_is_rejected(version in 5..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        let create_error = |expected| DecodeError::Version { actual: version, expected };
-        prop_assert_eq!(LogRecord::decode(&bytes), Err(create_error(quorate_protocol::wire::LOG_FORMAT_VERSION)));
-        let error = create_error(4);
+        let error = DecodeError::Version { actual: version, expected: 4 };
+        prop_assert_eq!(LogRecord::decode(&bytes), Err(error.clone()));
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }
 }

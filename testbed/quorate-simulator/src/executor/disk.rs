@@ -62,6 +62,11 @@ impl Log {
         (decode_records(&[before_gap, &self.records[damaged.end..]].concat()), Some(before_gap.len()))
     }
 
+    /// Damages every synced record except the newest `intact_count`.
+    pub fn damage_start(&mut self, intact_count: usize) {
+        self.damaged = Some(self.truncated_count..self.synced_count - intact_count);
+    }
+
     /// Damages a few synced records or, less often, many.
     pub fn damage_records(&mut self, random: &mut impl Rng) {
         if self.damaged.is_none() && self.truncated_count < self.synced_count {
@@ -189,6 +194,8 @@ pub(crate) struct Disk {
     /// False after a wipe or a corruption.
     pub is_formatted: bool,
     pub is_stopped: bool,
+    /// The directory was copied since its last recovery, in a way that a process can detect.
+    pub has_moved: bool,
     pub log: Log,
     pub store: Store,
 }

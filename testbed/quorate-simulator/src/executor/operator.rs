@@ -14,12 +14,12 @@ impl Process {
     }
 
     pub(super) fn set_stopped(&self, environment: &mut Environment, is_stopped: bool) {
-        if !is_stopped {
+        // A recovering executor rejects a resume, and the operator repeats it in `await_quiescence`.
+        if !is_stopped && self.is_active() {
             environment.history.stop_events.push((environment.now_us, self.index, StopEvent::Resumed));
         }
         self.spawn(async move |node| {
-            node.set_stopped(is_stopped).await.expect("the simulated disk stores every stop");
-            if is_stopped && node.get_driver().is_stopped() {
+            if node.set_stopped(is_stopped).await.is_ok() && is_stopped && node.get_driver().is_stopped() {
                 node.get_driver().push_output(Output::StopConfirmed);
             }
         });

@@ -46,7 +46,11 @@ impl Process {
         match task {
             Task::FetchState { peer, request } => self.fetch_state(environment, peer, *request),
             Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
-            Task::Activate => self.spawn(async |node| node.activate().await),
+            Task::Activate => {
+                self.get_disk().has_moved = false;
+                self.spawn(async |node| node.activate().await);
+            }
+            Task::ReportWait(_) => {}
         }
     }
 
@@ -82,7 +86,8 @@ impl Process {
                     sources.set(RecoverySources { all, active });
                 }
             };
-            node.fetch_state(peer, request, stream, record_source).await;
+            let connect = async |peer| connect_to_peer(&node, peer).await;
+            node.fetch_state(peer, request, stream, connect, record_source).await;
         });
     }
 

@@ -1,6 +1,6 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
-use quorate_protocol::{Answer, Outcome, RequestFlags};
+use quorate_protocol::{Answer, ExecutorSet, Outcome, RequestFlags};
 use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -108,15 +108,18 @@ fn interrupted_copy_resumes_after_a_restart() {
 }
 
 /// Returns a cluster in which A has a damaged outcome that B and C no longer retain, and the outage of D and E.
-fn damage_expired_outcome() -> (World, FaultId) {
+/// A refusal, unlike a landing, cannot be repaired from a peer that reads the blocks again.
+fn damage_expired_outcome(is_refusal: bool) -> (World, FaultId) {
     let settings = create_settings();
     let (retention_slots, slot_us) = (settings.lifetime_slots + 20, settings.slot_us);
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
     let outage = world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     world.run_for(SECOND);
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: f64::from(is_refusal) }.with_targets(ALL));
     let call = world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
-    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    assert_eq!(await_outcome(&mut world, call).get_signature().is_none(), is_refusal);
+    world.undo_fault(failure);
     world.run_for(2 * SECOND);
     let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[B, C]) }.with_targets([A]));
     world.damage_outcome(A, get_key());
@@ -129,17 +132,56 @@ fn damage_expired_outcome() -> (World, FaultId) {
 
 #[test]
 fn two_executors_recover_although_a_source_has_a_damaged_outcome_past_the_retention() {
-    let (mut world, outage) = damage_expired_outcome();
-    world.undo_fault(outage);
-    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready() && world.count_damaged_outcomes() == 0));
-    finish_run(&mut world);
+    for is_refusal in [false, true] {
+        let (mut world, outage) = damage_expired_outcome(is_refusal);
+        world.undo_fault(outage);
+        assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready() && world.count_damaged_outcomes() == 0));
+        finish_run(&mut world);
+    }
 }
 
 #[test]
 fn recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down() {
-    let (mut world, outage) = damage_expired_outcome();
+    let (mut world, outage) = damage_expired_outcome(true);
     world.apply_fault(FaultKind::Kill.with_targets([E]));
     world.undo_fault(outage);
     assert!(!world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
     finish_run(&mut world);
+}
+
+/// Lands an intent that A and B learn of from its block alone. They are the nearest peers of every other executor.
+fn land_intent_without_nearest_peers() -> World {
+    let mut world = start_world(create_settings());
+    let message_loss = drop_messages(&mut world, &[C, D, E], &[A, B]);
+    let call = world.fire_trigger(&create_trigger(C));
+    await_outcome(&mut world, call);
+    world.run_for(3 * SECOND);
+    world.undo_fault(message_loss);
+    assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
+    world
+}
+
+fn find_detailed_stores(world: &World) -> ExecutorSet {
+    to_set(&ALL).filter(|index| world.list_outcomes(index).iter().any(|outcome| outcome.action_hash.is_some()))
+}
+
+#[test]
+fn replacing_every_voter_keeps_the_details_of_a_landing() {
+    let mut world = land_intent_without_nearest_peers();
+    let expected = world.list_outcomes(C)[0];
+    for index in [C, D, E] {
+        restart_executor(&mut world, index, FaultKind::Wipe);
+        await_activation(&mut world, index);
+        let copy = world.list_outcomes(index)[0];
+        assert_eq!((copy.action_hash, copy.details.token), (expected.action_hash, expected.details.token));
+    }
+    finish_run(&mut world);
+}
+
+#[test]
+fn repair_keeps_the_details_of_a_landing() {
+    let mut world = land_intent_without_nearest_peers();
+    world.damage_outcome(C, get_key());
+    assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+    assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
 }

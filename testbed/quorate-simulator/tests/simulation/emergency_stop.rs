@@ -107,3 +107,50 @@ fn nothing_is_sent_under_load_once_a_majority_has_confirmed() {
     assert!(sends.map(|send| send.time_us).max().unwrap() < history.stop_events[2].0);
     finish_run(&mut world);
 }
+
+/// Certifies an intent that no executor can send, cuts `cut_peers` off from E, and stops A, B and C. Returns the number
+/// of sends once sending works again.
+fn count_sends_after_stop(cut_peers: &[ExecutorIndex]) -> usize {
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 5], |_, _| 100)));
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&Trigger { window_ms: 3_000, ..create_trigger(E) });
+    world.run_for(300 * MS);
+    let cut = world.apply_fault(FaultKind::LinkPartition { peers: to_set(cut_peers) }.with_targets([E]));
+    world.run_for(200 * MS);
+    stop_executors(&mut world, &[A, B, C]);
+    let is_stop_known = world.find_coordinator(E).unwrap().get_view().is_majority_stopped;
+    assert!(is_stop_known || cut_peers.contains(&D), "cut_peers={cut_peers:?}");
+    world.undo_fault(failure);
+    world.run_for(3 * SECOND);
+    let send_count = get_intent(&world).sends.len();
+    world.set_stopped(to_set(&[A, B, C]), false);
+    world.run_for(SECOND);
+    assert!(ALL.iter().all(|&index| !world.find_coordinator(index).unwrap().get_view().is_majority_stopped));
+    world.undo_fault(cut);
+    finish_run(&mut world);
+    send_count
+}
+
+#[test]
+fn executor_with_cut_links_learns_of_the_stop_from_its_other_peers() {
+    assert_eq!([&[A][..], &[A, B, C]].map(count_sends_after_stop), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "a cut-off executor has sent")]
+fn known_issue_cut_off_executor_sends_after_the_stop() {
+    assert_eq!(count_sends_after_stop(&[A, B, C, D]), 0, "a cut-off executor has sent");
+}
+
+#[test]
+fn recovering_executor_rejects_a_resume() {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets(ALL));
+    world.undo_fault(outage);
+    world.run_for(SECOND);
+    world.set_stopped(to_set(&ALL), false);
+    world.run_for(100 * MS);
+    assert_eq!(world.find_stopped_executors(), to_set(&ALL));
+    finish_run(&mut world);
+}

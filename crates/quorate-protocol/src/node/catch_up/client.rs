@@ -8,6 +8,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use super::CatchUpStream;
+use super::details::DetailSources;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
 use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey, Outcome, StorePosition};
@@ -26,10 +27,11 @@ pub struct CopyCounts {
 }
 
 /// One recovery stream from `peer`.
-struct StateCopy<'a, D> {
+struct StateCopy<'a, D, S, C> {
     node: &'a Node<D>,
     peer: ExecutorIndex,
     counts: CopyCounts,
+    details: DetailSources<S, C>,
     /// The keys that this store lacks, each list with the peer's position after it.
     unknown_keys: VecDeque<(Vec<IntentKey>, StorePosition)>,
     /// This store has every outcome of the peer before this position.
@@ -39,15 +41,20 @@ struct StateCopy<'a, D> {
 
 impl<D: Driver> Node<D> {
     /// Carries out a [`Task::FetchState`](crate::node::Task::FetchState). It passes the result to `report` and to the
-    /// control, which tries again after an error.
-    pub async fn fetch_state(
+    /// control, which tries again after an error. `connect` opens further streams.
+    pub async fn fetch_state<S: CatchUpStream>(
         &self,
         peer: ExecutorIndex,
-        request: CatchUpRequest,
-        stream: io::Result<impl CatchUpStream>,
+        mut request: CatchUpRequest,
+        stream: io::Result<S>,
+        connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
         report: impl FnOnce(&io::Result<(CatchUpReply, CopyCounts)>),
     ) {
-        let mut copy = StateCopy::new(self, peer);
+        let mut copy = StateCopy::new(self, peer, connect);
+        // A floor that comes from one peer's retention must not discard what the other sources have kept.
+        if request.scope != CatchUpScope::Refusals {
+            request.retention_floor = self.get_own_retention_floor();
+        }
         let result = async {
             let mut stream = stream?;
             let reserved_keys = self.list_reserved_keys(CatchUpFrame::MAX_KEY_COUNT);
@@ -83,12 +90,13 @@ impl<D: Driver> Node<D> {
     }
 }
 
-impl<'a, D: Driver> StateCopy<'a, D> {
-    fn new(node: &'a Node<D>, peer: ExecutorIndex) -> Self {
+impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> StateCopy<'a, D, S, C> {
+    fn new(node: &'a Node<D>, peer: ExecutorIndex, connect: C) -> Self {
         Self {
             node,
             peer,
             counts: CopyCounts::default(),
+            details: DetailSources::new(connect),
             unknown_keys: VecDeque::new(),
             position: None,
             position_stored_us: node.driver.get_monotonic_us(),
@@ -138,11 +146,12 @@ impl<'a, D: Driver> StateCopy<'a, D> {
     }
 
     async fn import_outcomes(&mut self, mut outcomes: Vec<Outcome>) -> io::Result<()> {
+        outcomes.iter_mut().for_each(|outcome| self.node.logged_requests.lock().complete_outcome(outcome));
+        self.details.complete_outcomes(self.node, self.peer, &mut outcomes).await;
         let _import_guard = self.allow_import().await?;
         // An outcome that this store has dropped would otherwise appear in its stream a second time.
-        let retention_floor = self.node.get_view().retention_floor;
+        let retention_floor = self.node.get_own_retention_floor();
         outcomes.retain(|outcome| outcome.is_retained(retention_floor));
-        outcomes.iter_mut().for_each(|outcome| self.node.logged_requests.lock().complete_outcome(outcome));
         self.counts.outcome_count += self.node.driver.import_outcomes(&outcomes).await;
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod client;
 mod comparison;
+mod details;
 mod gaps;
 mod repair;
 mod server;

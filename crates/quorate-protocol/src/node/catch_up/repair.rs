@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::CatchUpStream;
+use super::details::DetailSources;
 use crate::node::{Damaged, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
 use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
@@ -73,7 +74,11 @@ impl<D: Driver> Node<D> {
                 return;
             }
             let fetch = async { self.fetch_copies(connect(peer).await?, hashes.clone()).await };
-            let Ok(copies) = fetch.await else { continue };
+            let Ok(mut copies) = fetch.await else { continue };
+            let mut details = DetailSources::new(connect);
+            for outcomes in copies.outcomes.chunks_mut(CatchUpFrame::MAX_ITEM_COUNT) {
+                details.complete_outcomes(self, peer, outcomes).await;
+            }
             self.driver.repair_outcomes(&copies.outcomes, &[]).await;
             let repaired_hashes = BTreeSet::from_iter(copies.outcomes.iter().map(|outcome| D::hash_key(outcome.key)));
             hashes.retain(|hash| !repaired_hashes.contains(hash));
@@ -89,7 +94,7 @@ impl<D: Driver> Node<D> {
             absent_at.get(hash).is_some_and(|&peers| (peers & trusted).len() >= cluster.get_quorum_size())
         });
         if !hashes.is_empty() {
-            self.store_progress(0, retention_floor).await;
+            self.store_progress(None, retention_floor).await;
             self.driver.repair_outcomes(&[], &hashes).await;
         }
     }

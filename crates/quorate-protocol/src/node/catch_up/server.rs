@@ -10,6 +10,8 @@ use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey
 /// After its reply, the source of the bulk sends its new outcomes at this interval, for at most that time.
 const FOLLOW_INTERVAL_US: u64 = 10_000;
 const MAX_FOLLOW_TIME_US: u64 = 5_000_000;
+/// The requester times out before a log with this backlog has synced, and each of its attempts would hold a connection.
+const MAX_LOG_BACKLOG_US: u64 = 5_000_000;
 
 fn create_source_error() -> io::Error {
     io::Error::other("this executor's disk is no source")
@@ -21,12 +23,17 @@ impl<D: Driver> Node<D> {
         let (request, reserved_keys) = match stream.receive_frame().await? {
             CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
+            CatchUpFrame::DetailRequest(keys) => return self.serve_details(stream, keys).await,
             _ => return Err(io::Error::other("expected a request frame")),
         };
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
         let mut position = first_position.ok_or_else(create_source_error)?;
         if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
             return self.serve_comparison(peer, stream, position.outcome_count, &request).await;
+        }
+        let backlog_us = self.driver.get_log_backlog_us();
+        if backlog_us > MAX_LOG_BACKLOG_US {
+            return Err(io::Error::other(format!("this executor's log has stalled: backlog_us={backlog_us}")));
         }
         self.driver.sync_log().await;
         // The long part goes first, so that the state below is recent when it arrives.

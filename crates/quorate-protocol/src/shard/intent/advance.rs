@@ -124,10 +124,7 @@ impl<W> Intent<W> {
             return None;
         }
         let shared = &context.shared;
-        // The peers may have dropped the outcome, and then never acknowledge it.
-        if shared.coverage.is_outside_retention(context.header.kind) {
-            return Some(Answer::OutsideRetention);
-        }
+        let is_outside_retention = shared.coverage.is_outside_retention(context.header.kind);
         let is_durable = is_answer_durable(self.synced_peers, &shared.cluster.quorums);
         // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
         let awaits_action = finished.outcome.get_signature().is_some()
@@ -137,6 +134,10 @@ impl<W> Intent<W> {
         if is_durable && (!awaits_action || is_overdue) {
             context.header.restart_backoff();
             return Some(Answer::Final { outcome: finished.outcome, is_conflict: false });
+        }
+        // The peers may have dropped the outcome, and then never acknowledge it.
+        if is_outside_retention && is_overdue {
+            return Some(Answer::OutsideRetention);
         }
         let receivers = context.get_reachable_peers() - self.synced_peers;
         let is_first = !receivers.is_empty() && !std::mem::replace(&mut self.is_announced, true);

@@ -1,0 +1,194 @@
+//! Which disks start a cluster, and what a waiting recovery costs.
+
+use quorate_protocol::{ExecutorIndex, ExecutorSet, Outcome, RecoveryWait};
+use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Trigger, World};
+
+use crate::fixture::*;
+
+fn kill_executors(world: &mut World, targets: &[ExecutorIndex]) -> FaultId {
+    world.apply_fault(FaultKind::Kill.with_targets(targets.iter().copied()))
+}
+
+fn start_world_with_landing() -> (World, Outcome) {
+    let mut world = start_world(create_settings());
+    let call = world.fire_trigger(&create_trigger(A));
+    let outcome = await_outcome(&mut world, call);
+    world.run_for(2 * SECOND);
+    (world, outcome)
+}
+
+/// Expects `executors` to become active and to answer with `expected`.
+fn check_service(world: &mut World, executors: &[ExecutorIndex], expected: Outcome) {
+    let executors = to_set(executors);
+    let has_started = world.wait_until(TIMEOUT_US, |world| world.find_active_executors() == executors);
+    assert!(has_started, "active={:?}, expected={executors:?}", world.find_active_executors());
+    let call = world.fire_trigger(&Trigger { executors: Some(executors), ..create_trigger(A) });
+    assert_eq!(await_outcome(world, call).get_signature(), expected.get_signature());
+    finish_run(world);
+}
+
+fn get_wait(world: &World, index: ExecutorIndex) -> Option<RecoveryWait> {
+    world.find_coordinator(index).unwrap().get_recovery_wait()
+}
+
+#[test]
+fn start_without_the_data_volume_leaves_the_disk_intact() {
+    for unmounted_count in [2, 3, 5] {
+        let (mut world, outcome) = start_world_with_landing();
+        let outage = kill_executors(&mut world, &ALL);
+        let disks: Vec<_> = (0..unmounted_count).map(|index| world.unmount_disk(index)).collect();
+        world.undo_fault(outage);
+        world.run_for(2 * SECOND);
+        assert_eq!(get_wait(&world, A), Some(RecoveryWait::ActivePeers { missing: to_set(&[B, C, D, E]) }));
+        let outage = kill_executors(&mut world, &ALL);
+        disks.into_iter().for_each(|disk| world.mount_disk(disk));
+        kill_executors(&mut world, &[D, E]);
+        world.undo_fault(outage);
+        check_service(&mut world, &[A, B, C], outcome);
+    }
+}
+
+#[test]
+fn damage_to_the_start_of_three_logs_needs_every_executor() {
+    let (mut world, outcome) = start_world_with_landing();
+    let outage = kill_executors(&mut world, &ALL);
+    [A, B, C].into_iter().for_each(|index| world.damage_log_start(index, 2));
+    world.undo_fault(outage);
+    check_service(&mut world, &ALL, outcome);
+}
+
+#[test]
+fn three_moved_disks_start_with_an_empty_one() {
+    let (mut world, outcome) = start_world_with_landing();
+    let outage = kill_executors(&mut world, &ALL);
+    [A, B, C].into_iter().for_each(|index| world.move_disk(index));
+    world.unmount_disk(E);
+    world.undo_fault(outage);
+    check_service(&mut world, &ALL, outcome);
+}
+
+/// A, B and C refuse the id. A then starts from an earlier copy, beside D and E only.
+fn restore_disk_after_refusal(is_detectable: bool) -> (World, Outcome) {
+    let mut world = start_world(create_settings());
+    let first_outage = kill_executors(&mut world, &[D, E]);
+    world.run_for(SECOND);
+    let backup = world.take_snapshot();
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&create_trigger(A));
+    let outcome = await_outcome(&mut world, call);
+    assert_eq!(outcome.get_signature(), None);
+    world.undo_fault(failure);
+    kill_executors(&mut world, &[B, C]);
+    let rollback = world.apply_fault(to_rollback(backup).with_targets([A]));
+    if is_detectable {
+        world.move_disk(A);
+    }
+    [rollback, first_outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    world.run_for(10 * SECOND);
+    world.fire_trigger(&create_trigger(D));
+    world.run_for(SECOND);
+    assert_eq!(count_landings(&world), 0, "the refused id has landed");
+    (world, outcome)
+}
+
+#[test]
+fn restored_copy_waits_for_the_peers_that_hold_a_refusal() {
+    let (mut world, outcome) = restore_disk_after_refusal(true);
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::EveryPeer { missing: to_set(&[B, C]) }));
+    world.undo_all_faults();
+    check_service(&mut world, &ALL, outcome);
+}
+
+#[test]
+#[should_panic(expected = "the refused id has landed")]
+fn known_issue_rolled_back_block_device_forgets_a_refusal() {
+    restore_disk_after_refusal(false);
+}
+
+#[test]
+#[should_panic(expected = "active=")]
+fn known_issue_three_lost_disks_end_the_cluster() {
+    let (mut world, outcome) = start_world_with_landing();
+    let outage = kill_executors(&mut world, &ALL);
+    [A, B, C].into_iter().for_each(|index| _ = world.unmount_disk(index));
+    world.undo_fault(outage);
+    check_service(&mut world, &ALL, outcome);
+}
+
+#[test]
+#[should_panic(expected = "active=")]
+fn known_issue_two_log_gaps_wait_for_a_dead_machine() {
+    let (mut world, outcome) = start_world_with_landing();
+    kill_executors(&mut world, &[E]);
+    let outage = kill_executors(&mut world, &[A, B, C, D]);
+    [A, B].into_iter().for_each(|index| world.damage_log_start(index, 2));
+    world.undo_fault(outage);
+    check_service(&mut world, &[A, B, C, D], outcome);
+}
+
+#[test]
+#[should_panic(expected = "the id has landed twice")]
+fn known_issue_identical_clone_across_a_partition_lands_an_id_twice() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([B, C]));
+    world.apply_fault(FaultKind::Clone { peers: to_set(&[D, E]) }.with_targets([A]));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_clone_active(A)));
+    world.run_for(SECOND);
+    world.fire_trigger(&create_trigger(B));
+    world.fire_trigger(&Trigger { action: quorate_simulator::ActionKind::Instructions, ..create_trigger(D) });
+    world.run_for(SECOND);
+    assert!(count_landings(&world) < 2, "the id has landed twice");
+}
+
+#[test]
+fn two_executors_recover_although_an_active_peer_has_a_stalled_disk() {
+    let (mut world, outcome) = start_world_with_landing();
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 25 * SECOND }.with_targets([A]));
+    let outage = kill_executors(&mut world, &[C, D]);
+    world.undo_fault(outage);
+    check_service(&mut world, &ALL, outcome);
+}
+
+#[test]
+fn stalled_source_does_not_lower_the_number_of_replies() {
+    let (mut world, _) = start_world_with_landing();
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 25 * SECOND }.with_targets([A]));
+    kill_executors(&mut world, &[E]);
+    restart_executor(&mut world, C, FaultKind::Kill);
+    world.run_for(15 * SECOND);
+    assert_eq!(get_wait(&world, C), Some(RecoveryWait::Replies { missing: to_set(&[A, E]), failing: to_set(&[A]) }));
+}
+
+#[test]
+fn waiting_recovery_appends_few_log_records() {
+    let mut world = start_world(create_settings());
+    kill_executors(&mut world, &[C, D, E]);
+    (0..50).for_each(|intent_number| _ = world.fire_trigger(&Trigger { intent_number, ..create_trigger(A) }));
+    world.run_for(SECOND);
+    restart_executor(&mut world, A, FaultKind::Kill);
+    world.run_for(60 * SECOND);
+    let record_count = world.count_log_records(A);
+    world.run_for(60 * SECOND);
+    let appended_count = world.count_log_records(A) - record_count;
+    assert!(appended_count < 15, "appended_count={appended_count}");
+    finish_run(&mut world);
+}
+
+#[test]
+fn restart_during_a_cold_start_keeps_the_progress_of_the_block_scan() {
+    let (mut world, outcome) = start_world_with_landing();
+    let outage = kill_executors(&mut world, &ALL);
+    world.run_for(20 * SECOND);
+    let lag = world.apply_fault(FaultKind::BlockLag { delay_us: 2 * SECOND }.with_targets(ALL));
+    world.undo_fault(outage);
+    world.run_for(3500 * MS);
+    let Some(RecoveryWait::Blocks { followed_slot, .. }) = get_wait(&world, A) else { panic!("expected a block scan") };
+    restart_executor(&mut world, A, FaultKind::PowerLoss);
+    world.run_for(500 * MS);
+    let wait = get_wait(&world, A);
+    let min_slot = followed_slot - 2 * SECOND / world.get_settings().slot_us;
+    assert!(matches!(wait, Some(RecoveryWait::Blocks { followed_slot, .. }) if followed_slot >= min_slot), "{wait:?}");
+    assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
+    world.undo_fault(lag);
+    check_service(&mut world, &ALL, outcome);
+}

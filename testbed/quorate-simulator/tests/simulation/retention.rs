@@ -1,0 +1,30 @@
+//! A retention that only some executors have.
+
+use quorate_protocol::RequestFlags;
+use quorate_simulator::{FaultKind, SECOND, Settings, Trigger};
+
+use crate::fixture::*;
+
+#[test]
+fn retention_of_one_executor_deletes_nothing_at_the_others() {
+    let others = [B, C, D, E];
+    for kind in [FaultKind::Kill, FaultKind::Wipe] {
+        let settings =
+            Settings { retention_slots: Some(20), archiving_executors: to_set(&others), ..create_settings() };
+        let mut world = start_world(settings);
+        let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+        let call = world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
+        let outcome = await_outcome(&mut world, call);
+        assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).is_empty()));
+        for index in others {
+            restart_executor(&mut world, index, kind);
+            await_activation(&mut world, index);
+            world.run_for(3 * SECOND);
+            for reader in others {
+                let call = world.fire_trigger(&Trigger { flags, is_query: true, ..create_trigger(reader) });
+                assert_eq!(await_outcome(&mut world, call).status, outcome.status, "kind={kind:?} reader={reader}");
+            }
+        }
+        finish_run(&mut world);
+    }
+}
