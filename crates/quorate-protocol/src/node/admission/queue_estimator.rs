@@ -42,6 +42,7 @@ impl QueueEstimator {
 
     /// The request counts as in flight for `timeout_us` at most.
     pub fn record_admission(&mut self, now_us: u64, key: IntentKey, timeout_us: u64) {
+        self.expire_entries(now_us);
         self.in_flight.insert(key, now_us);
         self.expiries.push_back((now_us + timeout_us.min(MAX_AGE_US), key));
     }
@@ -56,15 +57,19 @@ impl QueueEstimator {
         }
     }
 
-    /// Returns the time by which recent requests have exceeded `round_trip_us`, the time to a certificate with empty
-    /// queues.
-    pub fn measure_queue_us(&mut self, now_us: u64, round_trip_us: u64) -> u64 {
+    fn expire_entries(&mut self, now_us: u64) {
         while let Some((_, key)) = self.expiries.pop_front_if(|expiry| expiry.0 <= now_us) {
             if let Some(admitted_us) = self.end_flight(now_us, key) {
                 self.is_outage |= self.completion_times_us.back().is_none_or(|&time_us| time_us < admitted_us);
             }
         }
         while self.completion_times_us.pop_front_if(|time_us| now_us - *time_us > MAX_AGE_US).is_some() {}
+    }
+
+    /// Returns the time by which recent requests have exceeded `round_trip_us`, the time to a certificate with empty
+    /// queues.
+    pub fn measure_queue_us(&mut self, now_us: u64, round_trip_us: u64) -> u64 {
+        self.expire_entries(now_us);
         let is_current = self.is_loaded() && now_us - self.sampled_us <= self.mean_delay_us;
         if is_current { self.mean_delay_us.saturating_sub(round_trip_us) } else { 0 }
     }
@@ -87,5 +92,25 @@ impl QueueEstimator {
         }
         self.mean_delay_us = ((SAMPLE_COUNT - 1) * self.mean_delay_us + delay_us) / SAMPLE_COUNT;
         Some(admitted_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_is_bounded_although_nobody_measures_the_queue() {
+        let mut estimator = QueueEstimator::default();
+        for number in 0..10_000_u64 {
+            let (now_us, key) = (number * 10_000, IntentKey(u128::from(number).to_le_bytes()));
+            estimator.record_admission(now_us, key, 300_000);
+            // A refused request may never complete.
+            if number % 2 == 0 {
+                estimator.record_completion(now_us + 5_000, key);
+            }
+        }
+        let lengths = [estimator.in_flight.len(), estimator.expiries.len(), estimator.completion_times_us.len()];
+        assert!(lengths.iter().all(|&length| length <= 100), "lengths={lengths:?}");
     }
 }
