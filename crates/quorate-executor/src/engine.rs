@@ -99,9 +99,9 @@ impl Engine for ExecutorEngine {
         self.node.query(key, bound_slot, waiter, timeout_us);
     }
 
-    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, _token: TokenId, waiter: Waiter) {
+    fn settle(&self, key: IntentKey, bound_slot: Option<Slot>, token: TokenId, waiter: Waiter) {
         let timeout_us = get_timeout_us(&waiter);
-        self.node.settle(key, bound_slot, waiter, timeout_us);
+        self.node.settle(key, bound_slot, Some(token), waiter, timeout_us);
     }
 
     fn get_max_time_lead_ms(&self) -> u64 {

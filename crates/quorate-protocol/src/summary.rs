@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ActionHash, Charge, Outcome, Signature, Slot, TokenId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestSummary {
     pub token: Option<TokenId>,
     pub pinned_slot: Slot,
@@ -15,7 +15,7 @@ pub struct RequestSummary {
 }
 
 /// The first bytes of a signature, which tell the builds of one intent apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SignatureHead([u8; 8]);
 
 impl From<&Signature> for SignatureHead {

@@ -380,6 +380,19 @@ impl World {
         }
     }
 
+    /// Pauses an executor for `duration_us`, which none of its clocks counts, as in a paused virtual machine. `run` is
+    /// called at the start of the pause.
+    pub fn pause_machine(&mut self, index: ExecutorIndex, duration_us: u64, run: impl FnOnce(&mut Self)) {
+        let pause = self.apply_fault(FaultKind::Pause.with_targets([index]));
+        run(self);
+        self.run_for(duration_us);
+        let machine = &mut self.machines[index];
+        machine.clock.rewind(duration_us);
+        machine.process.iter_mut().for_each(|process| process.clock = machine.clock);
+        self.environment.history.skewed.insert(index);
+        self.undo_fault(pause);
+    }
+
     pub fn undo_all_faults(&mut self) {
         (0..self.faults.len()).for_each(|index| self.undo_fault(FaultId(index)));
     }

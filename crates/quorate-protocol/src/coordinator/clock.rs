@@ -3,6 +3,9 @@
 //! Heartbeats bound each peer's *monotonic* offset, which changes only by drift, and carry its wall clock's offset from
 //! that. A stepped wall clock therefore shows at once, and never disturbs the bounds. A time daemon also slews the
 //! monotonic clock, far faster than any drift; the bounds then move with the samples and keep their width.
+//!
+//! A paused virtual machine may not count the pause on any clock. The peers' clocks then appear to have jumped, and the
+//! first heartbeat that shows this discards all bounds.
 
 use smallvec::SmallVec;
 
@@ -14,6 +17,8 @@ const DRIFT_DIVISOR: u64 = 20_000;
 const MAX_BOUND_WIDTH_US: i64 = 1_000_000;
 /// Cluster time is bounded only if most clocks are this close to the median.
 pub const CLOCK_TOLERANCE_US: u64 = 50_000;
+/// A heartbeat that contradicts the bounds by more than this shows a pause of the local clock, and not a slew.
+const PAUSE_TOLERANCE_US: u64 = 10_000;
 
 /// What is known of one peer's clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +29,8 @@ pub(super) struct PeerClock {
     /// The lower and upper bound of the peer's monotonic clock minus the local one.
     bounds_us: Option<(i64, i64)>,
     widened_at_us: u64,
+    /// An echo of an earlier heartbeat may span a pause of the local clock.
+    min_echoed_us: u64,
     pub round_trip_us: Option<u64>,
     /// The parts of that round trip to the peer and back. A queue is usually in one direction only, and so is a step of
     /// the delay in the first samples after it.
@@ -36,10 +43,27 @@ impl PeerClock {
         self.echo
     }
 
+    /// Returns whether `sample` proves that more time has passed at the peer than on the local monotonic clock.
+    pub fn detect_pause(&self, now_us: u64, sample: &ClockSample) -> bool {
+        let Some((old_low_us, old_high_us)) = self.bounds_us else { return false };
+        let low_us = compute_difference_us(sample.sent_us, now_us);
+        let has_negative_round_trip =
+            sample.echo.is_some_and(|(echoed_us, arrival_us)| compute_difference_us(arrival_us, echoed_us) < low_us);
+        let margin_us = (now_us - self.widened_at_us) / DRIFT_DIVISOR + PAUSE_TOLERANCE_US;
+        low_us > if has_negative_round_trip { old_low_us } else { old_high_us }.saturating_add_unsigned(margin_us)
+    }
+
+    /// Leaves the clock without bounds until the peer echoes a heartbeat from `now_us` on.
+    pub fn discard_bounds(&mut self, now_us: u64) {
+        (self.bounds_us, self.min_echoed_us) = (None, now_us);
+    }
+
     pub fn add_sample(&mut self, now_us: u64, sample: &ClockSample, configured_round_trip_us: u64) {
         self.echo = Some((sample.sent_us, now_us));
         self.wall_offset_us = sample.wall_offset_us;
-        let Some((echoed_us, echo_arrival_us)) = sample.echo else { return };
+        let Some((echoed_us, echo_arrival_us)) = sample.echo.filter(|echo| echo.0 >= self.min_echoed_us) else {
+            return;
+        };
         let (low_us, high_us) =
             (compute_difference_us(sample.sent_us, now_us), compute_difference_us(echo_arrival_us, echoed_us));
         let Ok(round_trip_us) = u64::try_from(high_us.saturating_sub(low_us)) else { return };

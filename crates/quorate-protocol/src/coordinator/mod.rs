@@ -249,7 +249,12 @@ impl Coordinator {
             // Until the peer knows this incarnation, it echoes the monotonic clock of an earlier process.
             let echo = heartbeat.clock.echo.filter(|_| peer.knows_own_incarnation);
             let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), sender);
-            peer.clock.add_sample(now_us, &ClockSample { echo, ..heartbeat.clock }, round_trip_us);
+            let sample = ClockSample { echo, ..heartbeat.clock };
+            if peer.clock.detect_pause(now_us, &sample) {
+                self.peers.iter_mut().for_each(|peer| peer.clock.discard_bounds(now_us));
+                self.view.is_clock_bounded = false;
+            }
+            self.peers[sender].clock.add_sample(now_us, &sample, round_trip_us);
             self.note_stop(sender, heartbeat);
         }
         let incarnation = self.progress.incarnations.0[sender];

@@ -48,10 +48,11 @@ impl<D: Driver> Node<D> {
         self.update_spending_time();
         for (&key, intent) in logged.by_intent.iter().filter(|(key, _)| self.spending.has_reservation(**key)) {
             if let Some(outcome) = self.read_repaired_outcome(key).await {
-                let counters = self.spending.count_outcome(&outcome, &intent.requests);
-                self.driver.append_log(&[LogRecord::Charge(key, counters), LogRecord::Outcome(outcome)]);
+                self.spending.count_outcome(&outcome, &intent.requests);
+                self.append_charges();
+                self.driver.append_log(&[LogRecord::Outcome(outcome)]);
             } else if intent.terms.kind.get_bound_slot().is_some_and(|slot| slot < self.get_view().retention_floor) {
-                self.driver.append_log(&[LogRecord::Charge(key, self.spending.spend_reservation(key))]);
+                self.spending.spend_reservation(key);
             }
         }
         logged.peer_counters.iter().for_each(|counters| self.spending.merge_counters(counters));
@@ -60,10 +61,13 @@ impl<D: Driver> Node<D> {
 
     /// Appends every counter, so that none depends on an earlier log record.
     pub(super) fn append_spending_counters(&self) {
-        let counters = self.spending.get_counters();
-        if !counters.is_empty() {
-            self.driver.append_log(&[LogRecord::Spending(counters)]);
-        }
+        self.get_spending().queue_checkpoint();
+        self.append_charges();
+    }
+
+    /// Appends the records that the meter has queued.
+    pub(super) fn append_charges(&self) {
+        self.spending.drain_records(|records| _ = self.driver.append_log(records));
     }
 
     fn update_spending_time(&self) {

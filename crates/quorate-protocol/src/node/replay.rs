@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::wire::LogRecord;
-use crate::{Counters, Outcome, Progress, UnfinishedIntent};
+use crate::{LoggedSpending, Outcome, Progress, UnfinishedIntent};
 
 pub struct Replay {
     pub progress: Progress,
@@ -12,7 +12,7 @@ pub struct Replay {
     /// The driver adds these to the store before it creates the node.
     pub outcomes: Vec<Outcome>,
     pub unfinished: Vec<UnfinishedIntent>,
-    pub spending: Counters,
+    pub spending: LoggedSpending,
     /// The driver sets this if the data directory was copied or moved since its last recovery.
     pub has_disk_moved: bool,
 }
@@ -21,8 +21,9 @@ pub struct Replay {
 pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u64) -> Replay {
     let mut progress = if is_formatted { Progress::from_init() } else { Progress::default() };
     let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
-    let mut spending = Counters::new();
+    let mut spending = LoggedSpending::default();
     for record in records {
+        spending.apply_record(&record);
         match record {
             // A later record of an intent restates the earlier ones.
             LogRecord::Intent { terms, record, requests } => {
@@ -38,23 +39,12 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
                 outcomes.push(outcome);
             }
             LogRecord::Progress(newer) => progress = *newer,
-            LogRecord::Spending(counters) => raise_counters(&mut spending, counters),
-            LogRecord::Charge(key, counters) => {
-                raise_counters(&mut spending, counters);
-                // The outcome may be lost, and must not count again.
-                let requests = unfinished.get_mut(&key).into_iter().flat_map(|intent| &mut intent.requests);
-                requests.for_each(|request| request.charge.clear());
-            }
+            LogRecord::Spending(_) | LogRecord::UnconfirmedSpending(_) | LogRecord::Charge(..) => {}
         }
     }
+    // The outcome of such an intent is lost, and must not count again.
+    let counted = unfinished.values_mut().filter(|intent| spending.is_counted(intent.terms.key));
+    counted.flat_map(|intent| &mut intent.requests).for_each(|request| request.charge.clear());
     let unfinished = unfinished.into_values().collect();
     Replay { progress, initial_outcome_count: outcome_count, outcomes, unfinished, spending, has_disk_moved: false }
-}
-
-/// The shards append their records in another order than they count.
-fn raise_counters(spending: &mut Counters, counters: Counters) {
-    for (budget, counter) in counters {
-        let known = spending.entry(budget).or_default();
-        *known = counter.max(*known);
-    }
 }

@@ -70,7 +70,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     });
                 }
             }
-            Message::Close { terms, round_count, close, followed_slot, needs_reply } => {
+            Message::Close { terms, round_count, close, followed_slot, needs_reply, token } => {
                 self.load_and_update(terms.key, |intent, context| {
                     context.header.learn_kind(terms.kind);
                     // The close of a late or settled copy does not cut short a request that others can still land.
@@ -78,9 +78,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     intent.handle_close(context, sender, round_count.into(), close, needs_reply);
                     if let Some(voting) = intent.get_voting_mut() {
                         voting.count_followed_slot(sender, followed_slot);
+                        voting.learn_close_token(token);
                     }
                 })
             }
+            Message::ChargeNotice { terms, request } => self.load_and_update(terms.key, |intent, context| {
+                if let Some(voting) = intent.get_voting_mut() {
+                    context.header.learn_kind(terms.kind);
+                    context.header.learn_deadline(terms.deadline_ms);
+                    voting.handle_charge_notice(context, request);
+                }
+            }),
             // An outcome that the store has dropped would appear in its stream a second time.
             // The floor may come from a peer, and this store then still has the outcome and acknowledges it.
             Message::Outcome { outcome, is_ingress, .. }

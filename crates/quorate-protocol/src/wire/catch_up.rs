@@ -22,7 +22,7 @@ pub enum CatchUpFrame {
     Reply(Box<CatchUpReply>),
     /// Some of the peer's refusals, or the keys whose `Outcomes` the requester needs.
     Keys(Vec<IntentKey>),
-    /// Precedes the `Reply` of a recovery, and counts only landings that the `Outcomes` hold.
+    /// Some of the counters. They precede the `Reply` of a recovery, and count only landings that the `Outcomes` hold.
     Spending(Counters),
     /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
     RepairRequest(Vec<u64>),

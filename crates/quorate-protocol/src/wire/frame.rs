@@ -1,12 +1,13 @@
 //! The frames that a packet delivers, and their general encoding: a [`Message`], or a tag and a
-//! [`Heartbeat`] or a [`FeePayerReport`].
+//! [`Heartbeat`], a [`FeePayerReport`] or a [`SpendingReport`].
 
 use super::{DecodeError, Message, decode_value, encode_value};
-use crate::{FeePayerReport, Heartbeat};
+use crate::{FeePayerReport, Heartbeat, SpendingReport};
 
 /// No variant of [`Message`] has one of these tags.
 const HEARTBEAT_TAG: u8 = 0x7f;
 const FEE_PAYERS_TAG: u8 = 0x70;
+const SPENDING_TAG: u8 = 0x71;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
@@ -14,6 +15,7 @@ pub enum Frame {
     /// Boxed, because it would double the size of every frame.
     Heartbeat(Box<Heartbeat>),
     FeePayers(FeePayerReport),
+    Spending(SpendingReport),
 }
 
 impl Frame {
@@ -21,6 +23,7 @@ impl Frame {
         match self {
             Self::Message(message) => encode_value(message, output),
             Self::FeePayers(report) => encode_value(&(FEE_PAYERS_TAG, report), output),
+            Self::Spending(report) => encode_value(&(SPENDING_TAG, report), output),
             Self::Heartbeat(heartbeat) => encode_value(&(HEARTBEAT_TAG, heartbeat), output),
         }
     }
@@ -35,6 +38,10 @@ pub fn decode_frame(input: &mut &[u8], executor_count: usize) -> Result<Frame, D
     if let [FEE_PAYERS_TAG, rest @ ..] = *input {
         *input = rest;
         return decode_value(input).map(Frame::FeePayers);
+    }
+    if let [SPENDING_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::Spending);
     }
     let message: Message = decode_value(input)?;
     message.validate(executor_count)?;

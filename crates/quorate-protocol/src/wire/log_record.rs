@@ -20,10 +20,12 @@ pub enum LogRecord {
     Outcome(Outcome),
     /// Replaces every earlier `Progress`.
     Progress(Box<Progress>),
-    /// The spending counters. The greatest value of each is the newest.
+    /// Some spending counters. The greatest value of each is the newest.
     Spending(Counters),
     /// The counters that the landing of an intent has raised. It precedes the outcome.
     Charge(IntentKey, Counters),
+    /// The parts of the spending counters that no peer adopts.
+    UnconfirmedSpending(Counters),
 }
 
 impl LogRecord {

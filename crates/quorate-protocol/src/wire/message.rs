@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{DecodeError, check_range, sparse_outcome};
 use crate::{
     Close, ExecutorIndex, ExecutorSet, Incarnation, IntentKey, IntentKind, KeyPrefix, MAX_ROUND_COUNT, Outcome, Record,
-    Request, RequestHash, Slot, Version,
+    Request, RequestHash, RequestSummary, Slot, TokenId, Version,
 };
 
 /// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
@@ -85,12 +85,21 @@ pub enum Message {
     /// an id that is bound to a slot below `retention_floor`.
     NoRecord { key: IntentKey, query_id: u32, retention_floor: Slot },
     /// The sender has closed the intent after `round_count` rounds, and has found no landing in the blocks through
-    /// `followed_slot`. With `needs_reply` it asks for the receiver's close or outcome.
-    Close { terms: IntentTerms, round_count: u8, close: Close, followed_slot: Slot, needs_reply: bool },
+    /// `followed_slot`. With `needs_reply` it asks for the receiver's close or outcome. `token` is for the refusal.
+    Close {
+        terms: IntentTerms,
+        round_count: u8,
+        close: Close,
+        followed_slot: Slot,
+        needs_reply: bool,
+        token: Option<TokenId>,
+    },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
     /// The sender has sent the first copy of the certified bytes to the ledger.
     SendNotice { prefix: KeyPrefix },
+    /// The sender has sent the bytes of `request`, whose charge the receiver has not voted for.
+    ChargeNotice { terms: IntentTerms, request: Box<RequestSummary> },
 }
 
 impl Message {
@@ -99,7 +108,9 @@ impl Message {
             Self::Request { request, .. } => request.key.to_prefix(),
             Self::Outcome { outcome, .. } => outcome.key.to_prefix(),
             Self::OutcomeAcknowledgement { head } => head.0,
-            Self::Record { terms, .. } | Self::Close { terms, .. } => terms.key.to_prefix(),
+            Self::Record { terms, .. } | Self::Close { terms, .. } | Self::ChargeNotice { terms, .. } => {
+                terms.key.to_prefix()
+            }
             Self::AcknowledgementRequest { key } | Self::Query { key, .. } | Self::NoRecord { key, .. } => {
                 key.to_prefix()
             }

@@ -9,7 +9,7 @@ use quorate_protocol::{
     ActionHash, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Execution, ExecutionError,
     ExecutorSet, FeePayerId, FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition,
     Outcome, OutcomeDetails, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags,
-    RequestSummary, Resource, Signature, StorePosition, TokenId,
+    RequestSummary, Resource, Signature, SpendingReport, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -57,6 +57,16 @@ fn create_record() -> Record {
     Record::default().with_ballot(1, create_vote(2, &[4])).with_close(RefusalReason::QuorumTimeout)
 }
 
+fn create_summary() -> RequestSummary {
+    RequestSummary {
+        token: OUTCOME.details.token,
+        pinned_slot: 300,
+        action_hash: ActionHash(6),
+        signature_head: OUTCOME.get_signature().map(Into::into),
+        charge: vec![(Resource::Fee, 5_000), (Resource::Transfer, 19), (Resource::Mint([18; 32]), 20)],
+    }
+}
+
 /// Returns one frame of each kind.
 pub fn list_frames() -> Vec<Frame> {
     let (key, prefix, check) = (KEY, KEY.to_prefix(), VoteCheck::new(&create_version(1)));
@@ -85,9 +95,11 @@ pub fn list_frames() -> Vec<Frame> {
             close: create_record().close.unwrap(),
             followed_slot: 6,
             needs_reply: true,
+            token: OUTCOME.details.token,
         },
         Message::AcknowledgementRequest { key },
         Message::SendNotice { prefix },
+        Message::ChargeNotice { terms: TERMS, request: Box::new(create_summary()) },
     ];
     let mut heartbeat = Heartbeat {
         phase: Phase::Active,
@@ -105,14 +117,16 @@ pub fn list_frames() -> Vec<Frame> {
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
     let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
+    let amounts = vec![(Budget { token: OUTCOME.details.token, resource: Resource::Transfer }, 19)];
+    let spending = SpendingReport { period_start_s: 18, slot: 299, amounts };
     messages
         .into_iter()
         .map(Frame::Message)
-        .chain([Frame::Heartbeat(heartbeat.into()), Frame::FeePayers(report)])
+        .chain([Frame::Heartbeat(heartbeat.into()), Frame::FeePayers(report), Frame::Spending(spending)])
         .collect()
 }
 
-fn list_log_records() -> [LogRecord; 6] {
+fn list_log_records() -> [LogRecord; 7] {
     let progress = Progress {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -123,20 +137,14 @@ fn list_log_records() -> [LogRecord; 6] {
         ..Progress::from_init()
     };
     let (token, mint) = (OUTCOME.details.token, Resource::Mint([18; 32]));
-    let request = RequestSummary {
-        token,
-        pinned_slot: 300,
-        action_hash: ActionHash(6),
-        signature_head: OUTCOME.get_signature().map(Into::into),
-        charge: vec![(Resource::Fee, 5_000), (Resource::Transfer, 19), (mint, 20)],
-    };
     [
-        LogRecord::Intent { terms: TERMS, record: create_record(), requests: [request].into() },
+        LogRecord::Intent { terms: TERMS, record: create_record(), requests: [create_summary()].into() },
         LogRecord::Outcome(OUTCOME),
         LogRecord::Outcome(Outcome { status: OutcomeStatus::Refused { reason: RefusalReason::StalePin }, ..OUTCOME }),
         LogRecord::Progress(Box::new(progress)),
         LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
         LogRecord::Charge(KEY, [(Budget { token: None, resource: Resource::Fee }, Counter::default())].into()),
+        LogRecord::UnconfirmedSpending([(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
     ]
 }
 
@@ -231,5 +239,5 @@ fn log_records_of_format_version_2_decode() {
 
 #[test]
 fn log_records_of_format_version_3_decode() {
-    assert_eq!(decode_log_records(include_str!("version_3_log_records.txt")), list_log_records());
+    assert_eq!(decode_log_records(include_str!("version_3_log_records.txt")), list_log_records()[..6]);
 }

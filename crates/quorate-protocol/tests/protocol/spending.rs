@@ -1,11 +1,11 @@
 //! The rules of the caps per period. `quorate-simulator` tests them in a cluster.
 
 use quorate_protocol::node::replay_log;
-use quorate_protocol::wire::{IntentTerms, LogRecord};
+use quorate_protocol::wire::{CatchUpFrame, IntentTerms, LogRecord};
 use quorate_protocol::{
-    ActionHash, Budget, Cap, Counters, Digest, ExecutionError, ExecutorSet, IntentKey, IntentKind, Outcome,
+    ActionHash, Budget, Cap, Digest, ExecutionError, ExecutorSet, IntentKey, IntentKind, LoggedSpending, Outcome,
     OutcomeDetails, OutcomeStatus, PeriodCaps, Record, RefusalReason, RequestHash, RequestSummary, Resource, Signature,
-    SpendingMeter, TokenId, Version, Vote,
+    SpendingMeter, TokenId, Version, Vote, split_counters,
 };
 
 const FEE_LAMPORTS: u64 = 5;
@@ -25,8 +25,12 @@ fn create_caps(period_s: u64) -> PeriodCaps {
     PeriodCaps { period_s, caps }
 }
 
-fn create_meter(counters: Counters, now_s: u64) -> SpendingMeter {
-    let meter = SpendingMeter::new(counters);
+fn create_meter(now_s: u64) -> SpendingMeter {
+    restore_meter(LoggedSpending::default(), now_s)
+}
+
+fn restore_meter(logged: LoggedSpending, now_s: u64) -> SpendingMeter {
+    let meter = SpendingMeter::new(logged);
     meter.set_caps(create_caps(60));
     meter.set_time(Some(now_s));
     meter
@@ -65,8 +69,30 @@ fn check_reservations(meter: &SpendingMeter, cases: &[(&str, &str, u64, bool)]) 
     }
 }
 
-fn land_transfer(meter: &SpendingMeter, intent_id: &str, lamports: u64) -> Counters {
-    meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)])
+fn land_transfer(meter: &SpendingMeter, intent_id: &str, lamports: u64) -> Vec<LogRecord> {
+    meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)]);
+    take_records(meter)
+}
+
+fn take_records(meter: &SpendingMeter) -> Vec<LogRecord> {
+    let mut records = Vec::new();
+    meter.drain_records(|queued| records.extend_from_slice(queued));
+    records
+}
+
+/// Lands a transfer of one base unit of each mint with one of `numbers`.
+fn land_mint_transfers(meter: &SpendingMeter, numbers: std::ops::Range<u32>) {
+    for number in numbers {
+        let mint = Resource::Mint(std::array::from_fn(|index| number.to_le_bytes()[index % 4]));
+        let request = RequestSummary { charge: vec![(mint, 1)], ..create_transfer("small", 0) };
+        meter.count_outcome(&create_landing(&number.to_string(), 0), &[request]);
+    }
+    take_records(meter);
+}
+
+/// Passes every report of `sender` through `slot` to `receiver`, which has followed that slot.
+fn pass_reports(sender: &SpendingMeter, receiver: &SpendingMeter, slot: u64) {
+    sender.create_report(slot, None).inspect(|report| receiver.adopt_report(report, slot));
 }
 
 /// Returns the spent and the reserved amount of each cap.
@@ -76,7 +102,7 @@ fn list_amounts(meter: &SpendingMeter) -> Vec<(u64, u64)> {
 
 #[test]
 fn transfer_counts_against_the_caps_of_its_token_and_of_the_cluster() {
-    let meter = create_meter(Counters::new(), 61);
+    let meter = create_meter(61);
     let cases = [
         ("a", "small", 60, true),
         ("b", "small", 41, false),
@@ -96,7 +122,7 @@ fn transfer_counts_against_the_caps_of_its_token_and_of_the_cluster() {
 
 #[test]
 fn intent_reserves_its_largest_version_and_spends_the_one_that_landed() {
-    let meter = create_meter(Counters::new(), 0);
+    let meter = create_meter(0);
     assert_eq!(meter.check_charge(IntentKey::from_intent_id("dry"), &create_transfer("small", 100)), Ok(()));
     check_reservations(&meter, &[50, 50, 10, 90, 101].map(|lamports| ("a", "small", lamports, lamports <= 100)));
     assert_eq!(list_amounts(&meter), [(0, 90), (0, 90), (0, FEE_LAMPORTS)]);
@@ -112,7 +138,7 @@ fn refusal_spends_nothing_and_a_failed_transaction_only_its_fee() {
     let mut failed = create_landing("a", 100);
     failed.details.execution.error = Some(ExecutionError::UNKNOWN);
     for (outcome, expected_fee) in [(refused, 0), (create_landing("a", 7), 0), (failed, FEE_LAMPORTS)] {
-        let meter = create_meter(Counters::new(), 0);
+        let meter = create_meter(0);
         check_reservations(&meter, &[("a", "small", 100, true)]);
         meter.count_outcome(&outcome, &[create_transfer("small", 100)]);
         assert_eq!(list_amounts(&meter), [(0, 0), (0, 0), (expected_fee, 0)], "outcome={outcome:?}");
@@ -121,7 +147,7 @@ fn refusal_spends_nothing_and_a_failed_transaction_only_its_fee() {
 
 #[test]
 fn cap_opens_at_each_later_period_and_not_when_the_clock_is_unbounded_or_steps_back() {
-    let meter = create_meter(Counters::new(), 0);
+    let meter = create_meter(0);
     let cases = [(61, true), (119, false), (120, true), (100, false), (179, false), (600, true)];
     for (now_s, expected) in cases.map(|(now_s, expected)| (Some(now_s), expected)).into_iter().chain([(None, false)]) {
         meter.set_time(now_s);
@@ -135,7 +161,7 @@ fn cap_opens_at_each_later_period_and_not_when_the_clock_is_unbounded_or_steps_b
 
 #[test]
 fn vote_in_the_last_second_of_a_period_counts_in_the_next_until_it_is_refused() {
-    let meter = create_meter(Counters::new(), 59);
+    let meter = create_meter(59);
     check_reservations(&meter, &[("a", "small", 60, true), ("b", "small", 40, true)]);
     meter.set_time(Some(60));
     check_reservations(&meter, &[("c", "small", 1, false)]);
@@ -147,10 +173,10 @@ fn vote_in_the_last_second_of_a_period_counts_in_the_next_until_it_is_refused() 
 
 #[test]
 fn reservation_without_an_outcome_is_spent_once_and_ends_with_the_period() {
-    let (meter, key) = (create_meter(Counters::new(), 0), IntentKey::from_intent_id("a"));
+    let (meter, key) = (create_meter(0), IntentKey::from_intent_id("a"));
     check_reservations(&meter, &[("a", "small", 60, true)]);
-    assert!(!meter.spend_reservation(key).is_empty());
-    assert!(meter.spend_reservation(key).is_empty());
+    (0..2).for_each(|_| meter.spend_reservation(key));
+    assert_eq!(list_amounts(&meter)[1], (60, 0));
     check_reservations(&meter, &[("b", "small", 41, false), ("c", "small", 40, true)]);
     meter.set_time(Some(60));
     check_reservations(&meter, &[("d", "small", 60, true)]);
@@ -158,7 +184,7 @@ fn reservation_without_an_outcome_is_spent_once_and_ends_with_the_period() {
 
 #[test]
 fn spending_continues_when_a_cap_is_removed_and_added_with_another_period() {
-    let meter = create_meter(Counters::new(), 110);
+    let meter = create_meter(110);
     land_transfer(&meter, "a", 70);
     for period_s in [20, 3_600] {
         meter.set_caps(PeriodCaps::default());
@@ -169,12 +195,12 @@ fn spending_continues_when_a_cap_is_removed_and_added_with_another_period() {
 
 #[test]
 fn replay_takes_the_newest_counters_in_any_order() {
-    let meter = create_meter(Counters::new(), 59);
+    let meter = create_meter(59);
     let earlier_period = land_transfer(&meter, "a", 90);
     meter.set_time(Some(60));
     let counters = [earlier_period, land_transfer(&meter, "b", 10), land_transfer(&meter, "c", 20)];
-    let replay = replay_log(counters.into_iter().rev().map(LogRecord::Spending).collect(), true, 0);
-    assert_eq!(list_amounts(&create_meter(replay.spending, 61)), [(30, 0), (30, 0), (2 * FEE_LAMPORTS, 0)]);
+    let replay = replay_log(counters.into_iter().flatten().rev().collect(), true, 0);
+    assert_eq!(list_amounts(&restore_meter(replay.spending, 61)), [(30, 0), (30, 0), (2 * FEE_LAMPORTS, 0)]);
 }
 
 #[test]
@@ -193,8 +219,10 @@ fn replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted() {
     ];
     let [vote, close] =
         records.map(|record| LogRecord::Intent { terms, record, requests: [create_transfer("small", 9)].into() });
-    let charge = LogRecord::Charge(key, land_transfer(&create_meter(Counters::new(), 0), "a", 9));
-    for (records, expected) in [(vec![vote.clone()], 2), (vec![vote, charge], 0), (vec![close], 0)] {
+    let charge = land_transfer(&create_meter(0), "a", 9).remove(0);
+    for (records, expected) in
+        [(vec![vote.clone()], 2), (vec![charge.clone(), vote.clone()], 0), (vec![vote, charge], 0), (vec![close], 0)]
+    {
         assert_eq!(replay_log(records, true, 0).unfinished[0].requests[0].charge.len(), expected);
     }
 }
@@ -202,9 +230,112 @@ fn replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted() {
 #[test]
 fn merge_takes_the_greater_count_of_the_later_period() {
     for (peer_time_s, peer_lamports, expected) in [(59, 90, 50), (61, 90, 90), (119, 10, 50), (120, 10, 10)] {
-        let meter = create_meter(Counters::new(), 70);
+        let meter = create_meter(70);
         land_transfer(&meter, "a", 50);
-        meter.merge_counters(&land_transfer(&create_meter(Counters::new(), peer_time_s), "b", peer_lamports));
+        let peer = create_meter(peer_time_s);
+        land_transfer(&peer, "b", peer_lamports);
+        meter.merge_counters(&peer.get_counters());
         assert_eq!(list_amounts(&meter)[1], (expected, 0), "peer_time_s={peer_time_s}");
+    }
+}
+
+#[test]
+fn any_number_of_counters_fits_log_records_and_catch_up_frames() {
+    let meter = create_meter(0);
+    land_mint_transfers(&meter, 0..20_000);
+    land_transfer(&meter, "a", 7);
+    meter.queue_checkpoint();
+    let (records, counters) = (take_records(&meter), meter.get_counters());
+    assert!((32_768..32_780).contains(&counters.len()), "counter_count={}", counters.len());
+    for record in &records {
+        let mut bytes = Vec::new();
+        record.encode(&mut bytes);
+        assert!(bytes.len() <= 128 * 1024, "length={}", bytes.len());
+    }
+    let restored = restore_meter(replay_log(records, true, 0).spending, 0);
+    assert!(restored.get_counters() == counters && list_amounts(&restored)[1] == (7, 0));
+    let recovered = create_meter(0);
+    for chunk in split_counters(&counters) {
+        let mut bytes = Vec::new();
+        CatchUpFrame::Spending(chunk).write_to(&mut bytes).unwrap();
+        let Ok(CatchUpFrame::Spending(chunk)) = CatchUpFrame::read_from(&mut &bytes[..]) else { panic!("no frame") };
+        recovered.merge_counters(&chunk);
+    }
+    assert!(recovered.get_counters() == counters);
+}
+
+#[test]
+fn checkpoint_drops_the_counters_of_an_ended_period_unless_they_have_a_cap() {
+    let meter = create_meter(0);
+    land_mint_transfers(&meter, 0..10);
+    land_transfer(&meter, "a", 7);
+    for (now_s, expected_count) in [(59, 24), (60, 3)] {
+        meter.set_time(Some(now_s));
+        meter.queue_checkpoint();
+        assert_eq!(meter.get_counters().len(), expected_count, "now_s={now_s}");
+    }
+}
+
+/// Two shards count a landing each, and only the second reaches the end of its pass before the crash.
+#[test]
+fn log_that_ends_at_any_record_counts_each_landing_once() {
+    let meter = create_meter(0);
+    let landings = [("a", 10), ("b", 20)];
+    for (intent_id, lamports) in landings {
+        meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)]);
+        meter.queue_checkpoint();
+    }
+    let records = take_records(&meter);
+    for length in 0..=records.len() {
+        let restored = restore_meter(replay_log(records[..length].to_vec(), true, 0).spending, 0);
+        landings.into_iter().for_each(|(intent_id, lamports)| _ = land_transfer(&restored, intent_id, lamports));
+        assert_eq!(list_amounts(&restored)[1], (30, 0), "length={length}");
+    }
+}
+
+#[test]
+fn announced_charge_is_reserved_and_counted_but_neither_presumed_spent_nor_exempt_from_a_cap() {
+    let (meter, key) = (create_meter(0), IntentKey::from_intent_id("a"));
+    meter.reserve_announced_charge(key, &create_transfer("small", 101));
+    check_reservations(&meter, &[("a", "small", 101, false), ("b", "small", 1, false)]);
+    meter.spend_reservation(key);
+    assert_eq!(list_amounts(&meter)[1], (0, 0));
+    meter.reserve_announced_charge(key, &create_transfer("small", 60));
+    check_reservations(&meter, &[("a", "small", 60, true)]);
+    assert_eq!(list_amounts(&meter)[1], (0, 60));
+    land_transfer(&meter, "a", 60);
+    assert_eq!(list_amounts(&meter)[1], (60, 0));
+}
+
+#[test]
+fn landing_that_is_learned_after_a_report_of_it_counts_once_at_both_executors() {
+    for has_voted in [false, true] {
+        let (sender, receiver) = (create_meter(0), create_meter(0));
+        if has_voted {
+            check_reservations(&receiver, &[("a", "small", 10, true)]);
+        }
+        land_transfer(&sender, "a", 10);
+        land_transfer(&sender, "b", 20);
+        pass_reports(&sender, &receiver, 1);
+        assert_eq!(list_amounts(&receiver)[1].0, 0);
+        pass_reports(&sender, &receiver, 2);
+        land_transfer(&receiver, "a", 10);
+        pass_reports(&receiver, &sender, 2);
+        assert_eq!([&sender, &receiver].map(|meter| list_amounts(meter)[1]), [(30, 0); 2], "has_voted={has_voted}");
+    }
+}
+
+#[test]
+fn no_peer_adopts_a_presumed_landing_or_one_that_was_reserved_in_an_earlier_period() {
+    let meter = create_meter(59);
+    check_reservations(&meter, &[("a", "small", 10, true), ("b", "small", 20, true)]);
+    meter.set_time(Some(60));
+    meter.spend_reservation(IntentKey::from_intent_id("a"));
+    let records = [land_transfer(&meter, "b", 20), land_transfer(&meter, "c", 40)].concat();
+    for sender in [meter, restore_meter(replay_log(records, true, 0).spending, 60)] {
+        let (active, recovering) = (create_meter(60), create_meter(60));
+        pass_reports(&sender, &active, 2);
+        recovering.merge_counters(&sender.get_counters());
+        assert_eq!([sender, active, recovering].map(|meter| list_amounts(&meter)[1].0), [70, 40, 40]);
     }
 }

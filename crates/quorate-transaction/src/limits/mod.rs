@@ -132,7 +132,8 @@ impl Policy {
             );
             return Err(ValidationError::new(RefusalReason::FeeLimitExceeded, message));
         }
-        let mint_amounts = if self.limits.mints.is_empty() { BTreeMap::new() } else { self.check_mints(instructions)? };
+        let needs_mints = self.has_caps || !self.limits.mints.is_empty();
+        let mint_amounts = if needs_mints { self.check_mints(instructions)? } else { BTreeMap::new() };
         let mut charge = Charge::new();
         if self.has_caps {
             charge.extend([(Resource::Fee, fee_lamports), (Resource::Transfer, transfer_lamports as u64)]);
@@ -141,25 +142,32 @@ impl Policy {
         Ok(Spending { fee_lamports, charge })
     }
 
-    /// Returns the sum of `instructions` for each mint that has limits, unless one exceeds its `max_amount`.
+    /// Returns the sum of `instructions` for each mint, unless one exceeds its `max_amount`. A mint without limits is
+    /// counted too, because it may get a cap within the period.
     fn check_mints(&self, instructions: &[Instruction]) -> Result<BTreeMap<Address, u64>, ValidationError> {
         let create_error = |message| ValidationError::new(RefusalReason::TransferLimitExceeded, message);
         let mut sums = BTreeMap::<Address, u64>::new();
         for (index, instruction) in instructions.iter().enumerate() {
-            let token_amount = find_token_amount(instruction).map_err(|cause| {
-                create_error(format!("instructions[{index}] cannot be checked against limits.mint: {cause}"))
+            let (mint, amount) = match find_token_amount(instruction) {
+                Ok(Some(token_amount)) => token_amount,
+                Err(cause) if !self.limits.mints.is_empty() => {
+                    let message = format!("instructions[{index}] cannot be checked against limits.mint: {cause}");
+                    return Err(create_error(message));
+                }
+                _ => continue,
+            };
+            let sum = sums.entry(mint).or_default();
+            let Some(MintLimits { max_amount, .. }) = self.limits.mints.get(&mint) else {
+                *sum = sum.saturating_add(amount);
+                continue;
+            };
+            let max_amount = max_amount.unwrap_or(u64::MAX);
+            *sum = sum.checked_add(amount).filter(|sum| *sum <= max_amount).ok_or_else(|| {
+                let sum = u128::from(*sum) + u128::from(amount);
+                create_error(format!(
+                    "the amounts of the mint {mint} sum to {sum} at instructions[{index}]; max_amount is {max_amount}"
+                ))
             })?;
-            if let Some((mint, amount)) = token_amount
-                && let Some(MintLimits { max_amount, .. }) = self.limits.mints.get(&mint)
-            {
-                let (sum, max_amount) = (sums.entry(mint).or_default(), max_amount.unwrap_or(u64::MAX));
-                *sum = sum.checked_add(amount).filter(|sum| *sum <= max_amount).ok_or_else(|| {
-                    let sum = u128::from(*sum) + u128::from(amount);
-                    create_error(format!(
-                        "the amounts of the mint {mint} sum to {sum} at instructions[{index}]; max_amount is {max_amount}"
-                    ))
-                })?;
-            }
         }
         Ok(sums)
     }

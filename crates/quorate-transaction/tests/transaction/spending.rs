@@ -41,7 +41,7 @@ fn each_cap_has_its_key_and_its_budget() {
 }
 
 #[test]
-fn charge_has_the_whole_fee_the_transfers_and_the_limited_mints_only_if_there_is_a_cap() {
+fn charge_has_the_whole_fee_the_transfers_and_every_mint_only_if_there_is_a_cap() {
     let action = wrap_instructions(vec![
         build_transfer_instruction(get_fee_payer_address(0), OWNER, 60),
         create_burn(MINT, 8),
@@ -52,9 +52,7 @@ fn charge_has_the_whole_fee_the_transfers_and_the_limited_mints_only_if_there_is
         TransactionOptions { compute_unit_limit: Some(100_000), compute_unit_price: Some(1_000), fee_payer: None };
     let build = |limits| create_builder(limits).build(&create_request(&action, &options), &create_window(&[])).unwrap();
     let capped = build(create_limits());
-    assert_eq!(
-        capped.charge,
-        [(Resource::Fee, 5_100), (Resource::Transfer, 60), (Resource::Mint(MINT.to_bytes()), 17)]
-    );
+    let mints = [(Resource::Mint(MINT.to_bytes()), 17), (Resource::Mint([2; 32]), u64::MAX)];
+    assert_eq!(capped.charge, [[(Resource::Fee, 5_100), (Resource::Transfer, 60)], mints].concat());
     assert_eq!(build(create_token_limits()), BuiltTransaction { charge: Vec::new(), ..capped });
 }

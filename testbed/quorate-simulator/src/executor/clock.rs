@@ -37,6 +37,11 @@ impl Clock {
         (self.slewed_us, self.slew) = (self.compute_slew_us(time_us), (time_us, offset_us));
     }
 
+    pub fn rewind(&mut self, duration_us: u64) {
+        self.origin_us -= duration_us.cast_signed();
+        self.wall_error_us -= duration_us.cast_signed();
+    }
+
     fn compute_slew_us(self, time_us: u64) -> i64 {
         let max_us = (time_us - self.slew.0).cast_signed() * SLEW_PPM / 1_000_000;
         self.slewed_us + self.slew.1.clamp(-max_us, max_us)

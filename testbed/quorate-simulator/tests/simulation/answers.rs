@@ -160,3 +160,15 @@ fn refused_dry_runs_cause_no_rejection() {
     };
     assert_eq!(keys.iter().filter(|key| is_prompt(**key)).count(), keys.len());
 }
+
+#[test]
+fn refusal_without_a_shared_request_has_the_token_of_its_call() {
+    let trigger = Trigger { token: Some(TokenId::from_name("bot")), ..create_trigger(A) };
+    for trigger in [Trigger { settles: true, ..trigger }, Trigger { window_ms: 0, ..trigger }] {
+        let mut world = start_world(create_settings());
+        let call = world.fire_trigger(&trigger);
+        await_outcome(&mut world, call);
+        world.run_for(2 * SECOND);
+        assert_eq!(ALL.map(|index| world.list_outcomes(index)[0].details.token), [trigger.token; 5]);
+    }
+}

@@ -3,7 +3,9 @@
 use std::num::NonZeroU8;
 
 use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
-use quorate_simulator::{ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{
+    ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology,
+};
 
 use crate::fixture::*;
 
@@ -208,4 +210,39 @@ fn refusal_that_leaves_the_retention_during_a_recovery_refunds_its_charge() {
     world.run_for(3 * SECOND);
     finish_run(&mut world);
     assert_eq!(list_usage(&world), [(0, 0); 5]);
+}
+
+#[test]
+fn executor_that_gets_the_requests_too_late_to_vote_counts_them_at_once() {
+    let topology = create_topology(&[3, 2], |_, _| 200);
+    let mut world = start_world(Settings { cap: create_capped_settings(100).cap, ..Settings::new(1, topology) });
+    for number in 0..5 {
+        let call = world.fire_trigger(&Trigger { window_ms: 100, ..create_capped_trigger(number, A) });
+        assert!(await_outcome(&mut world, call).get_signature().is_some());
+        world.run_for(150 * MS);
+        let sums: Vec<_> = list_usage(&world).iter().map(|(spent, reserved)| spent + reserved).collect();
+        assert_eq!(sums, [sum_transfers(&world); 5], "number={number}");
+    }
+    finish_run(&mut world);
+    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
+}
+
+/// In the end each executor has missed some landings, and the load never pauses.
+#[test]
+fn every_executor_counts_the_landings_that_it_missed_in_a_partition_once() {
+    let mut world = start_world(create_capped_settings(100_000));
+    let mut numbers = 0..;
+    for index in ALL {
+        let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([index]));
+        for step in 0..60 {
+            world.fire_trigger(&create_capped_trigger(numbers.next().unwrap(), (index + 1) % 5));
+            world.run_for(50 * MS);
+            if step == 10 {
+                world.undo_fault(partition);
+            }
+        }
+    }
+    finish_run(&mut world);
+    world.run_for(3 * SECOND);
+    assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
 }

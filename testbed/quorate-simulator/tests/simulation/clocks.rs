@@ -1,8 +1,8 @@
 //! No single executor extends a deadline.
 
-use quorate_simulator::{FaultKind, MS, SECOND};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, create_topology};
 
-use crate::fixture::{A, create_settings, restart_executor, start_world};
+use crate::fixture::*;
 use crate::load::run_timeline;
 
 #[test]
@@ -26,4 +26,36 @@ fn sdk_does_not_follow_one_executor_whose_time_is_ahead() {
     let faults = faults.map(|fault| format!("[[fault]]\ntargets = ['us-east-1']\n{fault}\n")).concat();
     let report = run_timeline("global", 12, &format!("[[phase]]\nrate = 400\n{faults}"));
     assert_eq!(report.violations, []);
+}
+
+/// Only the paused executor gets the votes of a quorum in what its clocks take for the window.
+#[test]
+fn executor_sends_nothing_late_after_a_pause_that_its_clocks_have_not_counted() {
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 5], |_, _| 80)));
+    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.run_for(SECOND);
+    let mut call = None;
+    world.pause_machine(A, SECOND, |world| call = Some(world.fire_trigger(&create_trigger(B))));
+    assert!(await_outcome(&mut world, call.unwrap()).get_signature().is_none());
+    assert!(get_intent(&world).sends.is_empty());
+    // The two other clocks outvote the wrong one, and the executor sends again.
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 }.with_targets([B, C]));
+    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(B) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}
+
+/// Before the first heartbeat arrives, nothing distinguishes the pause from none.
+#[test]
+#[should_panic(expected = "lateness_us=")]
+fn known_issue_executor_that_hears_no_peer_after_such_a_pause_sends_late() {
+    let mut world = start_world(create_settings());
+    let loss = FaultKind::LedgerLoss { submission_fraction: 1.0, receipt_fraction: 0.0 };
+    world.apply_fault(loss.with_targets(ALL));
+    world.fire_trigger(&create_trigger(A));
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+    world.pause_machine(A, SECOND, |_| ());
+    world.run_for(SECOND);
+    finish_run(&mut world);
 }

@@ -105,7 +105,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
 
     /// Returns the reply once this store has every outcome that the peer had before it.
     async fn receive_state(&mut self, stream: &mut impl CatchUpStream) -> io::Result<CatchUpReply> {
-        let mut peer_counters = None;
+        let mut peer_counters = Vec::new();
         loop {
             match stream.receive_frame().await? {
                 CatchUpFrame::OutcomePage(outcomes, position) => {
@@ -123,7 +123,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                     self.counts.unfinished_count += intents.len();
                 }
                 CatchUpFrame::Outcomes(outcomes) => self.import_outcomes(outcomes).await?,
-                CatchUpFrame::Spending(counters) => peer_counters = Some(counters),
+                CatchUpFrame::Spending(counters) => peer_counters.push(counters),
                 CatchUpFrame::Reply(reply) => {
                     self.fetch_unknown_outcomes(stream).await?;
                     let _import_guard = self.allow_import().await?;

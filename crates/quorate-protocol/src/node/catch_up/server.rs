@@ -47,7 +47,9 @@ impl<D: Driver> Node<D> {
         for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
-        stream.send_frame(CatchUpFrame::Spending(counters)).await?;
+        for chunk in crate::split_counters(&counters) {
+            stream.send_frame(CatchUpFrame::Spending(chunk)).await?;
+        }
         stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await?;
         // From here on the requester ends the stream as soon as it needs nothing more.
         if request.scope == CatchUpScope::Outcomes {

@@ -21,8 +21,12 @@ impl<D: Driver> ShardWorker<D> {
 
     fn send_transactions(&mut self) {
         let Effects { transactions, events, .. } = &mut self.shard.effects;
+        let list_unsent = |cause| transactions.iter().map(|transaction| (transaction.get_key(), cause)).collect();
         let unsent = if transactions.is_empty() || self.node.is_submission_stopped() {
-            transactions.iter().map(|transaction| (transaction.get_key(), "stopped")).collect()
+            list_unsent("stopped")
+        } else if !self.node.view.load().is_clock_bounded {
+            // The control may have found a pause of the clock since this pass read the view.
+            list_unsent("clock_unbounded")
         } else {
             self.node.driver.send_transactions(transactions, self.clock_offset_us)
         };
@@ -51,6 +55,9 @@ impl<D: Driver> ShardWorker<D> {
 
     /// The intent of an outcome stays in memory until its record is synced, so no step has missed it in the store.
     fn append_log_records(&mut self) {
+        if std::mem::take(&mut self.shard.effects.has_charges) {
+            self.node.append_charges();
+        }
         let (driver, Effects { log_records, log_sequence, .. }) = (&self.node.driver, &mut self.shard.effects);
         if log_records.is_empty() {
             return;

@@ -5,8 +5,8 @@ use crate::shard::context::Context;
 use crate::shard::{Event, LogSequence, UnfinishedIntent};
 use crate::wire::{LogRecord, Message};
 use crate::{
-    Close, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Record, RefusalReason, Slot, Tally, UnsyncedRecord, Version,
-    Vote,
+    Close, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Record, RefusalReason, Slot, Tally, TokenId, UnsyncedRecord,
+    Version, Vote,
 };
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub struct Records {
     unsynced: UnsyncedRecord,
     /// The log epoch of this executor's newest record.
     log_epoch: Option<u64>,
+    /// The token that this executor's close names: that of a logged request, a client's call or a peer's close.
+    close_token: Option<TokenId>,
 }
 
 impl Records {
@@ -26,6 +28,14 @@ impl Records {
 
     pub fn get_arrival_us(&self, author: ExecutorIndex) -> u64 {
         self.arrival_times_us[author]
+    }
+
+    pub fn get_close_token(&self) -> Option<TokenId> {
+        self.close_token
+    }
+
+    pub fn learn_close_token(&mut self, token: Option<TokenId>) {
+        self.close_token = self.close_token.or(token);
     }
 
     pub fn has_own_record(&self) -> bool {
@@ -130,6 +140,9 @@ impl Records {
     }
 
     fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
+        if record.close.is_some() {
+            self.close_token = candidates.find_first_token().or(self.close_token);
+        }
         self.leave_log_epoch(context);
         self.log_epoch = Some(context.shared.log_epoch);
         context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
@@ -218,8 +231,9 @@ impl Records {
         let own_index = context.shared.cluster.get_own_index();
         let Some(close) = self.tally.get_close(own_index) else { return false };
         let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);
-        let followed_slot = context.shared.coverage.followed_slot;
-        context.send_message(receivers, Message::Close { terms, round_count, close, followed_slot, needs_reply });
+        let (followed_slot, token) = (context.shared.coverage.followed_slot, self.close_token);
+        context
+            .send_message(receivers, Message::Close { terms, round_count, close, followed_slot, needs_reply, token });
         true
     }
 }

@@ -11,9 +11,9 @@ pub use self::ledger_link::{FIRST_MARGIN_US, LedgerDelay, LedgerLink};
 use self::order::Turn;
 use super::candidates::Candidate;
 use super::records::Records;
-use crate::shard::Event;
 use crate::shard::context::{Context, compute_backoff_us};
 use crate::shard::timer::Timer;
+use crate::shard::{Delivery, Event};
 use crate::wire::Message;
 use crate::{Certificate, CertifiedTransaction, ExecutorIndex, ExecutorSet, SendWindow};
 
@@ -25,6 +25,8 @@ const LAST_CHANCE_MARGIN_US: u64 = 10_000;
 const HELD_COPY_INTERVAL_US: u64 = 5_000;
 /// Without receipts, the connection gets the bytes again at this interval.
 const BLIND_RESEND_INTERVAL_US: u64 = 100_000;
+/// A longer charge may not fit a packet, and reaches the other executors with the spending reports.
+const MAX_ANNOUNCED_RESOURCE_COUNT: usize = 20;
 
 #[derive(Clone, Copy)]
 struct KnownCopy {
@@ -91,6 +93,11 @@ impl Submission {
             return context.header.timers.set(Timer::Send, now_us + HELD_COPY_INTERVAL_US);
         };
         context.effects.transactions.push(transaction);
+        if !self.has_sent() && (1..=MAX_ANNOUNCED_RESOURCE_COUNT).contains(&built.charge.len()) {
+            let (terms, request) = (context.header.get_terms(), Box::new(candidate.to_summary()));
+            let receivers = context.shared.cluster.peers - certificate.voters;
+            context.send_with_delivery(receivers, Message::ChargeNotice { terms, request }, Delivery::LIVE);
+        }
         self.record_send(context);
     }
 

@@ -1,0 +1,79 @@
+//! The meter's log records, and their replay.
+//!
+//! A record holds a counter's total, which includes the amounts of all shards. The meter therefore queues each record
+//! under the lock that raises the counter, and the log gets them in that order.
+
+use std::collections::BTreeSet;
+
+use super::{Counters, SpendingMeter};
+use crate::IntentKey;
+use crate::wire::LogRecord;
+
+/// The most counters in one log record or catch-up frame. A counter takes at most 60 bytes.
+const MAX_CHUNK_LENGTH: usize = 2048;
+
+/// Splits `counters` into parts that each fit a log record or a catch-up frame.
+pub fn split_counters(counters: &Counters) -> impl Iterator<Item = Counters> {
+    let mut entries = counters.iter().map(|(&budget, &counter)| (budget, counter));
+    (0..counters.len().div_ceil(MAX_CHUNK_LENGTH)).map(move |_| entries.by_ref().take(MAX_CHUNK_LENGTH).collect())
+}
+
+/// What a log says about spending.
+#[derive(Clone, Debug, Default)]
+pub struct LoggedSpending {
+    pub(super) counters: Counters,
+    pub(super) unconfirmed: Counters,
+    /// The intents that are counted, but whose outcomes are not in the log.
+    pub(super) counted_keys: BTreeSet<IntentKey>,
+}
+
+impl LoggedSpending {
+    pub fn apply_record(&mut self, record: &LogRecord) {
+        match record {
+            LogRecord::Spending(counters) => raise_counters(&mut self.counters, counters),
+            LogRecord::UnconfirmedSpending(counters) => raise_counters(&mut self.unconfirmed, counters),
+            LogRecord::Charge(key, counters) => {
+                raise_counters(&mut self.counters, counters);
+                self.counted_keys.insert(*key);
+            }
+            LogRecord::Outcome(outcome) => _ = self.counted_keys.remove(&outcome.key),
+            _ => {}
+        }
+    }
+
+    /// Returns whether the counters include the intent, although the log lacks its outcome.
+    pub fn is_counted(&self, key: IntentKey) -> bool {
+        self.counted_keys.contains(&key)
+    }
+}
+
+/// In a log of format version 3, a counter's values can be in any order.
+fn raise_counters(known_counters: &mut Counters, counters: &Counters) {
+    for (&budget, &counter) in counters {
+        let known = known_counters.entry(budget).or_default();
+        *known = counter.max(*known);
+    }
+}
+
+impl SpendingMeter {
+    /// Passes the queued records to `append`. When this returns, every record from before the call is appended.
+    pub fn drain_records(&self, append: impl FnOnce(&[LogRecord])) {
+        let _append_guard = self.append_lock.lock();
+        let records = std::mem::take(&mut self.state.lock().queued_records);
+        if !records.is_empty() {
+            append(&records);
+        }
+    }
+
+    /// Drops the counters of ended periods that no cap uses, and queues all others, so that none depends on an earlier
+    /// record.
+    pub fn queue_checkpoint(&self) {
+        let state = &mut *self.state.lock();
+        let start_s = state.get_period_start_s(state.now_s);
+        for counters in [&mut state.counters, &mut state.unconfirmed] {
+            counters.retain(|budget, counter| counter.updated_s >= start_s || state.capped_budgets.contains(budget));
+        }
+        state.queued_records.extend(split_counters(&state.unconfirmed).map(LogRecord::UnconfirmedSpending));
+        state.queued_records.extend(split_counters(&state.counters).map(LogRecord::Spending));
+    }
+}

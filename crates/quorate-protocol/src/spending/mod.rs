@@ -1,0 +1,339 @@
+//! The caps per period. A vote reserves its transaction's charge, and the outcome replaces that by what was spent.
+//!
+//! An executor votes only while the spent and the reserved amounts stay within every cap. A landing needs a quorum of
+//! votes, so with `n` executors and a quorum of `q`, at most `n / q` times a cap lands in a period.
+//!
+//! The sender of a transaction announces its charge to the executors that have not voted for it, and [`reports`] supplies
+//! what an executor has missed nevertheless.
+//!
+//! The log holds each charge with its vote, and each counter's value before the outcome that raised it.
+//! `journal/spending-limits.md` has the alternatives.
+
+mod logged;
+mod reports;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub use self::logged::{LoggedSpending, split_counters};
+pub use self::reports::SpendingReport;
+use crate::wire::LogRecord;
+use crate::{Budget, Cap, IntentKey, Outcome, OutcomeStatus, PeriodCaps, RequestSummary, Resource, Slot};
+
+/// Past this many counters, a mint without a cap gets none. Every checkpoint writes all of them.
+const MAX_COUNTER_COUNT: usize = 32_768;
+/// The amounts of this many slots are kept apart for the reports.
+const RECENT_SLOT_COUNT: usize = 64;
+
+/// What has landed in the period that contains `updated_s`. Each value of one executor is greater than its earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Counter {
+    /// Unix time of the last change.
+    pub updated_s: u64,
+    pub spent: u64,
+}
+
+pub type Counters = BTreeMap<Budget, Counter>;
+
+/// One executor's count against a cap in the present period.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CapUsage {
+    pub cap: Cap,
+    pub spent: u64,
+    /// The charges of the votes and the announced transactions whose intents have no outcome yet.
+    pub reserved: u64,
+    pub period_end_s: u64,
+}
+
+/// All shards of an executor share it. They call it only for an intent that has a charge.
+#[derive(Default)]
+pub struct SpendingMeter {
+    state: Mutex<State>,
+    /// Held from taking the queued records until they are appended.
+    append_lock: Mutex<()>,
+}
+
+#[derive(Default)]
+struct State {
+    settings: PeriodCaps,
+    capped_budgets: BTreeSet<Budget>,
+    /// The last Unix time on which a quorum's clocks agreed, so that one wrong clock cannot end a period.
+    now_s: u64,
+    counters: Counters,
+    /// The parts of `counters` that may not have landed, or not in this period. No peer adopts them.
+    unconfirmed: Counters,
+    /// See [`LoggedSpending::is_counted`].
+    counted_keys: BTreeSet<IntentKey>,
+    /// The charges of this executor's votes.
+    reservations: BTreeMap<IntentKey, Reservation>,
+    /// The charges that peers have announced for the intents without such a vote. They are not logged.
+    announcements: BTreeMap<IntentKey, Reservation>,
+    /// The sums over both that are not zero.
+    reserved: BTreeMap<Budget, u128>,
+    /// What the landings of the newest slots have added to `counters`.
+    recent_amounts: BTreeMap<Slot, BTreeMap<Budget, u64>>,
+    /// `counters` may include any landing through this slot, except those that were reserved at the adoption.
+    adopted_slot: Slot,
+    /// Every counted landing after this slot is in `recent_amounts`.
+    min_report_slot: Slot,
+    queued_records: Vec<LogRecord>,
+}
+
+struct Reservation {
+    /// At most one version of an intent lands, so it reserves the largest of their amounts.
+    amounts: BTreeMap<Budget, u64>,
+    /// The oldest pin of those versions.
+    pinned_slot: Slot,
+    /// Unix time of the first reservation. The log does not hold it.
+    reserved_s: Option<u64>,
+    /// [`State::adopted_slot`] at that time.
+    adopted_slot: Slot,
+}
+
+/// Returns what `request` counts against the budgets of the cluster and of its token.
+fn iter_amounts(request: &RequestSummary) -> impl Iterator<Item = (Budget, u64)> {
+    let tokens = [None].into_iter().chain(request.token.map(Some));
+    tokens.flat_map(|token| request.charge.iter().map(move |&(resource, amount)| (Budget { token, resource }, amount)))
+}
+
+impl SpendingMeter {
+    pub fn new(logged: LoggedSpending) -> Self {
+        let LoggedSpending { counters, unconfirmed, counted_keys } = logged;
+        let now_s = counters.values().map(|counter| counter.updated_s).max().unwrap_or(0);
+        let state = State { now_s, counters, unconfirmed, counted_keys, ..State::default() };
+        Self { state: Mutex::new(state), append_lock: Mutex::default() }
+    }
+
+    /// Replaces the caps. The counters and the reservations continue.
+    pub fn set_caps(&self, settings: PeriodCaps) {
+        let mut state = self.state.lock();
+        state.capped_budgets = settings.caps.iter().map(|cap| cap.budget).collect();
+        state.settings = settings;
+    }
+
+    /// `now_s` is Unix time on the cluster's clock, if a quorum's clocks bound it.
+    pub fn set_time(&self, now_s: Option<u64>) {
+        if let Some(now_s) = now_s {
+            self.state.lock().now_s = now_s;
+        }
+    }
+
+    /// Fails with the values of the cap that `request` would exceed.
+    pub fn check_charge(&self, key: IntentKey, request: &RequestSummary) -> Result<(), String> {
+        self.state.lock().check_charge(key, request)
+    }
+
+    /// Reserves the charge of `request` in all of its budgets, or in none if it would exceed a cap.
+    pub fn reserve_charge(&self, key: IntentKey, request: &RequestSummary) -> Result<(), String> {
+        let mut state = self.state.lock();
+        state.check_charge(key, request)?;
+        let now_s = state.now_s;
+        state.reserve_charge(key, request, Some(now_s));
+        Ok(())
+    }
+
+    /// Reserves the charge of a request in the log, whatever the caps are now.
+    pub fn restore_charge(&self, key: IntentKey, request: &RequestSummary) {
+        if !request.charge.is_empty() {
+            self.state.lock().reserve_charge(key, request, None);
+        }
+    }
+
+    /// Reserves the charge of a transaction that a peer has sent, whatever the caps are, unless the intent has a
+    /// reservation.
+    pub fn reserve_announced_charge(&self, key: IntentKey, request: &RequestSummary) {
+        let mut state = self.state.lock();
+        if !state.reservations.contains_key(&key) && !state.announcements.contains_key(&key) {
+            let now_s = state.now_s;
+            let reservation = state.extend_reservation(None, request, Some(now_s));
+            state.announcements.insert(key, reservation);
+        }
+    }
+
+    /// Returns whether a vote of this executor has reserved a charge for the intent.
+    pub fn has_reservation(&self, key: IntentKey) -> bool {
+        self.state.lock().reservations.contains_key(&key)
+    }
+
+    /// Counts the votes' reservation of an intent that leaves without an outcome as spent, because it may have landed.
+    pub fn spend_reservation(&self, key: IntentKey) {
+        let mut state = self.state.lock();
+        let has_vote = state.reservations.contains_key(&key);
+        if let Some(reservation) = state.release_reservation(key).filter(|_| has_vote) {
+            state.count_amounts(key, reservation.amounts, None);
+        }
+    }
+
+    /// Replaces the intent's reservation by what `outcome` has spent, if one of `requests` landed. The log must get the
+    /// queued records before the outcome.
+    pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary]) {
+        let mut state = self.state.lock();
+        let reservation = state.release_reservation(outcome.key);
+        let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return };
+        let adopted_slot = reservation.as_ref().map_or(state.adopted_slot, |reservation| reservation.adopted_slot);
+        let is_counted = state.counted_keys.remove(&outcome.key) || slot <= adopted_slot;
+        let landed = requests.iter().filter(|request| !is_counted && request.has_landed(outcome));
+        // A transaction that fails pays only its fee.
+        let is_spent = |budget: &Budget| budget.resource == Resource::Fee || outcome.details.execution.error.is_none();
+        let amounts = landed.flat_map(iter_amounts).filter(|(budget, _)| is_spent(budget)).collect();
+        let reserved_s = reservation.and_then(|reservation| reservation.reserved_s);
+        let is_confirmed = reserved_s.is_none_or(|time_s| time_s >= state.get_period_start_s(state.now_s));
+        state.count_amounts(outcome.key, amounts, is_confirmed.then_some(slot));
+    }
+
+    /// Returns the counters that a recovering peer adopts.
+    pub fn get_counters(&self) -> Counters {
+        let state = self.state.lock();
+        let to_confirmed = |(&budget, counter): (&Budget, &Counter)| {
+            let unconfirmed = state.unconfirmed.get(&budget).map_or(0, |part| state.get_spent(part, counter.updated_s));
+            (budget, Counter { spent: counter.spent.saturating_sub(unconfirmed), ..*counter })
+        };
+        state.counters.iter().map(to_confirmed).collect()
+    }
+
+    /// Raises each counter to a peer's count of the same landings.
+    pub fn merge_counters(&self, counters: &Counters) {
+        let mut state = self.state.lock();
+        for (&budget, other) in counters {
+            let own = state.counters.get(&budget).copied().unwrap_or_default();
+            let updated_s = own.updated_s.max(other.updated_s);
+            let spent = state.get_spent(&own, updated_s).max(state.get_spent(other, updated_s));
+            state.counters.insert(budget, Counter { updated_s, spent });
+        }
+    }
+
+    pub fn list_usage(&self) -> Vec<CapUsage> {
+        let state = self.state.lock();
+        state.settings.caps.iter().map(|cap| state.get_usage(cap)).collect()
+    }
+}
+
+impl State {
+    fn get_period_start_s(&self, time_s: u64) -> u64 {
+        time_s - time_s % self.settings.period_s
+    }
+
+    /// Returns the value of `counter` at `time_s`. A clock that steps back does not open a period again.
+    fn get_spent(&self, counter: &Counter, time_s: u64) -> u64 {
+        if counter.updated_s >= self.get_period_start_s(time_s) { counter.spent } else { 0 }
+    }
+
+    /// Returns the amounts that are spent and reserved now.
+    fn get_amounts(&self, budget: Budget) -> (u64, u64) {
+        let spent = self.counters.get(&budget).map_or(0, |counter| self.get_spent(counter, self.now_s));
+        let reserved = self.reserved.get(&budget).map_or(0, |&sum| sum.try_into().unwrap_or(u64::MAX));
+        (spent, reserved)
+    }
+
+    fn get_unconfirmed(&self, budget: Budget) -> u64 {
+        self.unconfirmed.get(&budget).map_or(0, |counter| self.get_spent(counter, self.now_s))
+    }
+
+    fn get_usage(&self, cap: &Cap) -> CapUsage {
+        let (spent, reserved) = self.get_amounts(cap.budget);
+        let period_end_s = self.get_period_start_s(self.now_s).saturating_add(self.settings.period_s);
+        CapUsage { cap: cap.clone(), spent, reserved, period_end_s }
+    }
+
+    fn check_charge(&self, key: IntentKey, request: &RequestSummary) -> Result<(), String> {
+        for (budget, amount) in iter_amounts(request) {
+            let Some(cap) = self.settings.caps.iter().find(|cap| cap.budget == budget) else { continue };
+            let get_amount = |reservations: &BTreeMap<IntentKey, Reservation>| {
+                reservations.get(&key).and_then(|reservation| reservation.amounts.get(&budget)).copied().unwrap_or(0)
+            };
+            let (own_amount, (spent, reserved)) = (get_amount(&self.reservations), self.get_amounts(budget));
+            // No cap has checked an announced charge, so a vote replaces it.
+            let reserved = reserved.saturating_sub(get_amount(&self.announcements));
+            if amount.saturating_sub(own_amount) > cap.maximum.saturating_sub(spent).saturating_sub(reserved) {
+                let (Cap { name, maximum, .. }, period_end_s) = (cap, self.get_usage(cap).period_end_s);
+                return Err(format!(
+                    "amount={amount}, spent={spent} and reserved={reserved} exceed {name}={maximum}; \
+                     the period ends at Unix time {period_end_s}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn reserve_charge(&mut self, key: IntentKey, request: &RequestSummary, reserved_s: Option<u64>) {
+        let earlier = self.reservations.remove(&key);
+        self.release_reservation(key);
+        let reservation = self.extend_reservation(earlier, request, reserved_s);
+        self.reservations.insert(key, reservation);
+    }
+
+    /// Raises the amounts of `earlier`, or else of a new reservation, to those of `request`.
+    fn extend_reservation(
+        &mut self,
+        earlier: Option<Reservation>,
+        request: &RequestSummary,
+        reserved_s: Option<u64>,
+    ) -> Reservation {
+        let (pinned_slot, adopted_slot) = (request.pinned_slot, self.adopted_slot);
+        let mut reservation =
+            earlier.unwrap_or(Reservation { amounts: BTreeMap::new(), pinned_slot, reserved_s, adopted_slot });
+        reservation.pinned_slot = reservation.pinned_slot.min(pinned_slot);
+        for (budget, amount) in iter_amounts(request).filter(|&(_, amount)| amount > 0) {
+            let own_amount = reservation.amounts.entry(budget).or_default();
+            let increase = amount.saturating_sub(*own_amount);
+            *own_amount += increase;
+            *self.reserved.entry(budget).or_default() += u128::from(increase);
+        }
+        reservation
+    }
+
+    fn release_reservation(&mut self, key: IntentKey) -> Option<Reservation> {
+        let reservation = self.reservations.remove(&key).or_else(|| self.announcements.remove(&key))?;
+        for (budget, &amount) in &reservation.amounts {
+            let sum = self.reserved.get_mut(budget).expect("each reserved amount is in its sum");
+            *sum -= u128::from(amount);
+            if *sum == 0 {
+                self.reserved.remove(budget);
+            }
+        }
+        Some(reservation)
+    }
+
+    /// Adds the `amounts` of an intent, and queues its records. `slot` is that of a landing in the present period.
+    fn count_amounts(&mut self, key: IntentKey, amounts: BTreeMap<Budget, u64>, slot: Option<Slot>) {
+        let (mut changed, mut unconfirmed) = (Counters::new(), Counters::new());
+        for (budget, amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
+            let Some(counter) = self.add_spending(budget, amount) else { continue };
+            changed.insert(budget, counter);
+            if let Some(slot) = slot {
+                let sum = self.recent_amounts.entry(slot).or_default().entry(budget).or_default();
+                *sum = sum.saturating_add(amount);
+            } else {
+                unconfirmed
+                    .insert(budget, Counter { spent: self.get_unconfirmed(budget).saturating_add(amount), ..counter });
+            }
+        }
+        if self.recent_amounts.len() > RECENT_SLOT_COUNT
+            && let Some((oldest_slot, _)) = self.recent_amounts.pop_first()
+        {
+            self.min_report_slot = self.min_report_slot.max(oldest_slot);
+        }
+        if !unconfirmed.is_empty() {
+            self.unconfirmed.extend(&unconfirmed);
+            self.queued_records.push(LogRecord::UnconfirmedSpending(unconfirmed));
+        }
+        self.queued_records.push(LogRecord::Charge(key, changed));
+    }
+
+    /// Returns the new value, unless the budget has no counter and gets none.
+    fn add_spending(&mut self, budget: Budget, amount: u64) -> Option<Counter> {
+        let (spent, _) = self.get_amounts(budget);
+        if spent == 0 {
+            let is_optional = matches!(budget.resource, Resource::Mint(_)) && !self.capped_budgets.contains(&budget);
+            if is_optional && self.counters.len() >= MAX_COUNTER_COUNT {
+                return None;
+            }
+            self.recent_amounts.values_mut().for_each(|amounts| _ = amounts.remove(&budget));
+        }
+        let counter = self.counters.entry(budget).or_default();
+        *counter = Counter { updated_s: counter.updated_s.max(self.now_s), spent: spent.saturating_add(amount) };
+        Some(*counter)
+    }
+}

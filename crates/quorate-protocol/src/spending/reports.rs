@@ -1,0 +1,87 @@
+//! Completes a count that lacks landings, as after a partition or a restart, from the peers' counts.
+//!
+//! A report has the sums of the landings through one slot, so it can be compared while later ones are being counted. The
+//! receiver adopts only what it will not count itself: it has followed that slot, and subtracts the reservations that may
+//! have landed by then. No count can therefore exceed the sum of the landings, however often it passes between executors.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Counters, SpendingMeter, State};
+use crate::wire::LogRecord;
+use crate::{Budget, Slot};
+
+/// So many amounts fit one packet.
+const MAX_AMOUNT_COUNT: usize = 16;
+
+/// What the sender knows to have landed in the period from `period_start_s`, in the blocks through `slot`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpendingReport {
+    pub period_start_s: u64,
+    pub slot: Slot,
+    pub amounts: Vec<(Budget, u64)>,
+}
+
+impl SpendingMeter {
+    /// Reports that the recovered counters may include any landing through `followed_slot`, and none after `max_slot`.
+    pub fn set_recovered_slots(&self, followed_slot: Slot, max_slot: Slot) {
+        let mut state = self.state.lock();
+        state.adopted_slot = state.adopted_slot.max(followed_slot);
+        state.min_report_slot = state.min_report_slot.max(max_slot);
+    }
+
+    /// Returns the amounts of the next budgets after `previous_budget`, through `slot` or a later one, if any are left.
+    pub fn create_report(&self, slot: Slot, previous_budget: Option<Budget>) -> Option<SpendingReport> {
+        let state = self.state.lock();
+        let slot = slot.max(state.min_report_slot);
+        let later = state.counters.range((previous_budget.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let amounts = later.map(|(&budget, _)| {
+            (budget, state.compute_spent_through(budget, slot).saturating_sub(state.get_unconfirmed(budget)))
+        });
+        let amounts: Vec<_> = amounts.filter(|&(_, amount)| amount > 0).take(MAX_AMOUNT_COUNT).collect();
+        let period_start_s = state.get_period_start_s(state.now_s);
+        (!amounts.is_empty()).then_some(SpendingReport { period_start_s, slot, amounts })
+    }
+
+    /// Raises the counters that are below a peer's `report`. Every landing through `followed_slot` has had its outcome.
+    pub fn adopt_report(&self, report: &SpendingReport, followed_slot: Slot) {
+        let mut state = self.state.lock();
+        if report.slot > followed_slot || report.period_start_s != state.get_period_start_s(state.now_s) {
+            return;
+        }
+        let amounts = report.amounts.iter();
+        let mut deficits: BTreeMap<_, _> = amounts
+            .map(|&(budget, amount)| (budget, amount.saturating_sub(state.compute_spent_through(budget, report.slot))))
+            .filter(|&(_, deficit)| deficit > 0)
+            .collect();
+        if deficits.is_empty() {
+            return;
+        }
+        // A ledger node can omit a landing, whose outcome then comes from a peer later.
+        let reservations = state.reservations.values().chain(state.announcements.values());
+        for reservation in reservations.filter(|reservation| reservation.pinned_slot <= report.slot) {
+            for (&budget, &amount) in &reservation.amounts {
+                deficits.entry(budget).and_modify(|deficit| *deficit = deficit.saturating_sub(amount));
+            }
+        }
+        let deficits = deficits.into_iter().filter(|&(_, deficit)| deficit > 0);
+        let changed: Counters =
+            deficits.filter_map(|(budget, deficit)| Some((budget, state.add_spending(budget, deficit)?))).collect();
+        if !changed.is_empty() {
+            state.adopted_slot = state.adopted_slot.max(report.slot);
+            state.min_report_slot = state.min_report_slot.max(report.slot);
+            state.queued_records.push(LogRecord::Spending(changed));
+        }
+    }
+}
+
+impl State {
+    /// Returns the spent amount without the landings that are known to be after `slot`.
+    fn compute_spent_through(&self, budget: Budget, slot: Slot) -> u64 {
+        let later = self.recent_amounts.range((Bound::Excluded(slot), Bound::Unbounded));
+        let amounts = later.filter_map(|(_, amounts)| amounts.get(&budget).copied());
+        amounts.fold(self.get_amounts(budget).0, u64::saturating_sub)
+    }
+}
