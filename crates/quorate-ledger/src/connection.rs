@@ -103,13 +103,18 @@ pub struct LinkStatus {
 pub struct Block {
     pub slot: Slot,
     pub transactions: Vec<BlockEntry>,
-    /// Each signer other than a fee payer, with the index of its transaction. The simulated ledger reports none.
+    /// Each signer other than a fee payer, with the index of its transaction.
     pub cosigners: Vec<(usize, Address)>,
 }
 
 impl Block {
     pub fn new(slot: Slot, transactions: Vec<BlockEntry>) -> Self {
         Self { slot, transactions, cosigners: Vec::new() }
+    }
+
+    pub fn add_transaction(&mut self, entry: BlockEntry, cosigners: &[Address]) {
+        self.cosigners.extend(cosigners.iter().map(|&signer| (self.transactions.len(), signer)));
+        self.transactions.push(entry);
     }
 
     /// Returns the transactions that have a signer for which `is_match` holds.

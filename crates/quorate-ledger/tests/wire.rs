@@ -115,7 +115,11 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> FeedFrame {
                 fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
                 intent_key: rng.random_bool(0.7).then(|| IntentKey(rng.random())),
             });
-            FeedFrame::Block(Block::new(slot, transactions.collect()))
+            let mut block = Block::new(slot, transactions.collect());
+            block
+                .cosigners
+                .extend((0..block.transactions.len() / 2).map(|index| (index, Address::new_from_array(rng.random()))));
+            FeedFrame::Block(block)
         }
     }
 }

@@ -125,8 +125,11 @@ impl FeedServer {
 }
 
 fn load_block_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
-    let transactions = view.history.read_block(slot)?.iter().map(|landed| landed.arrival.to_block_entry()).collect();
-    Ok(encode_block(&view.genesis.chain, Block::new(slot, transactions)))
+    let mut block = Block::new(slot, Vec::new());
+    for landed in view.history.read_block(slot)? {
+        block.add_transaction(landed.arrival.to_block_entry(), &landed.arrival.cosigners);
+    }
+    Ok(encode_block(&view.genesis.chain, block))
 }
 
 async fn read_request(stream: &mut TcpStream) -> Result<FeedFrame> {

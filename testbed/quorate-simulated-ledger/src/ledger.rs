@@ -61,7 +61,7 @@ impl Ledger {
         settings.validate()?;
         let RecoveredLedger { lock, genesis, market, log, index, admission, open_block } = recover_ledger(settings)?;
         let slot = index.get_slot_count() - 1;
-        let transaction_count = index.get_last_entry().transaction_count + open_block.len() as u64;
+        let transaction_count = index.get_last_entry().transaction_count + open_block.transactions.len() as u64;
         let market = Arc::new(market);
         let history = Arc::new(History::open(&settings.data_directory, log.get_end_offset(), transaction_count)?);
         let body_writer = BodyWriter::open(&settings.data_directory, settings.body_limit_bytes, transaction_count)?;

@@ -4,11 +4,11 @@ use std::fs::{self, File};
 
 use crate::market::Market;
 use anyhow::{Context, Result, ensure};
-use quorate_ledger::{BlockEntry, get_unix_time_ns};
+use quorate_ledger::{Block, get_unix_time_ns};
 
 use crate::admission::Admission;
 use crate::settings::LedgerSettings;
-use crate::store::{Arrival, FrameReader, Genesis, IndexWriter, LogFrame, LogWriter};
+use crate::store::{FrameReader, Genesis, IndexWriter, LogFrame, LogWriter};
 
 /// The least number of empty slots in a new ledger. It has twice the age limit if that is more, so that every recent
 /// slot has a full history of blockhashes.
@@ -32,7 +32,7 @@ pub struct RecoveredLedger {
     pub index: IndexWriter,
     pub admission: Admission,
     /// The transactions already accepted for the open slot.
-    pub open_block: Vec<BlockEntry>,
+    pub open_block: Block,
 }
 
 pub fn recover_ledger(settings: &LedgerSettings) -> Result<RecoveredLedger> {
@@ -52,16 +52,17 @@ pub fn recover_ledger(settings: &LedgerSettings) -> Result<RecoveredLedger> {
     let mut admission =
         Admission::new(genesis.max_blockhash_age, index.get_slot_count(), |slot| market.get_blockhash(slot));
     let mut frames = FrameReader::open(directory, index.get_last_entry().log_offset)?;
-    let mut open_block = Vec::new();
+    let mut open_block = Block::new(admission.get_open_slot(), Vec::new());
     while let Some(frame) = frames.read_frame()? {
         let expected_slot = admission.get_open_slot();
         ensure!(frame.slot == expected_slot, "corrupt log: expected_slot={expected_slot}, actual_slot={}", frame.slot);
         for arrival in frame.iter_accepted() {
             admission.admit_transaction(&arrival.signature, arrival.reference_slot);
+            open_block.add_transaction(arrival.to_block_entry(), &arrival.cosigners);
         }
-        open_block.extend(frame.iter_accepted().map(Arrival::to_block_entry));
         if let Some(ended_at_ns) = frame.slot_ended_at_ns {
-            index.append_slot(&std::mem::take(&mut open_block), frames.get_offset(), ended_at_ns)?;
+            index.append_slot(&open_block.transactions, frames.get_offset(), ended_at_ns)?;
+            open_block = Block::new(frame.slot + 1, Vec::new());
             index.sync_if_due()?;
             admission.end_slot(market.get_blockhash(frame.slot));
         }

@@ -26,7 +26,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Each end first writes its ledger's genesis hash. A recovery needs a quorum, so an executor on another ledger than
 /// its peers never completes one.
-struct FramedStream {
+pub(super) struct FramedStream {
     stream: PeerStream,
     /// `None` once the peer's hash has been read.
     expected_hash: Option<Hash>,
@@ -118,7 +118,7 @@ impl Tasks {
         }
     }
 
-    fn connect(&self, peer: ExecutorIndex) -> io::Result<FramedStream> {
+    pub(super) fn connect(&self, peer: ExecutorIndex) -> io::Result<FramedStream> {
         self.start_stream(self.streams.connect(peer, READ_TIMEOUT).map_err(io::Error::other)?)
     }
 

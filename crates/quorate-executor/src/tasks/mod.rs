@@ -1,6 +1,7 @@
 //! The threads that run the node core's tasks, and those that pass it the ledger's input.
 
 mod catch_up;
+mod landing_audit;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
 
 use self::catch_up::{EarlyConnections, start_early_connections};
+use self::landing_audit::UnknownLandings;
 use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
@@ -24,6 +26,7 @@ pub struct Tasks {
     config: Arc<ExecutorConfig>,
     streams: StreamEndpoint,
     early_connections: Mutex<EarlyConnections>,
+    pub unknown_landings: UnknownLandings,
 }
 
 impl Tasks {
@@ -35,7 +38,8 @@ impl Tasks {
     ) -> anyhow::Result<Arc<Self>> {
         let listener = streams.listen()?;
         let early_connections = Mutex::new(start_early_connections(&streams, node.get_cluster().peers));
-        let tasks = Arc::new(Self { node, config, streams, early_connections });
+        let tasks =
+            Arc::new(Self { node, config, streams, early_connections, unknown_landings: UnknownLandings::default() });
         tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
@@ -63,6 +67,7 @@ impl Tasks {
             watch_disk_space(disk.directory.get_path(), &disk.store, |space| *disk.space.lock() = space)
         });
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
+        tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_landing_audit());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)
     }
@@ -135,7 +140,7 @@ impl Tasks {
         let skip_blocks = |next_slot| self.skip_blocks(next_slot);
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |block| {
             let builder = driver.builder.load();
-            // `scan_block` checks the votes for the intents of watched fee payers. A retired key is watched but no
+            // The audit of landings checks the votes for the intents of watched fee payers. A retired key is watched but no
             // longer in `builder`, so the operator may move its funds.
             let watched = &self.node.get_fee_payers().watched;
             let foreign = block

@@ -6,7 +6,8 @@ use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
 use quorate_config::ExecutorConfig;
 use quorate_transaction::programs::{MEMO_PROGRAM, SYSTEM_PROGRAM};
-use quorate_transaction::{Action, FeePayer, Hash, Instruction};
+use quorate_transaction::{Action, FeePayer, Hash, Instruction, encode_intent_address};
+use quorate_types::IntentKey;
 use serde_json::{Value, json};
 
 use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};
@@ -189,18 +190,22 @@ async fn remote_divergent_executor_reports_itself_and_leaves_the_margin() {
     assert_eq!(cluster.get(0, "/v1/status").await.1["outvoted_count"], 0);
 }
 
-/// Signs a transfer with the fee payer's key file, sends it past the executors, and returns its signature.
-async fn send_plain_transfer(cluster: &TestCluster) -> String {
+/// Signs a transfer with the fee payer's key file, sends it past the executors, and returns its signature. `other_payer`
+/// pays the fee instead, and `recipient` is the last key.
+async fn send_transfer(cluster: &TestCluster, other_payer: Option<FeePayer>, recipient: [u8; 32]) -> String {
     let config = cluster.cluster.get_executor_config(0);
     let keypair = config.fee_payers[0].load_keypair(&config.base_directory).unwrap();
-    let fee_payer = FeePayer::from_seed(*keypair.expose_secret());
+    let signers: Vec<_> = other_payer.into_iter().chain([FeePayer::from_seed(*keypair.expose_secret())]).collect();
     let blockhash = cluster.call_ledger("getLatestBlockhash", json!([])).await["value"]["blockhash"].clone();
     let blockhash: Hash = blockhash.as_str().unwrap().parse().unwrap();
-    // A legacy message: the header, three keys, the blockhash, and one System Program transfer of one lamport.
-    let keys = [fee_payer.get_address().to_bytes(), [7; 32], SYSTEM_PROGRAM.to_bytes()];
-    let instructions = [1, 2, 2, 0, 1, 12, 2, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0];
-    let message = [&[1, 0, 1, 3], keys.as_flattened(), blockhash.as_ref(), &instructions].concat();
-    let transaction = [&[1][..], &fee_payer.sign_message(&message).0, &message].concat();
+    // A legacy message: the header, the keys, the blockhash, and one System Program transfer of one lamport.
+    let signer_keys = signers.iter().map(|signer| signer.get_address().to_bytes());
+    let keys: Vec<_> = signer_keys.chain([SYSTEM_PROGRAM.to_bytes(), recipient]).collect();
+    let count = signers.len() as u8;
+    let instructions = [1, count, 2, count - 1, count + 1, 12, 2, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0];
+    let message = [&[count, 0, 0, count + 2], keys.as_flattened(), blockhash.as_ref(), &instructions].concat();
+    let signatures: Vec<_> = signers.iter().map(|signer| signer.sign_message(&message).0).collect();
+    let transaction = [&[count], signatures.as_flattened(), &message].concat();
     let signature = cluster.call_ledger("sendTransaction", json!([bs58::encode(transaction).into_string()])).await;
     signature.as_str().unwrap().to_owned()
 }
@@ -208,7 +213,7 @@ async fn send_plain_transfer(cluster: &TestCluster) -> String {
 #[tokio::test]
 async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart() {
     let cluster = TestCluster::start().await;
-    let signature = send_plain_transfer(&cluster).await;
+    let signature = send_transfer(&cluster, None, [7; 32]).await;
     wait_for_problem(&cluster, 0, "alarm", EXECUTOR_COUNT).await;
     let restart_executors = async || {
         cluster.cluster.undo_fault(apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS)).unwrap();
@@ -223,6 +228,41 @@ async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart
     assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
     restart_executors().await;
     assert_eq!(list_executors(&cluster.run_json_command(&["status"]).1, "alarm"), [""; 0]);
+}
+
+#[tokio::test]
+async fn foreign_transactions_during_a_downtime_raise_alarms() {
+    let cluster = TestCluster::start().await;
+    let fault = apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS);
+    send_transfer(&cluster, Some(FeePayer::from_seed([9; 32])), [7; 32]).await;
+    send_transfer(&cluster, None, encode_intent_address(IntentKey([1; 16])).to_bytes()).await;
+    cluster.cluster.undo_fault(fault).unwrap();
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    // An executor whose peers recover first copies their outcomes instead of reading these blocks.
+    wait_until(async || {
+        let statuses = (0..EXECUTOR_COUNT).map(|executor| cluster.get(executor, "/v1/status"));
+        futures::future::join_all(statuses).await.iter().any(|(_, status)| status["alarm_count"] == 2)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn blocks_that_overtake_their_requests_raise_no_alarm() {
+    let cluster = TestCluster::start().await;
+    let fault = cluster.apply_fault(FaultKind::Delay { delay_ms: 1_000.0, jitter_ms: 0.0 }, "ap-northeast-1");
+    for index in 0..3 {
+        assert_eq!(cluster.submit(0, &create_intent(&format!("{index}"), index)).await["status"], "submitted");
+    }
+    // The verdict on this landing follows those on the earlier ones.
+    let key = IntentKey([1; 16]);
+    send_transfer(&cluster, None, encode_intent_address(key).to_bytes()).await;
+    let has_alarm = async |executor| {
+        cluster.get(executor, "/v1/status").await.1["last_alarm"].to_string().contains(&key.to_string())
+    };
+    wait_until(async || has_alarm(0).await).await;
+    cluster.cluster.undo_fault(fault).unwrap();
+    wait_until(async || has_alarm(4).await).await;
+    assert_eq!(cluster.get(4, "/v1/status").await.1["alarm_count"], 1);
 }
 
 #[tokio::test]

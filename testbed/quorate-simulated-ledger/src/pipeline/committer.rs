@@ -13,7 +13,7 @@ use hashbrown::HashSet;
 use parking_lot::Mutex;
 use quinn_udp::RecvMeta;
 use quorate_ledger::wire::{Datagram, MAX_RECEIPT_COUNT};
-use quorate_ledger::{Block, BlockEntry, DatagramSocket, Receipt, RejectionCause, Verdict, get_unix_time_ns};
+use quorate_ledger::{Block, DatagramSocket, Receipt, RejectionCause, Verdict, get_unix_time_ns};
 use quorate_types::Signature;
 
 use super::body_writer::AcceptedBodies;
@@ -59,7 +59,7 @@ pub struct Committer {
     pub socket: Arc<DatagramSocket>,
     pub log: LogWriter,
     pub admission: Admission,
-    pub open_block: Vec<BlockEntry>,
+    pub open_block: Block,
     pub transaction_count: u64,
     pub slot_duration: Duration,
     pub sync_interval: Duration,
@@ -144,7 +144,7 @@ impl Committer {
                 arrival.verdict = self.decide_verdict(&arrival);
             }
             if arrival.verdict.is_accepted() {
-                self.open_block.push(arrival.to_block_entry());
+                self.open_block.add_transaction(arrival.to_block_entry(), &arrival.cosigners);
                 self.transaction_count += 1;
                 byte_ranges.push(entry.byte_range);
             }
@@ -181,8 +181,8 @@ impl Committer {
         self.verdict_counts.lock().add_arrivals(&commit.frame.arrivals, get_unix_time_ns());
 
         if let Some(ended_at_ns) = commit.frame.slot_ended_at_ns {
-            let next_block = Vec::with_capacity(self.open_block.len() * 9 / 8);
-            let block = Block::new(slot, std::mem::replace(&mut self.open_block, next_block));
+            let next_block = Block::new(slot + 1, Vec::with_capacity(self.open_block.transactions.len() * 9 / 8));
+            let block = std::mem::replace(&mut self.open_block, next_block);
             self.ended_slots.send(EndedSlot { block, log_offset, ended_at_ns }).context("the publisher stopped")?;
         }
         let verdicts = commit.frame.arrivals.drain(..).map(|arrival| arrival.verdict);

@@ -74,6 +74,7 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
             digest,
             signature: Signature([0; 64]),
             fee_payer: Address::default(),
+            cosigners: Vec::new(),
             intent_key: None,
             reference_slot: None,
             fee_lamports: None,
@@ -86,6 +87,7 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
             Ok(transaction) => {
                 arrival.signature = transaction.signature;
                 arrival.fee_payer = transaction.fee_payer;
+                arrival.cosigners.extend(transaction.account_keys.iter().take(transaction.signatures.len()).skip(1));
                 arrival.intent_key = transaction.get_intent_key();
                 arrival.fee_lamports = transaction.compute_fee_lamports().ok();
                 if arrival.fee_lamports.is_none() {

@@ -188,7 +188,7 @@ fn find_memo_if_involved(
 }
 
 fn find_transaction(view: &LedgerView, signature: Signature) -> Result<Option<LandedTransaction>, RpcError> {
-    Ok(view.history.find_transactions(&[signature], u64::MAX)?[0])
+    Ok(view.history.find_transactions(&[signature], u64::MAX)?.remove(0))
 }
 
 fn find_filter_ordinal(view: &LedgerView, name: &str, text: &Option<String>) -> Result<Option<u64>, RpcError> {

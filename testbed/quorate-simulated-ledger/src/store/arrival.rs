@@ -13,10 +13,11 @@ const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
 const REFERENCE_SLOT_FLAG: u8 = 4;
 const FEE_FLAG: u8 = 8;
+const COSIGNERS_FLAG: u8 = 16;
 const SLOT_BYTES: usize = 6;
 
 /// One submission, accepted or not. `signature` and `fee_payer` are zero if the transaction did not parse.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Arrival {
     /// The Unix time at which the kernel received the datagram, before any queue.
     pub arrived_at_ns: u64,
@@ -25,6 +26,8 @@ pub struct Arrival {
     pub digest: Digest,
     pub signature: Signature,
     pub fee_payer: Address,
+    /// The other signers.
+    pub cosigners: Vec<Address>,
     /// The key that the transaction carries in its intent address.
     pub intent_key: Option<IntentKey>,
     /// The slot of the transaction's blockhash, if it was within the age limit.
@@ -46,14 +49,15 @@ impl Arrival {
 
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
     /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6),
-    /// fee (8).
+    /// fee (8), number of cosigners (1) and their addresses (32 each).
     pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
         let has_fee_payer = self.fee_payer != *previous_fee_payer;
         output.put_u8(
             u8::from(has_fee_payer) * FEE_PAYER_FLAG
                 + u8::from(self.intent_key.is_some()) * INTENT_KEY_FLAG
                 + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG
-                + u8::from(self.fee_lamports.is_some()) * FEE_FLAG,
+                + u8::from(self.fee_lamports.is_some()) * FEE_FLAG
+                + u8::from(!self.cosigners.is_empty()) * COSIGNERS_FLAG,
         );
         output.put_u8(self.sender_index);
         output.put_u64_le(self.arrived_at_ns);
@@ -72,6 +76,10 @@ impl Arrival {
         }
         if let Some(fee_lamports) = self.fee_lamports {
             output.put_u64_le(fee_lamports);
+        }
+        if !self.cosigners.is_empty() {
+            output.put_u8(self.cosigners.len() as u8);
+            self.cosigners.iter().for_each(|signer| output.put_slice(signer.as_ref()));
         }
     }
 
@@ -93,6 +101,9 @@ impl Arrival {
                 .then(|| input.try_get_uint_le(SLOT_BYTES))
                 .transpose()?,
             fee_lamports: (flags & FEE_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?,
+            cosigners: (0..if flags & COSIGNERS_FLAG == 0 { 0 } else { input.try_get_u8()? })
+                .map(|_| take_array(input).map(Address::new_from_array))
+                .collect::<Result<_, _>>()?,
         })
     }
 }

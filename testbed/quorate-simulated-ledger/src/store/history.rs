@@ -13,7 +13,7 @@ use super::{Arrival, BodyReader, FrameReader, SlotIndex};
 
 const BODY_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct LandedTransaction {
     pub slot: Slot,
     /// The number of transactions that landed before this one.
@@ -95,7 +95,7 @@ impl History {
             for landed in transactions.iter().filter(|landed| prefixes.contains(&landed.arrival.signature.0[..8])) {
                 for (signature, result) in signatures.iter().zip(&mut results) {
                     if *signature == landed.arrival.signature {
-                        *result = Some(*landed);
+                        *result = Some(landed.clone());
                     }
                 }
             }
@@ -130,7 +130,7 @@ impl History {
         let mut transactions = Vec::new();
         while frames.get_offset() < offsets.end {
             let frame = frames.read_synced_frame()?;
-            for &arrival in frame.iter_accepted() {
+            for arrival in frame.iter_accepted().cloned() {
                 let ordinal = first_ordinal + transactions.len() as u64;
                 transactions.push(LandedTransaction { slot: frame.slot, ordinal, arrival });
             }

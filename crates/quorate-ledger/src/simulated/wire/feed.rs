@@ -12,6 +12,7 @@
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
 //! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
 //! Flags 4, 8 and 16 mark an execution error (6), Solana's slot (8) and the fee (8), which follow in that order.
+//! A block ends with each signer other than a fee payer: the index of its transaction (4) and its address (32).
 
 use std::io::{self, Read};
 
@@ -199,6 +200,10 @@ fn encode_block(block: &Block, output: &mut Vec<u8>) {
         fee_lamports.inspect(|&fee| output.put_u64_le(fee));
         previous_fee_payer = &entry.fee_payer;
     }
+    for (index, signer) in &block.cosigners {
+        output.put_u32_le(*index as u32);
+        output.put_slice(signer.as_ref());
+    }
 }
 
 fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
@@ -216,5 +221,9 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
         let fee_lamports = (flags & FEE_FLAG != 0).then(|| input.try_get_u64_le()).transpose()?;
         Ok(BlockEntry { signature, fee_payer, intent_key, execution: Execution { error, fee_lamports, solana_slot } })
     })?;
-    Ok(Block::new(slot, transactions))
+    let mut cosigners = Vec::new();
+    while !input.is_empty() {
+        cosigners.push((input.try_get_u32_le()? as usize, Address::new_from_array(take_array(input)?)));
+    }
+    Ok(Block { slot, transactions, cosigners })
 }
