@@ -87,7 +87,7 @@ tests:
       - { series: 'quorate_newest_slot{job="quorate",instance="a"}', values: 300+12x60 }
       - { series: 'quorate_followed_slot{job="quorate",instance="a"}', values: 259+12x60 }
       - { series: 'quorate_follower_lag_slots{job="quorate",instance="a"}', values: 1x60 }
-      - { series: 'quorate_answer_latency_seconds_bucket{job="quorate",instance="a",le="8"}', values: 0x60 }
+      - { series: 'quorate_answer_latency_seconds_bucket{job="quorate",instance="a",le="0.2"}', values: 0+50x60 }
       - { series: 'quorate_answer_latency_seconds_bucket{job="quorate",instance="a",le="+Inf"}', values: 0+50x60 }
       - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="steady"}', values: 9000000000-5000x60 }
       - { series: 'quorate_fee_payer_balance_lamports{job="quorate",instance="a",address="draining"}', values: 9000000000-9000000x60 }

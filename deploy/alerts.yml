@@ -63,7 +63,7 @@ groups:
       - alert: QuorateMissedTriggers
         expr: >-
           max by (job, reason) (increase(quorate_refused_intents_total{
-            reason=~"quorum_timeout|ledger_timeout|collision|pin_unavailable"}[5m])) > 0
+            reason=~"quorum_timeout|ledger_timeout|collision|pin_unavailable|period_limit_exceeded"}[5m])) > 0
         labels: { severity: critical }
         annotations:
           summary: "Triggers that arrived in time were refused as {{ $labels.reason }}."
@@ -122,6 +122,14 @@ groups:
         annotations:
           summary: "The executors accept different tokens, so a revoked secret may still work."
           description: quorate status names the executors. Copy every configuration again.
+
+      - alert: QuorateScrapeRestricted
+        expr: quorate_scrape_restricted == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The scrape of {{ $labels.instance }} lacks the caps and balances, so their alerts cannot fire."
+          description: Give Prometheus a token with the read scope.
 
       - alert: QuorateEmergencyStop
         expr: max by (job) (quorate_stopped) == 1
@@ -199,10 +207,8 @@ groups:
   - name: quorate-resources
     rules:
       - alert: QuorateAnswerLatency
-        # Only a Solana connection reports balances, and there every answer waits for finality.
         expr: >-
           histogram_quantile(0.99, sum by (job, instance, le) (rate(quorate_answer_latency_seconds_bucket[1m]))) > 0.3
-          unless on (job) quorate_fee_payer_balance_lamports
         for: 1m
         labels: { severity: warning }
         annotations:

@@ -249,7 +249,9 @@ paths:
       security: []
       responses:
         "200":
-          description: It would land, apart from an emergency stop or a difference between the executors' builds.
+          description: >-
+            It would land, apart from the problems stopped, configuration_differs, divergent, builds_differ, not_landing and
+            cap_spent.
           content:
             text/plain:
               schema: { type: string }
@@ -719,6 +721,7 @@ components:
         verdict: { enum: [serving, degraded, not_serving] }
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         last_alarm: { type: [string, "null"] }
+        recovery_wait: { type: [string, "null"] }
         ledger: { $ref: "#/components/schemas/LedgerStatus" }
         configuration: { $ref: "#/components/schemas/Configuration" }
         caps: { type: array, items: { $ref: "#/components/schemas/CapStatus" } }
@@ -794,6 +797,7 @@ components:
       properties:
         executor: { type: string }
         alarm_count: { type: integer, minimum: 0 }
+        quorum_size: { type: integer, minimum: 2 }
     PeerStatus:
       type: object
       additionalProperties: false

@@ -9,7 +9,7 @@ use tonic::Code;
 use crate::proto;
 
 /// The gRPC trailer that carries an error's code.
-const CODE_TRAILER: &str = "quorate-error-code";
+pub const CODE_TRAILER: &str = "quorate-error-code";
 
 /// Messages quote the client's input, so their length needs a bound.
 const MAX_MESSAGE_BYTES: usize = 512;

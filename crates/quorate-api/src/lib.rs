@@ -14,7 +14,7 @@ pub mod limits;
 
 pub use call::{Call, Operation};
 pub use datagram::{DATAGRAM_KEY_BYTES, DatagramHeader, DatagramKey, MAX_DATAGRAM_BYTES};
-pub use error::{ApiError, ErrorCode};
+pub use error::{ApiError, CODE_TRAILER, ErrorCode};
 pub use intent::{Intent, IntentHeader, check_intent_size};
 pub use intent_id::parse_intent_id;
 pub use intent_json::{format_intent_json, parse_action_json, parse_instruction_json, parse_intent_json};

@@ -12,6 +12,11 @@ use quorate_config::{
 use quorate_protocol::{IntentKey, Request};
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_transaction::{SlotWindow, StrategyRegistry, parse_transaction};
+use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
 
 #[test]
 fn a_token_is_added_to_and_revoked_from_every_executor() {
@@ -251,4 +256,22 @@ fn renewing_keys_and_rotating_a_secret_change_no_setting() {
         assert_ne!(config, previous);
     }
     assert_eq!(fs::read_to_string(&client_path).unwrap(), client_text);
+}
+
+/// A bot trusts the cluster's authority, and has no list of revoked certificates.
+#[test]
+#[should_panic(expected = "a bot accepts the replaced certificate")]
+fn known_issue_bot_accepts_the_certificate_of_a_replaced_machine() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let old_certificate = initialized.configs[4].load_api_identity().unwrap().unwrap().certificate_chain.remove(0);
+    let machine = Machine::from_address("10.3.0.1".parse().unwrap());
+    ClusterDirectory::open(directory.path()).unwrap().replace_machine("ap-northeast-1", &machine).unwrap();
+
+    let client = ClientConfig::load(&initialized.layout.get_client_config_path("liquidator")).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(client.load_ca_pem().unwrap().unwrap().as_bytes()).unwrap()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build().unwrap();
+    let result = verifier.verify_server_cert(&old_certificate, &[], &machine.address.into(), &[], UnixTime::now());
+    assert!(result.is_err(), "a bot accepts the replaced certificate");
 }

@@ -6,8 +6,10 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
 use quorate_protocol::{
-    Condition, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts, RefusalReason, Slot,
+    Budget, CapUsage, Condition, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts, RefusalReason,
+    Resource, Slot,
 };
+use quorate_transaction::compute_fee_lamports;
 
 use crate::driver::{ProcessDriver, ProcessNode};
 use crate::published_health::PublishedHealth;
@@ -68,6 +70,7 @@ impl HealthPublisher {
             driver.builder.load().get_message_builder().get_default_fee_payer(driver.ledger.get_ledger_slot());
         // A probe takes the path of submissions, which can be slower than that of pings.
         let probe_round_trip_us = report.link.probe_round_trip_us.unwrap_or(0);
+        let count_refusals = |reason| counters.refusal_counts.get(&reason).copied().unwrap_or(0);
         HealthInput {
             is_ready: self.node.is_ready(),
             is_stopped: driver.disk.stop.is_applied(),
@@ -79,6 +82,7 @@ impl HealthPublisher {
                 .get_fee_payers()
                 .usable
                 .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
+            is_cap_spent: self.node.get_spending().list_usage().iter().any(is_fee_cap_spent),
             has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
             accepts_submissions: report.link.accepts_submissions,
@@ -93,7 +97,8 @@ impl HealthPublisher {
             counts: IntentCounts {
                 send_count: counters.send_count,
                 submitted_count: counters.submitted_count,
-                ledger_timeout_count: counters.refusal_counts.get(&RefusalReason::LedgerTimeout).copied().unwrap_or(0),
+                ledger_timeout_count: count_refusals(RefusalReason::LedgerTimeout),
+                digest_mismatch_count: count_refusals(RefusalReason::DigestMismatch),
                 outvoted_count: counters.outvoted_count,
                 mismatch_counts: counters.mismatch_counts,
             },
@@ -111,6 +116,12 @@ impl HealthPublisher {
             tracing::warn!(verdict, margin, problems, "the cluster's health changed");
         }
     }
+}
+
+/// Returns whether `cap` is the one that every transaction counts against, and has less than the smallest fee left.
+fn is_fee_cap_spent(CapUsage { cap, spent, .. }: &CapUsage) -> bool {
+    cap.budget == Budget { token: None, resource: Resource::Fee }
+        && cap.maximum.saturating_sub(*spent) < compute_fee_lamports(1, 0, 0)
 }
 
 pub fn list_problems(health: &HealthStatus, config: &ExecutorConfig) -> Vec<Problem> {

@@ -63,6 +63,10 @@ impl StatusSources<'_> {
             last_mismatch_time_ms: own_mismatch.map(|(time_us, _)| time_us / 1000),
             alarm_count: driver.alarms.get_count(),
             last_alarm: driver.alarms.describe_last_alarm(),
+            recovery_wait: self
+                .coordinator
+                .get_recovery_wait()
+                .map(|wait| wait.describe(self.config.topology.get_executor_names())),
             disk_free_bytes: disk_space.free_bytes,
             disk_total_bytes: disk_space.total_bytes,
             damaged_outcome_count: driver.disk.store.count_damaged_records() as u64,

@@ -158,7 +158,8 @@ impl ConnectionHandler {
             .keep_alive_timeout(IDLE_TIMEOUT);
         let router = crate::http::create_router(service.clone())
             .merge(crate::grpc::create_router(service.clone(), sessions))
-            .merge(crate::grpc_health::create_router(service.clone()));
+            .merge(crate::grpc_health::create_router(service.clone()))
+            .layer(axum::middleware::from_fn_with_state(service.clone(), crate::grpc_errors::complete_response));
         Self { service, router, builder, tls_acceptor }
     }
 

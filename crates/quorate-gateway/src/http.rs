@@ -147,6 +147,12 @@ impl RequestContext {
 type IntentId = Result<Path<String>, PathRejection>;
 type Parameters<T> = Result<Query<T>, QueryRejection>;
 
+/// HTTP clients remove the segments `.` and `..` from a path, so `@.` and `@..`, which are no ids, stand for them.
+fn decode_intent_id(path: IntentId) -> Result<String, HttpError> {
+    let Path(text) = path?;
+    Ok(if matches!(text.as_str(), "@." | "@..") { text[1..].to_owned() } else { text })
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OutcomeParameters {
@@ -174,8 +180,12 @@ async fn get_readiness(State(service): State<Arc<Service>>) -> (StatusCode, Stri
     (status, words.join(" ") + "\n")
 }
 
-async fn get_metrics(State(service): State<Arc<Service>>) -> Result<Response, HttpError> {
-    let text = service.metrics.encode_text(&service.get_status().await?, service.tokens.list_call_counts());
+/// The names of tokens, the caps and the balances need the `read` scope, unless only this machine reaches the API.
+async fn get_metrics(RequestContext { service, authentication }: RequestContext) -> Result<Response, HttpError> {
+    let is_trusted = service.settings.listen_address.ip().is_loopback()
+        || authentication.is_ok_and(|caller| caller.check_scope(Scope::Read).is_ok());
+    let call_counts = is_trusted.then(|| service.tokens.list_call_counts());
+    let text = service.metrics.encode_text(&service.get_status().await?, call_counts);
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }
 
@@ -206,7 +216,7 @@ async fn call_by_id(
     parameters: Parameters<Wait>,
 ) -> Result<Response, HttpError> {
     let (service, caller) = context.authorize(operation.get_scope())?;
-    let Path(intent_id) = intent_id?;
+    let intent_id = decode_intent_id(intent_id)?;
     let result = service.call_by_id(&caller, operation, &intent_id, parameters?.0).await?;
     Ok(create_answer(&service, &intent_id, result))
 }
@@ -216,13 +226,13 @@ async fn get_temporary_signer(
     intent_id: IntentId,
 ) -> Result<Json<serde_json::Value>, HttpError> {
     let (service, _) = context.authorize(Scope::Submit)?;
-    let Path(intent_id) = intent_id?;
+    let intent_id = decode_intent_id(intent_id)?;
     Ok(Json(json!({"address": service.get_temporary_signer(&intent_id)?.address, "intent_id": intent_id})))
 }
 
 async fn explain_intent(context: RequestContext, intent_id: IntentId) -> Result<Json<Explanation>, HttpError> {
     let (service, caller) = context.authorize(Scope::Read)?;
-    Ok(Json(service.explain_intent(&caller, intent_id?.0).await?))
+    Ok(Json(service.explain_intent(&caller, decode_intent_id(intent_id)?).await?))
 }
 
 async fn list_outcomes(

@@ -112,16 +112,17 @@ impl Metrics {
         buckets.chain([LatencyBucket { upper_bound_ms: None, count: histogram.get_sample_count() }]).collect()
     }
 
-    /// Returns the body of `GET /metrics`. `call_counts` has each token's name and number of calls.
-    pub fn encode_text(&self, status: &ExecutorStatus, call_counts: Vec<(String, u64)>) -> String {
+    /// Returns the body of `GET /metrics`. `call_counts` has each token's name and number of calls. Without it, the
+    /// caps and the balances are omitted too.
+    pub fn encode_text(&self, status: &ExecutorStatus, call_counts: Option<Vec<(String, u64)>>) -> String {
         let scrape = Scrape::default();
         add_executor_metrics(&scrape, status);
         add_health_metrics(&scrape, status);
         status.ledger.iter().for_each(|ledger| add_ledger_metrics(&scrape, ledger));
-        add_cap_metrics(&scrape, &status.caps);
         add_peer_metrics(&scrape, &status.peers);
-        let call_counts = call_counts.iter().map(|(name, count)| ([name.as_str()], *count as f64));
-        scrape.add_series("quorate_api_calls_total", "Calls, by the name of the token.", ["token"], call_counts);
+        let help = "1 if this scrape lacks the token names, caps and balances, which need the `read` scope.";
+        scrape.add_value("quorate_scrape_restricted", help, f64::from(call_counts.is_none()));
+        call_counts.iter().for_each(|call_counts| add_confidential_metrics(&scrape, status, call_counts));
         let families = [scrape.registry.gather(), self.registry.gather()].concat();
         TextEncoder::new().encode_to_string(&families).expect(VALID_DEFINITION)
     }
@@ -216,9 +217,17 @@ fn add_ledger_metrics(scrape: &Scrape, ledger: &LedgerStatus) {
     };
     add("quorate_ledger_rejections_total", "Transactions that the ledger rejected.", "cause", &ledger.rejection_counts);
     add("quorate_ledger_send_failures_total", "Transactions that could not be sent.", "cause", &ledger.send_failure_counts);
-    add("quorate_fee_payer_balance_lamports", "The balance, on Solana.", "address", &ledger.fee_payer_balances);
     scrape.add_value("quorate_feed_lag_slots", "Slots by which the state feed trails the ledger.", ledger.feed_lag_slots as f64);
     scrape.add_value("quorate_follower_lag_slots", "Final blocks that are not processed.", ledger.follower_lag_slots as f64);
+}
+
+fn add_confidential_metrics(scrape: &Scrape, status: &ExecutorStatus, call_counts: &[(String, u64)]) {
+    add_cap_metrics(scrape, &status.caps);
+    let call_counts = call_counts.iter().map(|(name, count)| ([name.as_str()], *count as f64));
+    scrape.add_series("quorate_api_calls_total", "Calls, by the name of the token.", ["token"], call_counts);
+    let balances = status.ledger.iter().flat_map(|ledger| &ledger.fee_payer_balances);
+    let balances = balances.map(|(address, lamports)| ([address.as_str()], *lamports as f64));
+    scrape.add_series("quorate_fee_payer_balance_lamports", "The balance, on Solana.", ["address"], balances);
 }
 
 #[rustfmt::skip]
@@ -243,4 +252,25 @@ fn add_peer_metrics(scrape: &Scrape, peers: &[PeerStatus]) {
     add("quorate_peer_clock_offset_seconds", "The peer's wall clock minus the cluster's time.", |peer| to_seconds(peer.clock_offset_ms));
     add("quorate_peer_round_trip_seconds", "The round trip to the peer.", |peer| to_seconds(peer.round_trip_ms));
     add("quorate_peer_mismatches_total", "The peer's votes whose digest differed from this executor's for the same request.", |peer| Some(peer.mismatch_count as f64));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restricted_scrape_has_no_token_name_cap_or_balance() {
+        let status = ExecutorStatus {
+            caps: vec![CapStatus { name: "secret-cap".into(), ..CapStatus::default() }],
+            ledger: Some(LedgerStatus {
+                fee_payer_balances: [("secret-payer".into(), 5)].into(),
+                ..Default::default()
+            }),
+            ..ExecutorStatus::default()
+        };
+        let text = Metrics::new().encode_text(&status, Some(vec![("secret-bot".into(), 1)]));
+        assert!(["secret-cap", "secret-payer", "secret-bot"].iter().all(|name| text.contains(name)), "{text}");
+        let text = Metrics::new().encode_text(&status, None);
+        assert!(!text.contains("secret-") && text.contains("\nquorate_scrape_restricted 1"), "{text}");
+    }
 }

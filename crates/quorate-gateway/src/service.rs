@@ -191,7 +191,11 @@ impl Service {
     pub async fn clear_alarms(self: &Arc<Self>, caller: &Caller) -> Result<ClearedAlarms, ApiError> {
         let alarm_count = self.run_blocking(|service| service.engine.clear_alarms().map_err(report_disk_error)).await?;
         tracing::warn!(token = caller.record.name, alarm_count, "cleared the alarms");
-        Ok(ClearedAlarms { executor: self.settings.get_executor_name().to_owned(), alarm_count })
+        Ok(ClearedAlarms {
+            executor: self.settings.get_executor_name().to_owned(),
+            alarm_count,
+            quorum_size: self.settings.get_quorum_size(),
+        })
     }
 
     /// Runs a read whose cost its caller chooses, so that it waits behind the reads of the same token first.

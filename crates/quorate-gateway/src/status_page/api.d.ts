@@ -44,6 +44,7 @@ interface ExecutorStatus {
   answer_latency: LatencyBucket[];
   time_ms: number;
   last_alarm?: string | null;
+  recovery_wait?: string | null;
   ledger: {
     feed_lag_slots: number;
     rejection_counts: Record<string, number>;

@@ -42,6 +42,18 @@ async fn intent_id_stays_text_in_urls() {
 }
 
 #[tokio::test]
+async fn ids_that_are_dot_segments_are_read_and_settled() {
+    let fixture = Fixture::start();
+    for intent_id in [".", ".."] {
+        let signature = fixture.submit(&create_intent(intent_id)).await.1["signature"].take();
+        let read = fixture.get(&format!("/v1/intents/@{intent_id}")).await;
+        for (_, answer) in [read, fixture.post(&format!("/v1/settlements/@{intent_id}"), "").await] {
+            assert_eq!((&answer["intent_id"], &answer["signature"]), (&json!(intent_id), &signature));
+        }
+    }
+}
+
+#[tokio::test]
 async fn window_without_a_trigger_time_starts_at_the_lower_bound_of_cluster_time() {
     let fixture = Fixture::start();
     *fixture.engine.max_time_lead_ms.lock() = 60_000;

@@ -6,6 +6,7 @@ mod bad_input;
 mod bodies;
 mod fixture;
 mod grpc;
+mod grpc_errors;
 mod http;
 mod isolation;
 mod known_ids;

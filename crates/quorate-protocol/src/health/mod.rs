@@ -5,6 +5,7 @@
 //! the alerts only present that [`HealthStatus`]. No vote or outcome depends on it.
 
 mod condition;
+mod landing_evidence;
 mod monitor;
 mod pin_expiry;
 mod status;

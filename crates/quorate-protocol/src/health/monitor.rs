@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::condition::Effect;
+use super::landing_evidence::LandingEvidence;
 use super::pin_expiry::PinExpiry;
 use super::{Condition, Conditions, HealthStatus, MemberHealth, evaluate_health};
 use crate::{Cluster, Coordinator, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, MAX_PIN_AGE_SLOTS, Phase, Slot};
@@ -21,7 +23,7 @@ const MAX_LEDGER_EXCESS_DELAY_US: u64 = 150_000;
 /// A lost ping or a short queue does not make the ledger unreachable or slow.
 const LEDGER_FAILURE_DELAY_US: u64 = 400_000;
 /// A mismatch shows only when an intent is built, so it counts for this long afterwards.
-const MISMATCH_HOLD_US: u64 = 15_000_000;
+pub(super) const MISMATCH_HOLD_US: u64 = 15_000_000;
 /// This many sends and `ledger_timeout` refusals without a landing between them count for `NOT_LANDING_HOLD_US`.
 const NOT_LANDING_COUNT: u64 = 3;
 const NOT_LANDING_HOLD_US: u64 = 15_000_000;
@@ -44,6 +46,7 @@ pub struct IntentCounts {
     pub send_count: u64,
     pub submitted_count: u64,
     pub ledger_timeout_count: u64,
+    pub digest_mismatch_count: u64,
     pub outvoted_count: u64,
     pub mismatch_counts: [u64; MAX_EXECUTOR_COUNT],
 }
@@ -59,6 +62,7 @@ pub struct HealthInput {
     pub has_ledger_errors: bool,
     pub is_fee_payer_unfunded: bool,
     pub is_fee_payer_pending: bool,
+    pub is_cap_spent: bool,
     /// The path for submissions works, as far as the ledger connection can tell without a transaction.
     pub accepts_submissions: bool,
     /// `None` while the ledger does not reply.
@@ -89,6 +93,7 @@ pub struct HealthMonitor {
     /// The counts at the last landing, or when another condition last explained failed sends.
     counts_at_landing: IntentCounts,
     not_landing_until_us: u64,
+    landing_evidence: LandingEvidence,
 }
 
 impl HealthMonitor {
@@ -103,6 +108,7 @@ impl HealthMonitor {
             mismatched_until_us: [0; MAX_EXECUTOR_COUNT],
             counts_at_landing: IntentCounts::default(),
             not_landing_until_us: 0,
+            landing_evidence: LandingEvidence::default(),
         }
     }
 
@@ -128,7 +134,11 @@ impl HealthMonitor {
         let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
         coordinator.set_health_report(report);
-        members[own_index] = MemberHealth { report, silent: view.inactive };
+        members[own_index] = MemberHealth { report, silent: view.inactive, has_matching_quorum: false };
+        let can_vote =
+            |index: usize| members[index].remove_mismatches().report.conditions.get_effect() < Effect::NoVote;
+        let voters = cluster.members.filter(can_vote);
+        members[own_index].has_matching_quorum = self.landing_evidence.update_evidence(now_us, &input.counts, voters);
         evaluate_health(cluster, &members)
     }
 
@@ -139,6 +149,7 @@ impl HealthMonitor {
         conditions.insert_if(!input.is_ready, Condition::Recovering);
         conditions.insert_if(input.is_ready && input.is_fee_payer_pending, Condition::FeePayerPending);
         conditions.insert_if(input.is_stopped, Condition::Stopped);
+        conditions.insert_if(input.is_cap_spent, Condition::CapSpent);
         conditions.insert_if(input.backlog_us > cluster.settings.suspicion_timeout_us, Condition::Slow);
         conditions.insert_if(input.backlog_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
         let is_not_landing = self.check_landings(now_us, conditions, &previous.counts);
@@ -232,5 +243,5 @@ fn observe_peer(cluster: &Cluster, coordinator: &Coordinator, peer: ExecutorInde
     report.conditions.insert_if(is_active && silent.contains(own_index), Condition::Unreachable);
     report.conditions.insert_if(is_active && coordinator.get_view().slow.contains(peer), Condition::Slow);
     report.conditions.insert_if(excess_delay_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
-    MemberHealth { report, silent }
+    MemberHealth { report, silent, has_matching_quorum: false }
 }

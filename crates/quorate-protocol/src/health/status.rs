@@ -6,7 +6,8 @@ use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// Conditions that an operator or a single bot can cause. Another executor would do no better under them, so they do
 /// not affect [`HealthStatus::is_ready`].
-const IGNORED_FOR_READINESS: [Condition; 3] = [Condition::Stopped, Condition::Divergent, Condition::NotLanding];
+const IGNORED_FOR_READINESS: [Condition; 4] =
+    [Condition::Stopped, Condition::Divergent, Condition::NotLanding, Condition::CapSpent];
 
 const LEDGER_FAILURES: [Condition; 4] =
     [Condition::LedgerUnreachable, Condition::SubmissionsLost, Condition::StaleFeed, Condition::LedgerStalled];
@@ -16,6 +17,16 @@ pub struct MemberHealth {
     pub report: HealthReport,
     /// The executors that this member does not hear.
     pub silent: ExecutorSet,
+    /// Only for the evaluating executor: a recent landing shows that a quorum builds equal bytes.
+    pub has_matching_quorum: bool,
+}
+
+impl MemberHealth {
+    pub(super) fn remove_mismatches(mut self) -> Self {
+        self.report.conditions = self.report.conditions.iter().filter(|&other| other != Condition::Divergent).collect();
+        self.report.mismatched = ExecutorSet::EMPTY;
+        self
+    }
 }
 
 type Members = [MemberHealth; MAX_EXECUTOR_COUNT];
@@ -25,7 +36,7 @@ type Members = [MemberHealth; MAX_EXECUTOR_COUNT];
 pub struct HealthStatus {
     /// A new intent that is sent to this executor would land.
     pub is_serving: bool,
-    /// `is_serving`, apart from the emergency stop and from differences between the executors' builds.
+    /// `is_serving`, apart from the emergency stop, a spent cap and differences between the executors' builds.
     pub is_ready: bool,
     /// How many more executors may fail. It is negative if no intent would land.
     pub margin: i32,
@@ -62,7 +73,10 @@ impl HealthStatus {
 
 /// Judges `members`, which are indexed by executor and include this one.
 pub fn evaluate_health(cluster: &Cluster, members: &Members) -> HealthStatus {
-    let (margin, best_sets) = find_margin(cluster, members);
+    let (mut margin, best_sets) = find_margin(cluster, members);
+    if margin < 0 && members[cluster.get_own_index()].has_matching_quorum {
+        margin = find_margin(cluster, &members.map(MemberHealth::remove_mismatches)).0.min(0);
+    }
     let mut conditions = members.map(|member| member.report.conditions);
     let get_hash = |index: ExecutorIndex| members[index].report.configuration_hash;
     let known = cluster.members.filter(|index| {

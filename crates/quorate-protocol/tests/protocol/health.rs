@@ -43,6 +43,7 @@ fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
         (Slow, 0..5, ("degraded", 0, true)),
         (Divergent, 3..5, ("degraded", 0, true)),
         (NotLanding, 4..5, ("not_serving", -1, true)),
+        (CapSpent, 0..5, ("not_serving", -3, true)),
         (Alarm, 4..5, ("degraded", 2, true)),
     ];
     for (condition, indexes, expected) in cases {
@@ -88,6 +89,19 @@ fn executors_that_build_different_bytes_form_no_quorum() {
         set_condition(&mut members[2..3], Unreachable);
     });
     assert_eq!(summarize(&health), ("not_serving", -1, true));
+}
+
+#[test]
+fn landing_outweighs_mismatches_but_no_other_condition() {
+    for (unreachable_count, expected) in [(0, ("degraded", 0, true)), (3, ("not_serving", -1, false))] {
+        let health = evaluate_members(|members| {
+            (0..5).for_each(|index| members[index].report.mismatched = ExecutorSet(0b11111 ^ 1 << index));
+            set_condition(&mut members[5 - unreachable_count..5], Unreachable);
+            members[0].has_matching_quorum = true;
+        });
+        assert_eq!(summarize(&health), expected);
+        assert!(health.iter_problems().any(|(condition, _)| condition == BuildsDiffer));
+    }
 }
 
 #[test]

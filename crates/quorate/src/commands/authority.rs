@@ -2,11 +2,11 @@
 
 use std::process::ExitCode;
 
-use anstream::println;
 use quorate_config::PublicKey;
 
 use super::cluster_arguments::ClusterArguments;
 use super::key_source::KeySource;
+use super::output::print_line;
 
 const NEXT_STEP: &str = "Copy executors/NAME to each machine; its executor reloads the keys within a second.";
 
@@ -36,16 +36,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Operation::Add(source) => {
             let keypair = source.load_or_generate_keypair()?;
             cluster.add_authority(&keypair)?;
-            println!("Added authority {}\n{NEXT_STEP}", keypair.get_public_key());
+            print_line(format_args!("Added authority {}\n{NEXT_STEP}", keypair.get_public_key()))?;
         }
         Operation::Retire { address } => {
             let path = cluster.retire_authority(address)?;
-            println!("Retired {address}; its key is kept in {}.\n{NEXT_STEP}", path.display());
+            print_line(format_args!("Retired {address}; its key is kept in {}.\n{NEXT_STEP}", path.display()))?;
         }
-        Operation::List => cluster.get_authorities().iter().for_each(|entry| println!("{}", entry.address)),
+        Operation::List => cluster.get_authorities().iter().try_for_each(|entry| print_line(entry.address))?,
         Operation::CreateSignerSecret => {
             cluster.create_signer_secret()?;
-            println!("Created the secret of temporary signers.\n{NEXT_STEP}");
+            print_line(format_args!("Created the secret of temporary signers.\n{NEXT_STEP}"))?;
         }
     }
     Ok(ExitCode::SUCCESS)

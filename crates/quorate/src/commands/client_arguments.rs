@@ -1,7 +1,6 @@
 //! The arguments and the output of the commands that call executors.
 
 use std::fmt::Display;
-use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -51,11 +50,7 @@ impl ClientArguments {
 
     pub fn print_result(&self, text: &impl Display, json: &impl serde::Serialize) -> anyhow::Result<()> {
         let output = if self.json { serde_json::to_string_pretty(json)? } else { text.to_string() };
-        match writeln!(std::io::stdout(), "{output}") {
-            // The reader, such as `head`, has closed the pipe. The exit code still reports the result.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-            result => Ok(result?),
-        }
+        super::output::print_line(output)
     }
 }
 

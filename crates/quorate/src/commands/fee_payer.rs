@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::println;
 use anyhow::{Context, bail, ensure};
 use quorate_api::proto::{Configuration, ExecutorStatus, FeePayerStatus};
 use quorate_client::{ClientOptions, ExecutorClient};
@@ -11,6 +10,7 @@ use quorate_config::PublicKey;
 
 use super::cluster_arguments::ClusterArguments;
 use super::key_source::KeySource;
+use super::output::print_line;
 use crate::reports::ClusterStatus;
 
 const NEXT_STEP: &str = "Copy executors/NAME to each machine; it takes effect within a second";
@@ -105,7 +105,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Operation::Add(source) => {
             let keypair = source.load_or_generate_keypair()?;
             cluster.add_fee_payer(&keypair)?;
-            println!("Added fee payer {}\n{NEXT_STEP}.", keypair.get_public_key());
+            print_line(format_args!("Added fee payer {}\n{NEXT_STEP}.", keypair.get_public_key()))?;
         }
         Operation::SetDefault { address, slot_source, delay_s } => {
             let current_slot = slot_source.find_slot(|statuses| {
@@ -115,7 +115,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let delay_slots = (1000 * u64::from(delay_s)).div_ceil(cluster.get_configs()[0].settings.slot_ms);
             let from_slot = current_slot.saturating_add(delay_slots);
             cluster.set_default_fee_payer(address, from_slot)?;
-            println!("{address} is the default from slot {from_slot}.\n{NEXT_STEP}. Do that before the slot.");
+            print_line(format_args!(
+                "{address} is the default from slot {from_slot}.\n{NEXT_STEP}. Do that before the slot."
+            ))?;
         }
         Operation::Retire { address, slot_source } => {
             let current_slot = slot_source.find_slot(|statuses| {
@@ -126,12 +128,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 Ok(statuses.iter().map(|status| status.followed_slot).min().unwrap_or(0))
             })?;
             let path = cluster.retire_fee_payer(address, current_slot)?;
-            println!("Retired {address}; its key is kept in {}.\n{NEXT_STEP}.", path.display());
+            print_line(format_args!("Retired {address}; its key is kept in {}.\n{NEXT_STEP}.", path.display()))?;
         }
         Operation::List => {
             for entry in cluster.get_fee_payers() {
                 let role = entry.default_from_slot.map(|slot| format!(" default from slot {slot}"));
-                println!("{}{}", entry.address, role.unwrap_or_default());
+                print_line(format_args!("{}{}", entry.address, role.unwrap_or_default()))?;
             }
         }
     }

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::println;
 use quorate_config::{ClusterPlan, InitializedCluster, KeyAlgorithm, Keypair, initialize_cluster};
+
+use super::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,35 +26,50 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let keypairs = arguments.fee_payer.iter().map(|path| Keypair::load(KeyAlgorithm::Ed25519, path));
         plan.fee_payers = keypairs.collect::<Result<_, _>>()?;
     }
-    print_summary(&plan, &initialize_cluster(&plan, &arguments.cluster_dir)?);
+    print_summary(&plan, &initialize_cluster(&plan, &arguments.cluster_dir)?)?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_summary(ClusterPlan { topology, tokens, .. }: &ClusterPlan, cluster: &InitializedCluster) {
+fn print_summary(
+    ClusterPlan { topology, tokens, .. }: &ClusterPlan,
+    cluster: &InitializedCluster,
+) -> anyhow::Result<()> {
     let InitializedCluster { layout, cluster_id, default_fee_payer, configs, .. } = cluster;
-    println!("Created cluster {cluster_id}: {} executors, quorum {}.", configs.len(), topology.get_quorum_size());
-    println!("Default fee payer: {default_fee_payer}");
+    print_line(format_args!(
+        "Created cluster {cluster_id}: {} executors, quorum {}.",
+        configs.len(),
+        topology.get_quorum_size()
+    ))?;
+    print_line(format_args!("Default fee payer: {default_fee_payer}"))?;
     for (index, region) in topology.get_region_names().enumerate() {
         let floor_ms = topology.compute_floor_ms(index, topology.get_all_executors()).unwrap_or(f64::INFINITY);
-        println!("Latency floor from {region}: {floor_ms:.2} ms");
+        print_line(format_args!("Latency floor from {region}: {floor_ms:.2} ms"))?;
     }
     for (config, member) in configs.iter().zip(&configs[0].executors) {
-        println!("\n{} ({})", config.name, member.api_url);
+        print_line(format_args!("\n{} ({})", config.name, member.api_url))?;
         let formatted_path = layout.get_data_directory(&config.name);
         if formatted_path == config.data_dir {
-            println!("  run   quorate executor --config {}", layout.get_executor_config_path(&config.name).display());
+            print_line(format_args!(
+                "  run   quorate executor --config {}",
+                layout.get_executor_config_path(&config.name).display()
+            ))?;
         } else {
             let host = member.peer_address.ip();
-            println!("  copy  {} to {host}, keeping the file modes", config.base_directory.display());
-            println!("  move  {} to {} on {host}", formatted_path.display(), config.data_dir.display());
+            print_line(format_args!("  copy  {} to {host}, keeping the file modes", config.base_directory.display()))?;
+            print_line(format_args!(
+                "  move  {} to {} on {host}",
+                formatted_path.display(),
+                config.data_dir.display()
+            ))?;
         }
     }
     if configs[0].data_dir != layout.get_data_directory(&configs[0].name) {
-        println!("\nMove each data directory once and keep no copy: a later copy would be a rolled-back disk.");
-        println!("Then run `quorate executor --config executor.toml` on each machine.");
+        print_line("\nMove each data directory once and keep no copy: a later copy would be a rolled-back disk.")?;
+        print_line("Then run `quorate executor --config executor.toml` on each machine.")?;
     }
-    println!();
+    print_line("")?;
     for grant in tokens {
-        println!("Token {}: {}", grant.name, layout.get_client_config_path(&grant.name).display());
+        print_line(format_args!("Token {}: {}", grant.name, layout.get_client_config_path(&grant.name).display()))?;
     }
+    Ok(())
 }

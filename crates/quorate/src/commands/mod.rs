@@ -11,6 +11,7 @@ mod fee_payer;
 mod init;
 mod key_source;
 mod outcomes;
+mod output;
 mod replace;
 mod settle;
 mod status;

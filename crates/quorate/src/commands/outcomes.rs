@@ -149,8 +149,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         result => result?,
     };
     let (name, gaps) = (source.get_executors()[0].get_name(), source.list_gaps());
-    unused_ids.iter().for_each(|intent_id| eprintln!("{name} has no outcome of {intent_id:?}"));
-    gaps.iter().for_each(|gap| eprintln!("the export from {name} is incomplete: {gap}"));
+    let notes = unused_ids.iter().map(|intent_id| format!("{name} has no outcome of {intent_id:?}"));
+    let mut notes = notes.chain(gaps.iter().map(|gap| format!("the export from {name} is incomplete: {gap}")));
+    // The exit code reports the result also if standard error is closed.
+    _ = notes.try_for_each(|note| writeln!(std::io::stderr(), "{note}"));
     Ok(match (gaps.is_empty(), unused_ids.is_empty()) {
         (false, _) => INCOMPLETE_EXIT_CODE.into(),
         (true, false) => UNUSED_EXIT_CODE.into(),

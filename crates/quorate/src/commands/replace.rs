@@ -3,10 +3,10 @@
 use std::net::IpAddr;
 use std::process::ExitCode;
 
-use anstream::println;
 use quorate_config::Machine;
 
 use super::cluster_arguments::ClusterArguments;
+use super::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,12 +32,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url } = arguments;
     let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address) };
     cluster.open_directory()?.replace_machine(&executor, &machine)?;
-    println!("{executor} has new keys and the address {address}.");
-    println!("1. Stop the old machine's executor for good.");
-    println!("2. Copy executors/NAME to each other machine and restart its executor, one at a time.");
-    println!(
+    print_line(format_args!("{executor} has new keys and the address {address}."))?;
+    print_line("1. Stop the old machine's executor for good.")?;
+    print_line("2. Copy executors/NAME to each other machine and restart its executor, one at a time.")?;
+    print_line(format_args!(
         "3. Copy executors/{executor} to {address} and start it. With an empty data_dir it copies from its peers."
-    );
-    println!("4. Give each bot its updated clients/NAME/client.toml.");
+    ))?;
+    print_line("4. Give each bot its updated clients/NAME/client.toml.")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -2,10 +2,10 @@
 
 use std::process::ExitCode;
 
-use anstream::println;
 use quorate_config::{Scope, TokenGrant};
 
 use super::cluster_arguments::ClusterArguments;
+use super::output::print_line;
 
 const NEXT_STEP: &str = "Copy executors/NAME/tokens.toml to each machine. Executors read it again without a restart.";
 
@@ -47,26 +47,31 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.operation {
         Operation::Add { name, scopes, max_requests_per_s } => {
             let path = cluster.add_token(&TokenGrant { name, scopes, max_requests_per_s })?;
-            println!("Wrote {}; its directory belongs to the bot.\n{NEXT_STEP}", path.display());
+            print_line(format_args!("Wrote {}; its directory belongs to the bot.\n{NEXT_STEP}", path.display()))?;
         }
         Operation::Rotate { name } => {
             let path = cluster.rotate_token(&name)?;
-            println!("Wrote {} with the new secret.\n{NEXT_STEP}", path.display());
-            println!("Once the bot uses it, run `quorate token revoke {name} --previous`.");
+            print_line(format_args!("Wrote {} with the new secret.\n{NEXT_STEP}", path.display()))?;
+            print_line(format_args!("Once the bot uses it, run `quorate token revoke {name} --previous`."))?;
         }
         Operation::Revoke { name, previous: true } => {
             cluster.revoke_previous_secret(&name)?;
-            println!("Removed the previous secret of token {name}.\n{NEXT_STEP}");
+            print_line(format_args!("Removed the previous secret of token {name}.\n{NEXT_STEP}"))?;
         }
         Operation::Revoke { name, previous: false } => {
             cluster.revoke_token(&name)?;
-            println!("Removed token {name}.\n{NEXT_STEP}");
+            print_line(format_args!("Removed token {name}.\n{NEXT_STEP}"))?;
         }
         Operation::List => {
             for record in cluster.list_tokens()? {
                 let scopes: Vec<_> = record.scopes.iter().map(|scope| scope.to_name()).collect();
                 let note = if record.is_previous { " (previous secret)" } else { "" };
-                println!("{:24} {:18} {} requests/s{note}", record.name, scopes.join(","), record.max_requests_per_s);
+                print_line(format_args!(
+                    "{:24} {:18} {} requests/s{note}",
+                    record.name,
+                    scopes.join(","),
+                    record.max_requests_per_s
+                ))?;
             }
         }
     }

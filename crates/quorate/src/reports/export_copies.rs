@@ -87,6 +87,19 @@ mod tests {
         assert_eq!(merged.into_row(), create_landing("bot", "address"));
     }
 
+    /// A replaced disk copies a peer's time, and no copy shows that.
+    #[test]
+    #[should_panic(expected = "both periods hold the outcome")]
+    fn known_issue_replaced_disk_moves_an_outcome_across_a_bound() {
+        let is_in_period = |times_ms: [u64; 5], period_ms: Range<u64>| {
+            let mut merged = MergedOutcome { outcome: StoredOutcome::default(), times_ms: times_ms.into() };
+            !merged.has_uncertain_period(&period_ms, 5) && period_ms.contains(&merged.into_row().time_ms.unwrap())
+        };
+        let is_in_both =
+            is_in_period([97, 98, 99, 100, 101], 0..100) && is_in_period([101, 98, 99, 100, 101], 100..200);
+        assert!(!is_in_both, "both periods hold the outcome");
+    }
+
     #[test]
     fn row_has_the_median_time_and_missing_copies_can_make_its_period_uncertain() {
         let cases: [(&[u64], _, _); 6] = [

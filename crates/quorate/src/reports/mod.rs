@@ -55,6 +55,22 @@ async fn call_all<T>(
     (answers, failures)
 }
 
+/// Returns a failure for the executors that the client's endpoints do not reach, if `failures` leaves any unexplained.
+fn find_unlisted_executors(
+    answered_count: usize,
+    failures: &[ExecutorFailure],
+    quorum_size: u32,
+) -> Option<ExecutorFailure> {
+    // A cluster has an odd number of executors.
+    let executor_count = (2 * quorum_size as usize).saturating_sub(1);
+    let listed_count = answered_count + failures.len();
+    (listed_count < executor_count).then(|| ExecutorFailure {
+        executor: "the others".to_owned(),
+        code: ErrorCode::Unreachable.to_code().to_owned(),
+        message: format!("the client's endpoints reach {listed_count} of the cluster's {executor_count} executors"),
+    })
+}
+
 fn write_failures(formatter: &mut fmt::Formatter<'_>, failures: &[ExecutorFailure]) -> fmt::Result {
     let rows = failures.iter().map(|failure| format!("{}\t{}: {}", failure.executor, failure.code, failure.message));
     write_table(formatter, "NO ANSWER FROM\tERROR", rows)

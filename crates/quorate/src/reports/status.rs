@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use quorate_api::ErrorCode;
 use quorate_api::proto::{CapStatus, Configuration, ExecutorStatus, Problem};
 use serde::Serialize;
 
@@ -35,7 +36,16 @@ impl ClusterStatus {
     }
 
     async fn collect_once(executors: &[ExecutorClient]) -> Self {
-        let (executors, failures) = call_all(executors, ExecutorClient::get_status).await;
+        let (executors, mut failures) = call_all(executors, ExecutorClient::get_status).await;
+        for peer in executors.first().iter().flat_map(|status| &status.peers) {
+            let is_listed = executors.iter().any(|status| status.name == peer.name)
+                || failures.iter().any(|failure| failure.executor == peer.name);
+            if !is_listed && executors.len() + failures.len() <= executors[0].peers.len() {
+                let (code, message) =
+                    (ErrorCode::Unreachable.to_code().into(), "the client has no endpoint for it".into());
+                failures.push(ExecutorFailure { executor: peer.name.clone(), code, message });
+            }
+        }
         let is_serving = |status: &ExecutorStatus| matches!(status.verdict.as_str(), "serving" | "degraded");
         let best = executors.iter().max_by_key(|status| (is_serving(status), status.is_ready, status.quorum_margin));
         let mut problems = best.map(|status| status.problems.clone()).unwrap_or_default();
@@ -153,6 +163,7 @@ fn list_caps(status: &ExecutorStatus) -> Vec<String> {
 
 fn list_notes(status: &ExecutorStatus) -> Vec<String> {
     let mut notes = Vec::from_iter(status.last_alarm.iter().map(|alarm| format!("ALARM: {alarm}")));
+    notes.extend(status.recovery_wait.iter().map(|wait| format!("recovering: {wait}")));
     let reload_error = status.configuration.as_ref().and_then(|configuration| configuration.reload_error.as_ref());
     notes.extend(reload_error.map(|error| format!("not reloaded: {}", error.replace(char::is_control, " "))));
     if let Some(ledger) = &status.ledger {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::{ExecutorFailure, call_all, write_failures};
+use super::{ExecutorFailure, call_all, find_unlisted_executors, write_failures};
 use quorate_client::ExecutorClient;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -19,13 +19,14 @@ pub struct StopReport {
 
 impl StopReport {
     pub async fn apply(executors: &[ExecutorClient], is_stopped: bool) -> Self {
-        let (states, failures) = call_all(executors, async |executor| executor.set_stopped(is_stopped).await).await;
-        let quorum_size = states.first().map(|state| state.quorum_size as usize);
+        let (states, mut failures) = call_all(executors, async |executor| executor.set_stopped(is_stopped).await).await;
+        let quorum_size = states.first().map(|state| state.quorum_size);
         let mut confirmed_by: Vec<String> = states.into_iter().map(|state| state.executor).collect();
         // Two endpoints of a wrong configuration may reach one executor.
         confirmed_by.sort();
         confirmed_by.dedup();
-        let is_effective = quorum_size.is_some_and(|size| confirmed_by.len() >= size);
+        let is_effective = quorum_size.is_some_and(|size| confirmed_by.len() >= size as usize);
+        failures.extend(find_unlisted_executors(confirmed_by.len(), &failures, quorum_size.unwrap_or(0)));
         Self { is_stopped, is_effective, confirmed_by, failures }
     }
 }

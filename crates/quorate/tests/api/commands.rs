@@ -1,5 +1,7 @@
 //! `submit`, `status`, `explain`, `settle`, `stop` and `resume`.
 
+use quorate::reports::{ClearReport, ClusterStatus, StopReport};
+use quorate_client::{ClientOptions, ExecutorClient};
 use quorate_cluster::FaultKind;
 use serde_json::{Value, json};
 
@@ -61,6 +63,13 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
     let (exit_code, text) = cluster.run_command(&["submit", "a", "--example", "liquidation"]);
     assert!(exit_code == 1 && text.starts_with("error: stopped"), "{text}");
     assert_eq!(cluster.list_sent_signatures("a"), [""; 0]);
+
+    let options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
+    let three_executors = &ExecutorClient::list_from_options(&options).unwrap()[..3];
+    let failures = StopReport::apply(three_executors, true).await.failures;
+    assert!(failures.iter().any(|failure| failure.message.contains("3 of the cluster's 5")), "{failures:?}");
+    assert_eq!(ClearReport::apply(three_executors).await.failures, failures);
+    assert_eq!(ClusterStatus::collect(three_executors).await.failures.len(), 2);
     assert_eq!(cluster.run_command(&["resume"]).0, 0);
     assert_eq!(submit_example(&cluster, "a", "liquidation").1["status"], "submitted");
 }

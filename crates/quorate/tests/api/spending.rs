@@ -110,6 +110,14 @@ async fn refused_and_failed_transfers_leave_the_cap_unused() {
     wait_for_spending(&cluster, 0).await;
     assert_eq!(cluster.submit(0, &create_transfer(&cluster, "whole", 1000)).await["has_failed"], true);
     wait_for_spending(&cluster, 0).await;
+
+    // No fee fits, so nothing can land.
+    edit_configs(&cluster, |text| text.replace("[limits]\n", "[limits]\nmax_fee_lamports_per_period = 4999\n"));
+    wait_until(async || {
+        let (exit_code, text) = cluster.run_command(&["status"]);
+        exit_code == 1 && text.contains("cap_spent")
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use quorate_client::{Client, ClientError, ClientOptions, FinalAnswer, Intent, In
 use quorate_protocol::IntentKey;
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_simulated_ledger::{Arrival, LedgerRecords};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::deployment::{ACCOUNT_COUNT, Deployment, EXECUTOR_NAMES};
@@ -18,6 +18,8 @@ const DEFAULT_RATE_PER_S: u32 = 100;
 const DEFAULT_WINDOW_MS: u32 = 1_000;
 /// The bot runs for this long before and after a procedure.
 const MARGIN: Duration = Duration::from_millis(500);
+/// A bot's history starts with this many calls that had ended when [`Bot::start`] returned.
+pub const INITIAL_CALL_COUNT: usize = 40;
 const READ_WAIT: Duration = Duration::from_secs(10);
 const READ_CONCURRENCY: usize = 64;
 
@@ -38,7 +40,9 @@ pub type Call = (Intent, Result<FinalAnswer, ClientError>);
 
 pub struct Bot {
     stop_sender: oneshot::Sender<()>,
-    task: JoinHandle<Vec<Call>>,
+    task: JoinHandle<()>,
+    history: Vec<Call>,
+    result_receiver: mpsc::UnboundedReceiver<Call>,
 }
 
 impl Bot {
@@ -46,6 +50,7 @@ impl Bot {
     pub async fn start(name: &'static str, options: ClientOptions) -> Self {
         let client = Client::connect(options).await.unwrap();
         let (stop_sender, mut stop_receiver) = oneshot::channel();
+        let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
             let period = Duration::from_secs(1) / read_setting("QUORATE_TEST_RATE", DEFAULT_RATE_PER_S);
             let (mut interval, mut calls) = (tokio::time::interval(period), JoinSet::new());
@@ -53,18 +58,25 @@ impl Bot {
                 interval.tick().await;
                 let intent = create_intent(&format!("{name}/{}", calls.len()), calls.len());
                 let answer = client.submit(&intent);
-                calls.spawn(async move { (intent, answer.await) });
+                let result_sender = result_sender.clone();
+                calls.spawn(async move { result_sender.send((intent, answer.await)).unwrap() });
             }
-            calls.join_all().await
+            calls.join_all().await;
         });
         tokio::time::sleep(MARGIN).await;
-        Self { stop_sender, task }
+        let mut history = Vec::new();
+        while history.len() < INITIAL_CALL_COUNT {
+            history.push(result_receiver.recv().await.unwrap());
+        }
+        Self { stop_sender, task, history, result_receiver }
     }
 
-    pub async fn stop(self) -> Vec<Call> {
+    pub async fn stop(mut self) -> Vec<Call> {
         tokio::time::sleep(MARGIN).await;
         self.stop_sender.send(()).unwrap();
-        self.task.await.unwrap()
+        self.task.await.unwrap();
+        self.result_receiver.recv_many(&mut self.history, usize::MAX).await;
+        self.history
     }
 }
 

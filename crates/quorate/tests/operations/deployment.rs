@@ -2,7 +2,6 @@
 
 use std::fmt::Write;
 use std::fs::{self, File};
-use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -10,6 +9,7 @@ use std::time::{Duration, Instant};
 use quorate::reports::ClusterStatus;
 use quorate_client::proto::ExecutorStatus;
 use quorate_client::{ClientOptions, ExecutorClient};
+use quorate_cluster::emulator::PortAllocator;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -45,14 +45,9 @@ pub struct Deployment {
     pub directory: TempDir,
     /// The binary that an executor's next start runs.
     pub installed_binary: PathBuf,
+    /// Keeps other tests off the ports while an executor restarts.
+    ports: PortAllocator,
     _lock: MutexGuard<'static, ()>,
-}
-
-/// Yields ports below the ephemeral range, so that no outgoing connection takes one while its executor restarts.
-fn list_free_ports() -> impl Iterator<Item = u16> {
-    let first_port = 10_000 + (std::process::id() % 300) as u16 * 32;
-    (first_port..)
-        .filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok())
 }
 
 /// Copies like `rsync --archive --delete`: each file is replaced by a rename.
@@ -81,12 +76,13 @@ impl Deployment {
     /// `last_address` moves the last executor from 127.0.0.1. `localhost` does not resolve to it, so its API has no TLS.
     pub async fn start_with(installed_binary: PathBuf, last_address: Option<&str>) -> Self {
         let (_lock, directory) = (DEPLOYMENT_LOCK.lock().await, tempfile::tempdir().unwrap());
-        let mut deployment = Self { executors: Default::default(), ledger: None, directory, installed_binary, _lock };
-        let mut ports = list_free_ports();
-        let mut take_port = || ports.next().unwrap();
+        let (ports, executors) = (PortAllocator::new(directory.path()), Default::default());
+        let mut deployment = Self { executors, ledger: None, directory, installed_binary, ports, _lock };
+        let data_root = deployment.get_path("var");
+        let mut take_port = || deployment.ports.allocate_address().unwrap().port();
         let [submission, feed] = [(); 2].map(|()| format!("127.0.0.1:{}", take_port()));
 
-        let mut text = format!("data_root = {:?}\n", deployment.get_path("var"));
+        let mut text = format!("data_root = {data_root:?}\n");
         writeln!(text, "ledger = {{ submission_address = {submission:?}, feed_address = {feed:?} }}").unwrap();
         text += "link = [{ regions = ['us', 'eu'], rtt_ms = 1 }, { regions = ['us', 'ap'], rtt_ms = 2 }]\n";
         text += "settings = { shard_count = 1 }\nregions.us.ledger_rtt_ms = 1\n";

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_client::{Client, ClientError, ClientOptions, ExecutorClient, Intent, IntentStatus};
 use quorate_protocol::IntentKey;
 
-use crate::bot::{Bot, Call, assert_zero_misses, create_intent, read_arrivals};
+use crate::bot::{Bot, Call, INITIAL_CALL_COUNT, assert_zero_misses, create_intent, read_arrivals};
 use crate::deployment::{BINARY, Deployment, EXECUTOR_NAMES, copy_directory, wait_until};
 
 const LIFETIME_SLOTS: u64 = 8;
@@ -60,7 +60,7 @@ async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     let new_bot = Bot::start("new", deployment.load_client_options("bot")).await;
     let mut history = old_bot.stop().await;
     history.extend(new_bot.stop().await);
-    assert_outcomes_are_stored(&deployment, INDEX, &history[..40]).await;
+    assert_outcomes_are_stored(&deployment, INDEX, &history[..INITIAL_CALL_COUNT]).await;
     assert_zero_misses(&deployment, &history).await;
 }
 

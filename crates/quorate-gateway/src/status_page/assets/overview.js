@@ -46,12 +46,12 @@ function describeProspect({ verdict }, isStale) {
 }
 
 /** @param {ExecutorStatus} status */
-function renderProblems({ verdict, problems, last_alarm, configuration }) {
+function renderProblems({ verdict, problems, last_alarm, recovery_wait, configuration }) {
   const items = problems.map(({ code, description, executors }) => {
     const className = verdict === "not_serving" || code === "alarm" ? "error" : "warning";
     return [createElement("strong", className, code), ` on ${executors.join(", ")}. ${description}`];
   });
-  const notes = [last_alarm, configuration.reload_error].flatMap((text) => (text ? [[text]] : []));
+  const notes = [last_alarm, recovery_wait, configuration.reload_error].flatMap((text) => (text ? [[text]] : []));
   renderChildren("problems", ...[...items, ...notes].map((children) => createElement("li", "", ...children)));
 }
 

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ExecutorStatus(_message.Message):
-    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count")
+    __slots__ = ("name", "region", "version", "state", "is_ready", "is_stopped", "has_quorum", "quorum_size", "quorum_margin", "pin_slot", "newest_slot", "followed_slot", "clock_offset_ms", "ledger_round_trip_ms", "open_intent_count", "outcome_count", "submitted_count", "refusal_counts", "vote_count", "ledger_send_count", "log_sync_count", "outvoted_count", "alarm_count", "log_backlog_ms", "peers", "answer_latency", "time_ms", "verdict", "problems", "last_alarm", "recovery_wait", "ledger", "configuration", "failed_count", "retained_since_ms", "token_names", "error_counts", "last_mismatch_field", "last_mismatch_time_ms", "caps", "disk_free_bytes", "disk_total_bytes", "damaged_outcome_count")
     class RefusalCountsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -52,6 +52,7 @@ class ExecutorStatus(_message.Message):
     VERDICT_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
     LAST_ALARM_FIELD_NUMBER: _ClassVar[int]
+    RECOVERY_WAIT_FIELD_NUMBER: _ClassVar[int]
     LEDGER_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_FIELD_NUMBER: _ClassVar[int]
     FAILED_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -94,6 +95,7 @@ class ExecutorStatus(_message.Message):
     verdict: str
     problems: _containers.RepeatedCompositeFieldContainer[Problem]
     last_alarm: str
+    recovery_wait: str
     ledger: LedgerStatus
     configuration: Configuration
     failed_count: int
@@ -106,7 +108,7 @@ class ExecutorStatus(_message.Message):
     disk_free_bytes: int
     disk_total_bytes: int
     damaged_outcome_count: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ...) -> None: ...
 
 class CapStatus(_message.Message):
     __slots__ = ("name", "maximum", "spent", "reserved", "period_end_s")
@@ -373,9 +375,11 @@ class StopState(_message.Message):
     def __init__(self, executor: _Optional[str] = ..., is_stopped: _Optional[bool] = ..., quorum_size: _Optional[int] = ...) -> None: ...
 
 class ClearedAlarms(_message.Message):
-    __slots__ = ("executor", "alarm_count")
+    __slots__ = ("executor", "alarm_count", "quorum_size")
     EXECUTOR_FIELD_NUMBER: _ClassVar[int]
     ALARM_COUNT_FIELD_NUMBER: _ClassVar[int]
+    QUORUM_SIZE_FIELD_NUMBER: _ClassVar[int]
     executor: str
     alarm_count: int
-    def __init__(self, executor: _Optional[str] = ..., alarm_count: _Optional[int] = ...) -> None: ...
+    quorum_size: int
+    def __init__(self, executor: _Optional[str] = ..., alarm_count: _Optional[int] = ..., quorum_size: _Optional[int] = ...) -> None: ...
