@@ -43,8 +43,7 @@ def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: fl
     if audit.history.retention is None:
         export = audit.exporter.export_outcomes(loaded_at)
         # Only a lost disk may take a landing's token with it.
-        is_complete = export.claims_every_outcome() if audit.cluster.disk_losses else export.exit_code == 0
-        assert is_complete, f"a healthy cluster's export exited with {export.exit_code}: {export.error_text}"
+        assert export.exit_code == 0, f"a healthy cluster's export exited with {export.exit_code}: {export.error_text}"
 
 
 def print_summary(audit: Audit) -> None:

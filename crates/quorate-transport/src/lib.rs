@@ -11,6 +11,7 @@ mod settings;
 mod socket;
 mod statistics;
 mod stream;
+mod stream_clock;
 mod stream_pacer;
 pub mod wire;
 

@@ -15,6 +15,7 @@ use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerCo
 
 use crate::error::TransportError;
 use crate::settings::{PeerSettings, StreamSettings};
+use crate::stream_clock::ClampedClock;
 use crate::stream_pacer::{SharedLinkLoads, StreamPacer};
 
 /// Bytes that wait in the kernel would leave at TCP's rate instead of the pacer's.
@@ -43,7 +44,7 @@ impl StreamEndpoint {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(settings.ca_certificates);
         let (client_config, server_config) =
-            build_tls_configs(Arc::new(roots), settings.certificate_chain, settings.private_key)
+            build_tls_configs(Arc::new(roots), settings.certificate_chain, settings.private_key, ClampedClock::SYSTEM)
                 .map_err(|error| TransportError::Identity(error.to_string()))?;
         Ok(Self {
             client_config: Arc::new(client_config),
@@ -90,6 +91,8 @@ impl StreamEndpoint {
     ) -> io::Result<PeerStream> {
         socket.set_nodelay(true)?;
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        // With CUBIC, random loss on a long path makes a copy slower than new outcomes arise. The kernel may lack BBR.
+        _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
         socket.set_write_timeout(Some(timeout))?;
         let mut limited_socket = DeadlineSocket { socket: &socket, deadline: Instant::now() + timeout };
         while connection.is_handshaking() || connection.wants_write() {
@@ -122,15 +125,17 @@ fn build_tls_configs(
     roots: Arc<RootCertStore>,
     certificate_chain: Vec<CertificateDer<'static>>,
     private_key: PrivateKeyDer<'static>,
+    clock: ClampedClock,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let clock = Arc::new(clock);
     let versions = [&rustls::version::TLS13];
-    let mut client_config = ClientConfig::builder_with_provider(provider.clone())
+    let mut client_config = ClientConfig::builder_with_details(provider.clone(), clock.clone())
         .with_protocol_versions(&versions)?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(certificate_chain.clone(), private_key.clone_key())?;
     client_config.resumption = rustls::client::Resumption::disabled();
-    let mut server_config = ServerConfig::builder_with_provider(provider.clone())
+    let mut server_config = ServerConfig::builder_with_details(provider.clone(), clock)
         .with_protocol_versions(&versions)?
         .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
         .with_single_cert(certificate_chain, private_key)?;
@@ -259,5 +264,30 @@ impl Write for PeerStream {
             self.connection.write_tls(&mut self.socket)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handshake_succeeds_with_a_clock_at_the_epoch() {
+        let rcgen::CertifiedKey { cert, signing_key } =
+            rcgen::generate_simple_self_signed(["peer".to_owned()]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(cert.der().clone()).unwrap();
+        let (key, clock) = (signing_key.serialize_der().try_into().unwrap(), ClampedClock(|| Duration::from_secs(20)));
+        let (client, server) = build_tls_configs(Arc::new(roots), vec![cert.der().clone()], key, clock).unwrap();
+        let mut sender = Connection::from(ClientConnection::new(client.into(), "peer".try_into().unwrap()).unwrap());
+        let mut receiver = Connection::from(ServerConnection::new(server.into()).unwrap());
+        for _ in 0..3 {
+            let mut bytes = Vec::new();
+            sender.write_tls(&mut bytes).unwrap();
+            receiver.read_tls(&mut &bytes[..]).unwrap();
+            receiver.process_new_packets().unwrap();
+            std::mem::swap(&mut sender, &mut receiver);
+        }
+        assert!(!sender.is_handshaking() && !receiver.is_handshaking());
     }
 }

@@ -48,6 +48,14 @@ impl Coordinator {
         }
     }
 
+    /// Leaves an old disk's table as an empty disk's would be. Its entry for a peer that is down may be from before that
+    /// peer confirmed the present fee payer, and only that peer could correct it.
+    pub(super) fn remove_unheard_reporters(&mut self) {
+        let unheard = self.cluster.peers.filter(|peer| self.peers[peer].fee_payer_report_us.is_none());
+        self.progress.fee_payers.remove_reporters(unheard);
+        self.publish_fee_payers();
+    }
+
     fn publish_fee_payers(&mut self) {
         let lists = self.progress.fee_payers.create_lists(self.cluster.get_own_index());
         if lists != self.fee_payer_lists {

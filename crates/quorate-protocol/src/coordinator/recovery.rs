@@ -417,7 +417,9 @@ impl Coordinator {
 
     fn complete_recovery(&mut self, incarnation: Incarnation) {
         self.recovery.wait = None;
-        self.progress.is_complete = true;
+        if !std::mem::replace(&mut self.progress.is_complete, true) {
+            self.remove_unheard_reporters();
+        }
         self.progress.has_unknown_landing = false;
         self.progress.log_position = LogPosition { incarnation, sequence: self.appended_sequence + 1 };
         self.recovery.completion_sequence = Some(self.append_progress());

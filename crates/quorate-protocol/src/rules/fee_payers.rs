@@ -75,6 +75,11 @@ impl FeePayerTable {
         }
     }
 
+    /// Forgets that `executors` have reported, and keeps watching their addresses.
+    pub fn remove_reporters(&mut self, executors: ExecutorSet) {
+        self.reporters = self.reporters - executors;
+    }
+
     /// Stops watching the addresses whose transactions have all expired in the blocks through `followed_slot`.
     /// Nothing that any executor has signed so far can land after `expiry_slot`.
     pub fn remove_expired(&mut self, followed_slot: Slot, expiry_slot: Slot) {

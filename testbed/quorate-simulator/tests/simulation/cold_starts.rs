@@ -1,7 +1,7 @@
 //! Which disks start a cluster, and what a waiting recovery costs.
 
 use quorate_protocol::{ExecutorIndex, ExecutorSet, Outcome, RecoveryWait};
-use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_simulator::{ActionKind, FaultId, FaultKind, MS, SECOND, Trigger, World};
 
 use crate::fixture::*;
 
@@ -135,7 +135,7 @@ fn known_issue_identical_clone_across_a_partition_lands_an_id_twice() {
     assert!(world.wait_until(TIMEOUT_US, |world| world.is_clone_active(A)));
     world.run_for(SECOND);
     world.fire_trigger(&create_trigger(B));
-    world.fire_trigger(&Trigger { action: quorate_simulator::ActionKind::Instructions, ..create_trigger(D) });
+    world.fire_trigger(&Trigger { action: ActionKind::Instructions, ..create_trigger(D) });
     world.run_for(SECOND);
     assert!(count_landings(&world) < 2, "the id has landed twice");
 }
@@ -191,4 +191,22 @@ fn restart_during_a_cold_start_keeps_the_progress_of_the_block_scan() {
     assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
     world.undo_fault(lag);
     check_service(&mut world, &ALL, outcome);
+}
+
+#[test]
+fn backup_from_before_a_new_fee_payer_signs_with_it_while_a_peer_is_down() {
+    let mut world = start_world(create_settings());
+    world.run_for(SECOND);
+    let backup = world.take_snapshot();
+    world.apply_fault(FaultKind::SecondFeePayer.with_targets(ALL));
+    world.run_for(2 * SECOND);
+    kill_executors(&mut world, &[E]);
+    for index in [C, D] {
+        restart_executor(&mut world, index, to_rollback(backup));
+        await_activation(&mut world, index);
+    }
+    world.run_for(SECOND);
+    let call = world.fire_trigger(&Trigger { action: ActionKind::SecondFeePayer, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
 }

@@ -154,3 +154,16 @@ fn recovering_executor_rejects_a_resume() {
     assert_eq!(world.find_stopped_executors(), to_set(&ALL));
     finish_run(&mut world);
 }
+
+#[test]
+#[should_panic(expected = "the stop has spread")]
+fn known_issue_missed_resume_stops_the_cluster_again_at_a_cold_start() {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    world.set_stopped(to_set(&[A, B, C, D]), false);
+    world.run_for(SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets(ALL));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    assert_eq!(world.find_stopped_executors(), to_set(&[E]), "the stop has spread");
+}
