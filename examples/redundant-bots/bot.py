@@ -10,7 +10,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from market import Market, Position
-from quorate import Client, ClientOptions, InDoubtError, Intent, Liquidation, Refused, RejectedError, Submitted
+from quorate import (
+    Client,
+    ClientOptions,
+    FinalAnswer,
+    InDoubtError,
+    Intent,
+    Liquidation,
+    Pending,
+    Refused,
+    RejectedError,
+    Submitted,
+)
 
 POLL_INTERVAL_S = 0.05
 # Each failed transaction costs a fee. After this many, a position waits until its account changes.
@@ -33,9 +44,11 @@ class Opportunity:
     task: asyncio.Task[None] | None = None
     fired_slot: int = 0
 
+    def is_open(self) -> bool:
+        return not self.has_succeeded and self.failure_count < MAX_FAILURE_COUNT
+
     def is_ready_to_fire(self, slot: int) -> bool:
-        is_open = not self.has_succeeded and self.failure_count < MAX_FAILURE_COUNT
-        return is_open and slot > self.fired_slot and (self.task is None or self.task.done())
+        return self.is_open() and slot > self.fired_slot and (self.task is None or self.task.done())
 
 
 def derive_intent_id(position: Position, attempt_index: int) -> str:
@@ -47,11 +60,21 @@ async def fire_liquidation(client: Client, position: Position, opportunity: Oppo
     intent_id = derive_intent_id(position, opportunity.attempt_index)
     intent = Intent(intent_id, Liquidation(position.address), pinned_slot=position.slot, window_ms=window_ms)
     try:
-        answer = await client.submit(intent)
+        answer: FinalAnswer | Pending = await client.submit(intent)
+        while not isinstance(answer, Pending):
+            record_answer(intent_id, answer, opportunity)
+            if not opportunity.is_open():
+                return
+            # Another bot may use up one id per slot, so this one reads the used ids without waiting for a slot.
+            intent_id = derive_intent_id(position, opportunity.attempt_index)
+            answer = await client.get_intent(intent_id)
     except (InDoubtError, RejectedError) as error:
         # The next slot tries the same id again, because this or another bot's request may have landed.
-        print(f"{intent_id}: {error}", file=sys.stderr)
-        return
+        if not (isinstance(error, RejectedError) and error.code == "unknown_intent"):
+            print(f"{intent_id}: {error}", file=sys.stderr)
+
+
+def record_answer(intent_id: str, answer: FinalAnswer, opportunity: Opportunity) -> None:
     match answer:
         case Submitted(has_failed=True, execution_error=execution_error):
             # The transaction paid its fee and changed nothing. Like a refusal, that is final and equal for every bot.

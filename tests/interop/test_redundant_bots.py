@@ -1,6 +1,8 @@
 """The bots of examples/redundant-bots derive equal ids, and each liquidation lands once."""
 
+import asyncio
 import contextlib
+import importlib
 import json
 import subprocess
 import sys
@@ -8,8 +10,12 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import pytest
 from conftest import REPOSITORY, Cluster
+from quorate import Refused, RejectedError
 
 UNHEALTHY_POSITION = "7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC"
 HEALTHY_POSITION = "7enLeNHf8WQEyjvZ8uiyY6fohgJAFFAZQBYDpVUjyPsW"
@@ -61,6 +67,18 @@ def test_bots_agree_on_ids_and_one_transaction_lands(cluster: Cluster) -> None:
         time.sleep(0.1)
     landed = cluster.call_ledger("getSignaturesForAddress", cluster.description["fee_payer"])
     assert [entry["signature"] for entry in landed] == [history[-1]["signature"]]
+
+
+def test_bot_passes_all_used_ids_within_one_slot(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.syspath_prepend(REPOSITORY / "examples/redundant-bots")
+    bot = importlib.import_module("bot")
+    refusal = Refused("stale_pin")
+    client = AsyncMock()
+    client.submit.return_value = refusal
+    client.get_intent.side_effect = [refusal] * 9 + [RejectedError(404, "unknown_intent", "")]
+    opportunity, position = bot.Opportunity(b""), SimpleNamespace(address=UNHEALTHY_POSITION, data=b"", slot=1)
+    asyncio.run(bot.fire_liquidation(client, position, opportunity, 300))
+    assert opportunity.attempt_index == 10
 
 
 def test_bot_fires_the_next_id_after_a_failed_transaction(failing_cluster: Cluster) -> None:

@@ -1,7 +1,7 @@
 //! A bot's connection to a cluster.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use prost::Message;
 use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS};
@@ -21,6 +21,8 @@ use crate::router::NewCall;
 const CONNECT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// A read fails if its reply takes this much longer than its wait.
 const READ_MARGIN: Duration = Duration::from_secs(2);
+/// A longer timeout, such as `Duration::MAX`, would overflow an `Instant`.
+const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// The longest encoding of `triggered_at_ms`.
 const MAX_TIME_FIELD_BYTES: usize = 11;
 
@@ -67,18 +69,20 @@ impl Client {
         for (index, executor) in ExecutorClient::list_from_options(&options)?.into_iter().enumerate() {
             tasks.spawn(driver.clone().run_endpoint(index, executor));
         }
-        let grace_ends_at = Instant::now() + CONNECT_GRACE_PERIOD.min(options.timeout);
-        let deadline = Instant::now() + options.timeout;
+        let timeout = options.timeout.min(MAX_TIMEOUT);
+        let grace_ends_at = Instant::now() + CONNECT_GRACE_PERIOD.min(timeout);
+        let deadline = Instant::now() + timeout;
         loop {
             let now = Instant::now();
-            let (is_ready, is_settled, error) = driver.update_router(|router, _| {
+            let (is_ready, is_settled, is_rejected, error) = driver.update_router(|router, _| {
                 let error = router.explain_unavailability(ExecutorSet::from_count(endpoint_count));
-                (router.has_ready_endpoint(), router.has_tried_all_endpoints() || now >= grace_ends_at, error)
+                let is_settled = router.has_tried_all_endpoints() || now >= grace_ends_at;
+                (router.has_ready_endpoint(), is_settled, router.has_permanent_error(), error)
             });
             if is_ready && is_settled {
-                return Ok(Self { driver, timeout: options.timeout, _tasks: Arc::new(tasks) });
+                return Ok(Self { driver, timeout, _tasks: Arc::new(tasks) });
             }
-            if now >= deadline || (is_settled && !error.is_transient()) {
+            if now >= deadline || is_rejected {
                 return Err(error.into());
             }
             let wake_at = if now < grace_ends_at { grace_ends_at } else { deadline };
@@ -179,8 +183,8 @@ impl Client {
         let mut bytes = Vec::with_capacity(message.encoded_len() + MAX_TIME_FIELD_BYTES);
         message.encode_raw(&mut bytes);
         check_intent_size(bytes.len() + MAX_TIME_FIELD_BYTES)?;
-        self.driver.update_router(|router, now_us| {
-            let unix_time_us = convert_to_us(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
+        self.driver.update_router_with_clock(|router, wall_clock, now_us| {
+            let unix_time_us = now_us.saturating_add_signed(wall_clock.find_offset_us(intent.triggered_at_ms));
             let local_time_ms = intent.triggered_at_ms.unwrap_or(unix_time_us / 1_000);
             let age_us = unix_time_us.saturating_sub(local_time_ms.saturating_mul(1_000));
             let triggered_at_ms =

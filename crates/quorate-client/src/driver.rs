@@ -1,11 +1,12 @@
 //! The tasks that connect the router to sockets and to the clock.
 
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::Stream;
 use futures::task::AtomicWaker;
@@ -14,8 +15,9 @@ use quorate_api::proto::CallBatch;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_types::Slot;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep};
 
+use crate::clocks::{WallClock, get_monotonic_us, read_clocks};
 use crate::datagrams::{DatagramSession, DatagramSockets};
 use crate::executor_client::{ExecutorClient, GrpcClient, ReconnectBackoff};
 use crate::options::{BackupTransport, ClientOptions};
@@ -50,6 +52,7 @@ impl Drop for StreamGuard<'_> {
 
 struct State {
     router: Router<Completion>,
+    wall_clock: WallClock,
     /// Whoever changes the router's timeout resets it, so the timer task runs only when a call is really overdue.
     timer: Pin<Box<Sleep>>,
     timer_at_us: u64,
@@ -57,8 +60,6 @@ struct State {
 
 pub(crate) struct Driver {
     state: Mutex<State>,
-    /// The origin of the router's clock.
-    started_at: Instant,
     senders: Vec<Sender>,
     backup_transport: BackupTransport,
     datagrams_queued: Notify,
@@ -81,10 +82,10 @@ impl Driver {
         Self {
             state: Mutex::new(State {
                 router: Router::new(&settings),
+                wall_clock: WallClock::new(read_clocks()),
                 timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
                 timer_at_us: 0,
             }),
-            started_at: Instant::now(),
             senders: options.endpoints.iter().map(|_| Sender::default()).collect(),
             backup_transport: options.backup_transport,
             datagrams_queued: Notify::new(),
@@ -105,21 +106,26 @@ impl Driver {
         indexes.into_iter().filter_map(|index| self.senders[index].connection.lock().clone()).collect()
     }
 
-    fn get_time_us(&self) -> u64 {
-        self.started_at.elapsed().as_micros() as u64
-    }
-
     /// Runs `operation` under the router's lock, and applies its effects outside the lock.
     pub fn update_router<T>(&self, operation: impl FnOnce(&mut Router<Completion>, u64) -> T) -> T {
+        self.update_router_with_clock(|router, _, now_us| operation(router, now_us))
+    }
+
+    pub fn update_router_with_clock<T>(
+        &self,
+        operation: impl FnOnce(&mut Router<Completion>, &WallClock, u64) -> T,
+    ) -> T {
         let mut guard = self.state.lock();
-        let State { router, timer, timer_at_us } = &mut *guard;
-        let now_us = self.get_time_us();
-        let result = operation(router, now_us);
+        let State { router, wall_clock, timer, timer_at_us } = &mut *guard;
+        let reading = read_clocks();
+        wall_clock.record_reading(reading);
+        let now_us = reading.monotonic_us;
+        let result = operation(router, wall_clock, now_us);
         self.pin_slot.store(router.get_pin_slot(), Relaxed);
         let (endpoints, events) = (router.take_endpoints_with_output(), std::mem::take(&mut router.events));
         let timeout_us = router.poll_timeout().unwrap_or(u64::MAX).min(now_us + MAX_SLEEP_US);
         if std::mem::replace(timer_at_us, timeout_us) != timeout_us || timer.is_elapsed() {
-            timer.as_mut().reset((self.started_at + Duration::from_micros(timeout_us)).into());
+            timer.as_mut().reset(Instant::now() + Duration::from_micros(timeout_us.saturating_sub(now_us)));
         }
         if router.has_datagrams() {
             self.datagrams_queued.notify_one();
@@ -184,7 +190,11 @@ impl Driver {
     pub async fn run_endpoint(self: Arc<Self>, index: usize, executor: ExecutorClient) {
         let mut backoff = ReconnectBackoff::default();
         loop {
-            let Err(error) = self.run_stream(index, &executor, &mut backoff).await;
+            let Err(mut error) = self.run_stream(index, &executor, &mut backoff).await;
+            // The path stalled within a message, which a new connection cures.
+            if error.has_code(ErrorCode::RequestTimeout) {
+                error = ErrorCode::Unreachable.with_message(error.message);
+            }
             let delay = backoff.get_next_delay(&error);
             self.update_router(|router, now_us| router.handle_disconnected(index, error, now_us));
             self.connections_changed.send_replace(());
@@ -198,11 +208,13 @@ impl Driver {
         executor: &ExecutorClient,
         backoff: &mut ReconnectBackoff,
     ) -> Result<std::convert::Infallible, ApiError> {
-        let (grpc_client, address) = tokio::join!(executor.connect(), executor.resolve_address());
-        let mut grpc_client = grpc_client?;
+        let addresses = executor.resolve_addresses().await;
+        // Datagrams go to the host's first IPv4 address, or else to its first.
+        let address = addresses.iter().flatten().copied().min_by_key(SocketAddr::is_ipv6);
+        let mut grpc_client = executor.connect_to(addresses).await?;
         let _guard = StreamGuard(&self.senders[index]);
         *self.senders[index].connection.lock() = Some(grpc_client.clone());
-        let opened_at_us = self.get_time_us();
+        let opened_at_us = get_monotonic_us();
         let mut replies = grpc_client.stream_intents(self.clone().create_call_stream(index)).await?.into_inner();
         let report_end = || ErrorCode::Unreachable.with_message("the executor ended the stream");
         let mut first_batch = replies.message().await?.ok_or_else(report_end)?;
@@ -239,7 +251,7 @@ impl Driver {
                 return Poll::Ready(None);
             }
             sender.waker.register(context.waker());
-            router.take_batch(index, self.get_time_us()).map_or(Poll::Pending, |batch| Poll::Ready(Some(batch)))
+            router.take_batch(index, get_monotonic_us()).map_or(Poll::Pending, |batch| Poll::Ready(Some(batch)))
         })
     }
 }

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
 use quorate_api::config::Endpoint;
 use quorate_api::limits::{HTTP2_WINDOW_BYTES, MAX_OUTCOME_PAGE_LENGTH};
 use quorate_api::proto::{
@@ -59,7 +60,6 @@ impl ExecutorClient {
         let report_url = |expected| ErrorCode::InvalidField.with_message(format!("url of {name}: expected {expected}"));
         let mut transport = Channel::from_shared(url.clone())
             .map_err(|_| report_url("a URL"))?
-            .tcp_nodelay(true)
             .connect_timeout(CONNECT_TIMEOUT)
             .initial_stream_window_size(HTTP2_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_WINDOW_BYTES)
@@ -88,18 +88,28 @@ impl ExecutorClient {
         &self.name
     }
 
-    /// Returns where the executor's datagrams go: the URL's port, at the host's first IPv4 address or else its first.
-    pub(crate) async fn resolve_address(&self) -> Option<SocketAddr> {
+    /// No connect timeout covers this, because a lookup takes 5 s for each name server that is silent.
+    pub(crate) async fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, ApiError> {
         let uri = self.transport.uri();
         let default_port = if uri.scheme_str() == Some("https") { 443 } else { 80 };
-        let authority = format!("{}:{}", uri.host()?, uri.port_u16().unwrap_or(default_port));
-        let addresses = tokio::time::timeout(CONNECT_TIMEOUT, tokio::net::lookup_host(authority)).await.ok()?.ok()?;
-        addresses.min_by_key(SocketAddr::is_ipv6)
+        let host = uri.host().unwrap_or_default();
+        let addresses = tokio::net::lookup_host(format!("{host}:{}", uri.port_u16().unwrap_or(default_port))).await;
+        let report_error =
+            |error| ErrorCode::Unreachable.with_message(format_args!("the lookup of host={host} failed: {error}"));
+        addresses.map(Iterator::collect).map_err(report_error)
     }
 
-    async fn open_channel(&self) -> Result<Channel, tonic::transport::Error> {
+    /// A custom connector needs no `addresses`.
+    async fn open_channel(&self, addresses: Result<Vec<SocketAddr>, ApiError>) -> Result<Channel, ApiError> {
+        let convert_error = |error: tonic::transport::Error| Status::from_error(error.into()).into();
         let Some(stream) = self.connector.as_ref().and_then(|connector| connector(&self.name)) else {
-            return self.transport.connect().await;
+            let addresses = addresses?;
+            let resolver =
+                tower::service_fn(move |_| std::future::ready(std::io::Result::Ok(addresses.clone().into_iter())));
+            let mut connector = HttpConnector::new_with_resolver(resolver);
+            connector.enforce_http(false);
+            connector.set_nodelay(true);
+            return self.transport.connect_with_connector(connector).await.map_err(convert_error);
         };
         // The client replaces a channel whose connection has ended, so each channel needs one stream.
         let mut stream = Some(stream);
@@ -107,12 +117,19 @@ impl ExecutorClient {
             let stream = stream.take().ok_or(std::io::ErrorKind::NotConnected);
             async { stream?.await.map(hyper_util::rt::TokioIo::new) }
         });
-        self.transport.connect_with_connector(take_stream).await
+        self.transport.connect_with_connector(take_stream).await.map_err(convert_error)
     }
 
     pub(crate) async fn connect(&self) -> Result<GrpcClient, ApiError> {
-        let channel = match tokio::time::timeout(CONNECT_TIMEOUT, self.open_channel()).await {
-            Ok(result) => result.map_err(|error| Status::from_error(error.into()))?,
+        self.connect_to(self.resolve_addresses().await).await
+    }
+
+    pub(crate) async fn connect_to(
+        &self,
+        addresses: Result<Vec<SocketAddr>, ApiError>,
+    ) -> Result<GrpcClient, ApiError> {
+        let channel = match tokio::time::timeout(CONNECT_TIMEOUT, self.open_channel(addresses)).await {
+            Ok(result) => result?,
             Err(_) => return Err(ErrorCode::Unreachable.with_message(format!("no connection in {CONNECT_TIMEOUT:?}"))),
         };
         // A batch of replies is as large as the client's own calls make it.

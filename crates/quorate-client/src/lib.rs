@@ -15,6 +15,7 @@
 //! ```
 
 mod client;
+mod clocks;
 mod datagrams;
 mod driver;
 mod executor_client;

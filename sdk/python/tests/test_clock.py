@@ -1,7 +1,11 @@
 """The correction of the bot's clock."""
 
+import time
+
 import pytest
+from quorate.driver import get_time_ms
 from quorate.routing.clock import ClockOffset
+from quorate.wall_clock import WallClock
 
 TIME_MS = 1_800_000_000_000
 
@@ -43,3 +47,25 @@ def test_old_lower_bound_does_not_outlast_a_drift_within_the_round_trip() -> Non
     record_round(clock, 0, [0] * 3)
     record_round(clock, 100_000, [-70] * 3)
     assert clock.get_correction_ms(TIME_MS - 500, 0) == 390
+
+
+@pytest.mark.parametrize(
+    ("step_ms", "stamp_ms", "now", "expected_error_ms"),
+    [
+        pytest.param(-2_000, 900, 2_900, 0, id="before a backward step"),
+        pytest.param(-2_000, 1_500, 3_500, -2_000, id="after the repeated times"),
+        pytest.param(-3_600_000, -3_598_000, 2_000, -3_600_000, id="after a backward step beyond the longest window"),
+        pytest.param(2_000, 900, 1_500, 0, id="before a forward step"),
+        pytest.param(2_000, 3_500, 1_500, 2_000, id="after a forward step"),
+    ],
+)
+def test_stamp_gets_the_earliest_time_at_which_the_clock_showed_it(step_ms, stamp_ms, now, expected_error_ms) -> None:
+    clock = WallClock(TIME_MS + 1_000, 1_000)
+    clock.record_reading(TIME_MS + 1_400 + step_ms, 1_400)
+    clock.record_reading(TIME_MS + now + step_ms, now)
+    assert clock.find_offset_ms(TIME_MS + stamp_ms) == TIME_MS + expected_error_ms
+
+
+def test_monotonic_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(time, "clock_gettime", {time.CLOCK_MONOTONIC: 1, time.CLOCK_BOOTTIME: 4}.get)
+    assert get_time_ms() == 4_000

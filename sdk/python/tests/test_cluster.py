@@ -176,6 +176,13 @@ async def test_refusal_is_an_answer_and_an_error_is_an_exception(client: Client)
     assert (raised.value.http_status, raised.value.code) == (400, "unknown_strategy")
 
 
+async def test_empty_window_is_rejected_without_a_backup(client: Client) -> None:
+    with pytest.raises(RejectedError, match="window_ms"):
+        await client.submit(create_intent(window_ms=0))
+    statistics = client.get_statistics()
+    assert statistics.datagram_backup_count + statistics.stream_backup_count == 0
+
+
 async def test_wrong_token_fails_without_waiting_for_the_timeout(options: ClientOptions) -> None:
     with pytest.raises(RejectedError, match="unauthenticated"):
         await asyncio.wait_for(Client.connect(replace(options, token="wrong", timeout_ms=600_000)), 30)

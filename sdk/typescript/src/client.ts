@@ -3,6 +3,7 @@
 import { once } from "node:events";
 
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
+import { monotonicClock } from "./clocks.js";
 import { addJsonMethod } from "./decoding.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
@@ -76,9 +77,11 @@ export class Client {
     return new Promise((resolve, reject) => {
       const { clockOffset, table } = this.#driver.router;
       const boundSlot = parseIntentId(checkKeys("intent", intent, INTENT_KEYS).intentId);
-      const [tag, now, unixTimeMs] = [++this.#lastTag, performance.now(), Date.now()];
+      const [tag, { now, unixTimeMs: readingMs }] = [++this.#lastTag, this.#driver.readClocks()];
       // The time and the pin are fixed here, so that every copy is the same request.
-      const localTimeMs = Number(checkUint64("triggeredAtMs", intent.triggeredAtMs ?? unixTimeMs));
+      const localTimeMs = Number(checkUint64("triggeredAtMs", intent.triggeredAtMs ?? readingMs));
+      const hasStamp = intent.triggeredAtMs !== undefined;
+      const unixTimeMs = hasStamp ? now + this.#driver.wallClock.findOffsetMs(localTimeMs) : readingMs;
       const triggeredAtMs = Math.max(0, localTimeMs + clockOffset.getCorrectionMs(unixTimeMs, now));
       const namedSlot = intent.pinnedSlot ?? boundSlot;
       const encoded = encodeSubmit(tag, intent, triggeredAtMs, namedSlot === undefined ? table.pinSlot : undefined);
@@ -131,7 +134,7 @@ export class Client {
   /** The call is overdue when an intent with the default window would be. */
   #startIdCall(tag: number, encoded: Uint8Array, kind: Kind, timeoutMs: number, fixedIndex?: number): Promise<Answer> {
     return new Promise((resolve, reject) => {
-      const now = performance.now();
+      const now = monotonicClock.getTimeMs();
       const onFinish = (result: Answer | Error) => (result instanceof Error ? reject(result) : resolve(result));
       const call = new Call(tag, encoded, kind, now + DEFAULT_WINDOW_MS, now + timeoutMs, onFinish);
       call.fixedIndex = fixedIndex;
@@ -141,14 +144,14 @@ export class Client {
 
   async #waitUntilReady(): Promise<void> {
     const { table } = this.#driver.router;
-    const deadline = performance.now() + this.#options.timeoutMs;
-    const graceEndsAt = Math.min(performance.now() + CONNECT_GRACE_PERIOD_MS, deadline);
+    const deadline = monotonicClock.getTimeMs() + this.#options.timeoutMs;
+    const graceEndsAt = Math.min(monotonicClock.getTimeMs() + CONNECT_GRACE_PERIOD_MS, deadline);
     for (;;) {
-      const now = performance.now();
+      const now = monotonicClock.getTimeMs();
       const isSettled = table.hasTriedAllEndpoints() || now >= graceEndsAt;
       if (isSettled && table.listReady().length > 0) return;
       const error = table.explainUnavailability();
-      if (now >= deadline || (isSettled && !error.isTransient)) throw error;
+      if (now >= deadline || table.hasPermanentError()) throw error;
       const delayMs = Math.min((now < graceEndsAt ? graceEndsAt : deadline) - now, CONNECT_GRACE_PERIOD_MS);
       await once(this.#driver, "change", { signal: AbortSignal.timeout(Math.ceil(delayMs)) }).catch(() => undefined);
     }

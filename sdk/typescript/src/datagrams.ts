@@ -2,15 +2,13 @@
 
 import { createCipheriv, createSecretKey, type KeyObject } from "node:crypto";
 import { createSocket, type Socket } from "node:dgram";
-import { lookup } from "node:dns/promises";
 import { once } from "node:events";
-import { setTimeout } from "node:timers/promises";
+import { isIPv6 } from "node:net";
 
 import type { Hello } from "./generated/quorate/v1/executor_pb.js";
 
 const KEY_BYTES = 32;
 const HEADER_BYTES = 12;
-const LOOKUP_TIMEOUT_MS = 2_000;
 
 /** What one stream's datagrams need. */
 export class DatagramSession {
@@ -36,17 +34,10 @@ export class DatagramSession {
   }
 }
 
-/**
- * Returns a socket to the first IPv4 address of `host`, or else to its first. Without one, or if a send fails, the
- * datagrams are lost like any others, and the probes show a lasting failure.
- */
-export async function connectSocket(host: string, port: number): Promise<Socket | undefined> {
-  const timeout = setTimeout(LOOKUP_TIMEOUT_MS, [], { ref: false });
-  const addresses = await Promise.race([lookup(host, { all: true }), timeout]).catch(() => []);
-  const [destination] = addresses.sort((left, right) => left.family - right.family);
-  if (!destination) return undefined;
-  const socket = createSocket(destination.family === 6 ? "udp6" : "udp4").on("error", () => undefined);
-  socket.connect(port, destination.address);
+/** Without a socket, or if a send fails, the datagrams are lost like any others, and the probes show a lasting failure. */
+export async function connectSocket(address: string, port: number): Promise<Socket | undefined> {
+  const socket = createSocket(isIPv6(address) ? "udp6" : "udp4").on("error", () => undefined);
+  socket.connect(port, address);
   return once(socket, "connect").then(
     () => socket,
     () => void socket.close(),

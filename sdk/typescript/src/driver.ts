@@ -5,6 +5,7 @@ import { EventEmitter, setMaxListeners } from "node:events";
 
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 
+import { monotonicClock, WallClock } from "./clocks.js";
 import { connectSocket, DatagramSession } from "./datagrams.js";
 import { BatchDecoder } from "./decoding.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
@@ -21,6 +22,7 @@ function createClosedError(): RejectedError {
 /** Emits `change` when a stream has opened, ended or reported a new state. */
 export class Driver extends EventEmitter<{ change: [] }> {
   readonly router: Router;
+  readonly wallClock = new WallClock(Date.now(), monotonicClock.getTimeMs());
   readonly #senders = new Map<number, Sender>();
   readonly #closer = new AbortController();
   readonly #endpointLoops: Promise<void>[];
@@ -45,6 +47,13 @@ export class Driver extends EventEmitter<{ change: [] }> {
 
   get isClosed(): boolean {
     return this.#closer.signal.aborted;
+  }
+
+  /** Returns the wall clock and the monotonic clock, and records any step between them. */
+  readClocks(): { unixTimeMs: number; now: number } {
+    const [unixTimeMs, now] = [Date.now(), monotonicClock.getTimeMs()];
+    this.wallClock.recordReading(unixTimeMs, now);
+    return { unixTimeMs, now };
   }
 
   /** Throws `RejectedError` if the call cannot start. */
@@ -93,8 +102,8 @@ export class Driver extends EventEmitter<{ change: [] }> {
     // After a stall of the event loop, acknowledgements wait in the sockets and must not count as overdue. So the
     // clock is read first, then the loop reads the sockets, and then the router runs.
     this.#timer = setTimeout(
-      () => setImmediate((now: number) => this.#handleTimer(now), performance.now()),
-      Math.max(1, Math.ceil(this.#timerAt - performance.now())),
+      () => setImmediate((now: number) => this.#handleTimer(now), monotonicClock.getTimeMs()),
+      Math.max(1, Math.ceil(this.#timerAt - monotonicClock.getTimeMs())),
     );
   }
 
@@ -111,7 +120,7 @@ export class Driver extends EventEmitter<{ change: [] }> {
       const error = await this.#runStream(index, transport, backoff).catch((cause: unknown) => cause);
       const failure = error instanceof RejectedError ? error : createUnreachableError(String(error));
       if (this.isClosed) return;
-      this.router.handleDisconnected(index, failure, performance.now());
+      this.router.handleDisconnected(index, failure, this.readClocks().now);
       this.#updateTimer();
       this.emit("change");
       await backoff.waitForNextAttempt(failure, this.#closer.signal);
@@ -119,18 +128,20 @@ export class Driver extends EventEmitter<{ change: [] }> {
   }
 
   async #runStream(index: number, transport: Transport, backoff: ReconnectBackoff): Promise<void> {
-    const socket = this.#usesDatagrams ? await connectSocket(transport.host, transport.port) : undefined;
+    const { signal } = this.#closer;
+    const address = await transport.findAddress(signal);
+    const socket = this.#usesDatagrams ? await connectSocket(address, transport.port) : undefined;
     try {
-      const [openedAt, decoder, { signal }] = [performance.now(), new BatchDecoder(), this.#closer];
-      const stream = transport.openStream("StreamIntents", (encoded) => decoder.decodeBatch(encoded), signal);
+      const [openedAt, decoder] = [monotonicClock.getTimeMs(), new BatchDecoder()];
+      const stream = transport.openStream(address, "StreamIntents", (encoded) => decoder.decodeBatch(encoded), signal);
       for await (const batch of stream.responses) {
         if (this.#senders.has(index)) {
-          this.router.handleBatch(index, batch, performance.now());
+          this.router.handleBatch(index, batch, this.readClocks().now);
         } else {
           // The link counts the sequence numbers of this session, so both begin and end together.
           const session = this.#usesDatagrams ? batch.hello && DatagramSession.fromHello(batch.hello) : undefined;
           this.#senders.set(index, new Sender(stream, session, socket));
-          this.router.handleConnected(index, batch, session !== undefined, openedAt, performance.now());
+          this.router.handleConnected(index, batch, session !== undefined, openedAt, monotonicClock.getTimeMs());
           backoff.resetDelay();
         }
         this.#updateTimer();

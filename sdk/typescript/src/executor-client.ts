@@ -120,15 +120,16 @@ export class ExecutorClient {
     throw createUnreachableError(`${this.name}: no reply in timeoutMs=${this.#timeoutMs}`);
   }
 
-  #sendRequest<Input extends DescMessage, Output extends DescMessage>(
+  async *#sendRequest<Input extends DescMessage, Output extends DescMessage>(
     { name, input, output }: Method<Input, Output>,
     request: MessageInitShape<Input>,
     signal?: AbortSignal,
-  ): AsyncIterable<MessageShape<Output>> {
+  ): AsyncGenerator<MessageShape<Output>> {
     const encoded = toBinary(input, create(input, request));
-    const stream = this.#transport.openStream(name, (response) => fromBinary(output, response), signal);
+    const address = await this.#transport.findAddress(signal);
+    const stream = this.#transport.openStream(address, name, (response) => fromBinary(output, response), signal);
     stream.sendRequest(encoded);
     stream.endRequests();
-    return stream.responses;
+    yield* stream.responses;
   }
 }

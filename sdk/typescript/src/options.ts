@@ -9,6 +9,8 @@ import { parse, TomlError } from "smol-toml";
 import { ConfigError, describeMismatch } from "./errors.js";
 
 const MAX_ENDPOINT_COUNT = 7;
+/** About 12 days. Node runs a timer at once if its delay reaches twice this. */
+const MAX_TIMEOUT_MS = 2 ** 30;
 const CONFIG_VERSION = 1;
 const CONFIG_TYPES = {
   version: "number",
@@ -104,7 +106,7 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
   checkValue(maxInFlightCount > 0, "maxInFlightCount", maxInFlightCount, "a positive number");
   const isKnownTransport = ["datagram", "stream"].includes(backupTransport);
   checkValue(isKnownTransport, "backupTransport", backupTransport, "'datagram' or 'stream'");
-  return { ...options, timeoutMs, maxInFlightCount, backupTransport };
+  return { ...options, timeoutMs: Math.min(timeoutMs, MAX_TIMEOUT_MS), maxInFlightCount, backupTransport };
 }
 
 export function findEndpoint({ endpoints }: ClientOptions, name: string): Endpoint {

@@ -2,6 +2,7 @@
 
 import type { Socket } from "node:dgram";
 
+import { monotonicClock } from "./clocks.js";
 import type { DatagramSession } from "./datagrams.js";
 import { encodeBackups, encodeBatch } from "./encoding.js";
 import type { Link } from "./routing/link.js";
@@ -38,7 +39,7 @@ export class Sender {
 
   /** Each message holds whatever is queued when the previous one has been written. */
   #sendBatch(link: Link): void {
-    const batch = this.#isClosed ? undefined : link.takeBatch(performance.now());
+    const batch = this.#isClosed ? undefined : link.takeBatch(monotonicClock.getTimeMs());
     this.#isStreamBusy = batch !== undefined;
     if (batch) this.stream.sendRequest(encodeBatch(batch), () => this.#sendBatch(link));
   }

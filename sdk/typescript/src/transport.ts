@@ -1,6 +1,6 @@
 /** gRPC calls to one executor, each on its own connection. */
 
-import { isIP } from "node:net";
+import { isIP, isIPv6 } from "node:net";
 import { setTimeout } from "node:timers/promises";
 import { checkServerIdentity } from "node:tls";
 
@@ -14,23 +14,23 @@ import {
 } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
 
+import { CONNECT_TIMEOUT_MS, findReachableAddress, SocketClosingCredentials } from "./connection.js";
 import { createUnreachableError, RejectedError } from "./errors.js";
 import { type ClientOptions, type Endpoint, parseUrl } from "./options.js";
 
-const CONNECT_TIMEOUT_MS = 2_000;
 const KEEP_ALIVE_INTERVAL_MS = 2_500;
 const FIRST_RECONNECT_DELAY_MS = 100;
 const MAX_RECONNECT_DELAY_MS = 1_000;
 /** After an error that only an operator can correct, such as a revoked token. */
 const PERMANENT_ERROR_DELAY_MS = 5_000;
 const CODE_TRAILER = "quorate-error-code";
+/** A 408 is absent: it says that the path stalled within a message, so the executor counts as unreachable. */
 const HTTP_STATUSES = new Map([
   [grpc.status.INVALID_ARGUMENT, 400],
   [grpc.status.UNAUTHENTICATED, 401],
   [grpc.status.PERMISSION_DENIED, 403],
   [grpc.status.NOT_FOUND, 404],
   [grpc.status.UNIMPLEMENTED, 405],
-  [grpc.status.DEADLINE_EXCEEDED, 408],
   [grpc.status.FAILED_PRECONDITION, 410],
   [grpc.status.OUT_OF_RANGE, 413],
   [grpc.status.RESOURCE_EXHAUSTED, 429],
@@ -73,10 +73,9 @@ export interface Stream<Response> {
 }
 
 export class Transport {
-  readonly host: string;
+  readonly #host: string;
   readonly port: number;
   readonly #name: string;
-  readonly #address: string;
   readonly #credentials = grpc.credentials.createInsecure();
   readonly #channelOptions = { ...CHANNEL_OPTIONS };
   readonly #metadata = new grpc.Metadata();
@@ -84,26 +83,35 @@ export class Transport {
   constructor(endpoint: Endpoint, { token, caPem = "" }: ClientOptions) {
     const { hostname, port, isSecure } = parseUrl(endpoint);
     const host = hostname.replace(/^\[|\]$/g, "");
-    this.host = host;
+    this.#host = host;
     this.port = port;
     this.#name = endpoint.name;
-    this.#address = `${hostname}:${port}`;
     this.#metadata.set("authorization", `Bearer ${token}`);
     if (!isSecure) return;
     this.#credentials = grpc.credentials.createSsl(Buffer.from(caPem), null, null, {
       checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
     });
-    // grpc-js sends the host as the TLS server name, where Node does not permit an IP address.
-    if (isIP(host)) this.#channelOptions["grpc.ssl_target_name_override"] = "executor.invalid";
+    // This is the TLS server name, where Node does not permit an IP address.
+    this.#channelOptions["grpc.ssl_target_name_override"] = isIP(host) ? "executor.invalid" : host;
+  }
+
+  /** Returns the IP address for `openStream`. */
+  findAddress(signal?: AbortSignal): Promise<string> {
+    return findReachableAddress(this.#host, this.port, signal).catch((error: NodeJS.ErrnoException) => {
+      throw createUnreachableError(`${this.#name}: ${error.message || error.code}`);
+    });
   }
 
   /** Connects and starts a call. The caller must read `responses`, whose end closes the connection. */
   openStream<Response>(
+    address: string,
     method: string,
     decodeResponse: (encoded: Buffer) => Response,
     signal?: AbortSignal,
   ): Stream<Response> {
-    const client = new grpc.Client(this.#address, this.#credentials, this.#channelOptions);
+    const credentials = new SocketClosingCredentials(this.#credentials);
+    const target = `${isIPv6(address) ? `[${address}]` : address}:${this.port}`;
+    const client = new grpc.Client(target, credentials, this.#channelOptions);
     const call = client.makeBidiStreamRequest(
       `/quorate.v1.Executor/${method}`,
       (encoded: Uint8Array) => Buffer.from(encoded.buffer, encoded.byteOffset, encoded.length),
@@ -113,7 +121,7 @@ export class Transport {
     // The reader gets the error. Without this listener, the one of its own cancellation would end the process.
     call.on("error", () => undefined);
     return {
-      responses: this.#readResponses(client, call, signal),
+      responses: this.#readResponses(client, credentials, call, signal),
       sendRequest: (encoded, onWritten) => call.write(encoded, onWritten),
       endRequests: () => call.end(),
       callMethod: ({ name, input, output }, request, timeoutMs) =>
@@ -133,6 +141,7 @@ export class Transport {
 
   async *#readResponses<Response>(
     client: grpc.Client,
+    credentials: SocketClosingCredentials,
     call: grpc.ClientDuplexStream<Uint8Array, Response>,
     signal?: AbortSignal,
   ): AsyncGenerator<Response, never> {
@@ -151,6 +160,7 @@ export class Transport {
       signal?.removeEventListener("abort", cancelCall);
       call.cancel();
       client.close();
+      credentials.closeSockets();
     }
     throw createUnreachableError(`${this.#name}: the executor ended the stream`);
   }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { MonotonicClock, WallClock } from "../src/clocks.js";
 import { ClockOffset } from "../src/routing/clock.js";
 
 const TIME_MS = 1_800_000_000_000;
@@ -42,4 +43,30 @@ test("an old lower bound does not outlast a drift within the round trip", () => 
   recordRound(clock, 0, [0, 0, 0]);
   recordRound(clock, 100_000, [-70, -70, -70]);
   assert.equal(clock.getCorrectionMs(TIME_MS - 500, 0), 390);
+});
+
+for (const [name, stepMs, stampMs, now, expectedErrorMs] of [
+  ["before a backward step", -2_000, 900, 2_900, 0],
+  ["after the repeated times", -2_000, 1_500, 3_500, -2_000],
+  ["after a backward step beyond the longest window", -3_600_000, -3_598_000, 2_000, -3_600_000],
+  ["before a forward step", 2_000, 900, 1_500, 0],
+  ["after a forward step", 2_000, 3_500, 1_500, 2_000],
+] as const) {
+  test(`a stamp from ${name} gets the earliest time at which the clock showed it`, () => {
+    const clock = new WallClock(TIME_MS + 1_000, 1_000);
+    clock.recordReading(TIME_MS + 1_400 + stepMs, 1_400);
+    clock.recordReading(TIME_MS + now + stepMs, now);
+    assert.equal(clock.findOffsetMs(TIME_MS + stampMs), TIME_MS + expectedErrorMs);
+  });
+}
+
+test("the monotonic clock counts a suspension, and no step of the wall clock", (context) => {
+  let [unixTimeMs, uptimeMs] = [TIME_MS, 50_000];
+  context.mock.method(Date, "now", () => unixTimeMs);
+  context.mock.method(performance, "now", () => 100);
+  const clock = new MonotonicClock(() => uptimeMs);
+  unixTimeMs += 5_000;
+  assert.equal(clock.getTimeMs(), 100);
+  [unixTimeMs, uptimeMs] = [unixTimeMs + 3_004, uptimeMs + 3_000];
+  assert.equal(clock.getTimeMs(), 3_104);
 });

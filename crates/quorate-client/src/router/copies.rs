@@ -24,7 +24,9 @@ impl<C> Router<C> {
     pub(super) fn send_call(&mut self, tag: u64, now_us: u64) -> Option<usize> {
         let call = &self.calls[&tag];
         let is_resend = !call.tried.is_empty() || call.backoff_count > 0;
-        let index = self.select_endpoint(tag, self.list_endpoints(Health::Stopped) - call.waiting)?;
+        let candidates = self.list_endpoints(Health::Stopped) - call.waiting;
+        let unconfirmed = candidates & call.list_unconfirmed_backups();
+        let index = self.select_endpoint(tag, if unconfirmed.is_empty() { candidates } else { unconfirmed })?;
         let needs_budget = self.get_health(index) == Health::Failed || !call.waiting.is_empty();
         if needs_budget && !self.try_charge_copy(tag, index, now_us) {
             return None;

@@ -39,8 +39,8 @@ impl<C> Router<C> {
             call.is_live = false;
             self.live_count -= 1;
         }
-        if !call.is_live && !std::mem::take(&mut call.backups).is_empty() {
-            call.record_possible_effect();
+        if !call.is_live {
+            call.expired_backups |= std::mem::take(&mut call.backups);
         }
         let may_resend = !call.is_finished && call.get_fixed_endpoint().is_none();
         let has_holders = !call.list_holders().is_empty();
@@ -104,8 +104,11 @@ impl<C> Router<C> {
     fn expire_call(&mut self, tag: u64) {
         let call = &self.calls[&tag];
         if !call.is_finished {
-            let has_holders = !call.list_holders().is_empty();
-            let error = match call.indeterminate_reason.as_deref().or(has_holders.then_some(NO_REPLY)) {
+            let lacks_reply = !(call.list_holders() | call.expired_backups).is_empty();
+            let last_error =
+                call.last_error.as_ref().filter(|_| !call.expired_backups.is_empty()).map(ToString::to_string);
+            let reason = call.indeterminate_reason.as_deref().or(last_error.as_deref());
+            let error = match reason.or(lacks_reply.then_some(NO_REPLY)) {
                 Some(reason) if call.has_effect() => ClientError::InDoubt { reason: reason.to_owned() },
                 Some(_) => ErrorCode::Unreachable.with_message("the executor did not reply in time").into(),
                 None => {

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import copy
 import itertools
-import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Self
@@ -123,16 +122,18 @@ class Client:
     def _create_submit_call(self, intent: Intent, future: asyncio.Future[Any]) -> tuple[Call, float]:
         """Fixes the time and the pin, so that every copy is the same request. Returns the call and the present time."""
         check_type("intent", intent, Intent)
-        router, tag, now, unix_time_ms = self._driver.router, next(self._tags), get_time_ms(), time.time() * 1000
+        router, tag, (unix_time_ms, now) = self._driver.router, next(self._tags), self._driver.read_clocks()
         local_time_ms = int(unix_time_ms)
         if intent.triggered_at_ms is not None:
             local_time_ms = check_unsigned("triggered_at_ms", intent.triggered_at_ms, 63)
+            unix_time_ms = now + self._driver.wall_clock.find_offset_ms(local_time_ms)
         triggered_at_ms = max(0, local_time_ms + router.clock_offset.get_correction_ms(unix_time_ms, now))
         bound_slot = parse_intent_id(intent.intent_id)
         named_slot = bound_slot if intent.pinned_slot is None else intent.pinned_slot
         default_pin_slot = router.table.pin_slot if named_slot is None else None
         encoded = encode_submit(tag, intent, triggered_at_ms, default_pin_slot)
-        deadline = now + (intent.window_ms or DEFAULT_WINDOW_MS) - max(0, unix_time_ms - local_time_ms)
+        window_ms = DEFAULT_WINDOW_MS if intent.window_ms is None else intent.window_ms
+        deadline = now + window_ms - max(0, unix_time_ms - local_time_ms)
         on_finish = partial(resolve_future, future)
         call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
         if bound_slot in (None, named_slot):
@@ -160,7 +161,7 @@ class Client:
             if is_settled and table.ready:
                 return
             error = table.explain_unavailability()
-            if now >= deadline or (is_settled and not error.is_transient):
+            if now >= deadline or table.has_permanent_error():
                 raise error
             changed.clear()
             with contextlib.suppress(TimeoutError):

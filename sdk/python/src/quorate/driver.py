@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import random
+import sys
 import time
 
 from google.protobuf.message import Message
@@ -18,12 +19,14 @@ from .routing.call import Call
 from .routing.router import Router
 from .transport import TRANSPORT_ERRORS, ReconnectBackoff, Response, Transport, get_peer_address, receive_message
 from .v1.executor_pb2 import ReplyBatch
+from .wall_clock import WallClock
 
 logger = logging.getLogger(__name__)
 
 
 def get_time_ms() -> float:
-    return time.monotonic() * 1000
+    """On Linux, `time.monotonic` omits the time for which the machine was suspended."""
+    return (time.clock_gettime(time.CLOCK_BOOTTIME) if sys.platform == "linux" else time.monotonic()) * 1000
 
 
 def create_closed_error() -> RejectedError:
@@ -39,6 +42,7 @@ class Driver:
         self._output_events = [asyncio.Event() for _ in regions]
         seed = random.getrandbits(32)
         self.router = Router(regions, options.region, seed, self._wake_sender, self._schedule_datagrams)
+        self.wall_clock = WallClock(time.time() * 1000, get_time_ms())
         self._uses_datagrams = options.backup_transport == "datagram"
         # By endpoint index. A session changes together with the link whose sequence numbers are its nonces.
         self._datagram_sessions: dict[int, DatagramSession] = {}
@@ -57,6 +61,12 @@ class Driver:
                 return
         advice = "from another thread, pass a coroutine to asyncio.run_coroutine_threadsafe"
         raise RejectedError(400, "wrong_event_loop", f"use the client on the event loop that connected it; {advice}")
+
+    def read_clocks(self) -> tuple[float, float]:
+        """Returns the wall clock and the monotonic clock, and records any step between them."""
+        unix_time_ms, now = time.time() * 1000, get_time_ms()
+        self.wall_clock.record_reading(unix_time_ms, now)
+        return unix_time_ms, now
 
     def start_call(self, call: Call, now: float) -> None:
         """Raises `RejectedError` if the call cannot start."""
@@ -134,7 +144,7 @@ class Driver:
         self._update_timer()
 
     async def _run_endpoint(self, index: int, transport: Transport) -> None:
-        """Keeps one stream to an endpoint open. grpclib drops a cancellation that coincides with a stream's end."""
+        """Keeps one stream to an endpoint open."""
         backoff = ReconnectBackoff()
         while not self.is_closed:
             try:
@@ -147,7 +157,7 @@ class Driver:
                 # An endpoint that ended silently would keep its calls and never reconnect.
                 failure = create_unreachable_error(repr(error))
                 logger.exception("the stream to endpoint index=%d failed", index)
-            self.router.handle_disconnected(index, failure, get_time_ms())
+            self.router.handle_disconnected(index, failure, self.read_clocks()[1])
             self._update_timer()
             self.connections_changed.set()
             if not self.is_closed:
@@ -176,7 +186,7 @@ class Driver:
 
     def _handle_batch(self, index: int, batch: ReplyBatch, executor_names: tuple[str, ...]) -> None:
         replies = [(reply.tag, decode_reply(reply, executor_names)) for reply in batch.replies]
-        self.router.handle_batch(index, batch, replies, get_time_ms())
+        self.router.handle_batch(index, batch, replies, self.read_clocks()[1])
         self._update_timer()
         if batch.HasField("state"):
             self.connections_changed.set()

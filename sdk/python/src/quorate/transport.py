@@ -16,10 +16,10 @@ from grpclib.encoding.base import CodecBase
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
+from .channel import ExecutorChannel, StreamInterrupter
 from .errors import ConfigError, RejectedError, create_unreachable_error
 from .options import ClientOptions, Endpoint, parse_url
 
-CONNECT_TIMEOUT_S = 2
 KEEP_ALIVE_INTERVAL_S = 2.5
 HTTP2_WINDOW_BYTES = 16 << 20
 FIRST_RECONNECT_DELAY_S = 0.1
@@ -27,13 +27,13 @@ MAX_RECONNECT_DELAY_S = 1
 # After an error that only an operator can correct, such as a revoked token.
 PERMANENT_ERROR_DELAY_S = 5
 CODE_TRAILER = "quorate-error-code"
+# A 408 is absent: it says that the path stalled within a message, so the executor counts as unreachable.
 HTTP_STATUSES = {
     Status.INVALID_ARGUMENT: 400,
     Status.UNAUTHENTICATED: 401,
     Status.PERMISSION_DENIED: 403,
     Status.NOT_FOUND: 404,
     Status.UNIMPLEMENTED: 405,
-    Status.DEADLINE_EXCEEDED: 408,
     Status.FAILED_PRECONDITION: 410,
     Status.OUT_OF_RANGE: 413,
     Status.RESOURCE_EXHAUSTED: 429,
@@ -76,7 +76,7 @@ class Transport:
         """The channel connects at its first call."""
         codec = EncodedRequestCodec()
         return contextlib.closing(
-            Channel(self._host, self._port, ssl=self._tls_context, codec=codec, config=CONFIGURATION)
+            ExecutorChannel(self._host, self._port, ssl=self._tls_context, codec=codec, config=CONFIGURATION)
         )
 
     async def call_method(
@@ -100,6 +100,7 @@ class Transport:
         stream = channel.request(path, Cardinality.STREAM_STREAM, bytes, response_type, metadata=self._metadata)
         try:
             async with stream:
+                stream._wrapper = StreamInterrupter(stream)
                 await send_headers(stream)
                 if request is not None:
                     await stream.send_message(request, end=True)
@@ -116,8 +117,7 @@ class Transport:
 
 async def send_headers(stream: Stream[bytes, Response]) -> None:
     try:
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await stream.send_request()
+        await stream.send_request()
     except AttributeError as error:
         # grpclib 0.4 raises this if the connection ends between its opening and its first use.
         raise ConnectionResetError("the executor closed the connection") from error

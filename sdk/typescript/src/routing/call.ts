@@ -19,6 +19,8 @@ export class Call {
   waiting: EndpointMask = 0;
   /** The endpoints that have a backup and have not acknowledged it. They may never reply. */
   backups: EndpointMask = 0;
+  /** The endpoints that were in `backups` at the deadline. Each leaves the call in doubt until it rejects it. */
+  expiredBackups: EndpointMask = 0;
   /** The endpoints that got the call or a backup since the last backoff. */
   tried: EndpointMask = 0;
   /** Those of `tried` whose copy counts toward those that a live intent needs. */
@@ -57,6 +59,16 @@ export class Call {
   /** The endpoints that have a copy and have not replied. */
   get holders(): EndpointMask {
     return this.waiting | this.backups;
+  }
+
+  /** Whether an executor that owes no reply may have taken the call. */
+  get isInDoubt(): boolean {
+    return this.indeterminateReason !== undefined || this.expiredBackups !== 0;
+  }
+
+  /** The endpoints whose expired backups alone keep a permanent error from ending the call. */
+  get unconfirmedBackups(): EndpointMask {
+    return this.lastError?.isTransient === false && this.indeterminateReason === undefined ? this.expiredBackups : 0;
   }
 
   startBackoff(now: number): void {

@@ -65,7 +65,8 @@ export class Dispatcher {
    * if the best has failed: calls would pile up there, and be ahead of the new ones after the outage.
    */
   trySendCall(call: Call, now: number): boolean {
-    const link = this.table.selectLink(call.tag, this.table.getEndpoints(Health.Stopped) & ~call.waiting);
+    const candidates = this.table.getEndpoints(Health.Stopped) & ~call.waiting;
+    const link = this.table.selectLink(call.tag, candidates & call.unconfirmedBackups || candidates);
     if (!link) return false;
     const needsBudget = link.health === Health.Failed || call.waiting !== 0;
     if (needsBudget && !this.#tryChargeCopy(call, link, now)) return false;

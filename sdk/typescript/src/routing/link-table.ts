@@ -100,25 +100,30 @@ export class LinkTable {
 
   /** Whether waiting for an executor is useless, as after the token's revocation. */
   hasPermanentError(): boolean {
-    if (this.getEndpoints(Health.Stopped) !== 0) return false;
-    return [...this.connectionErrors.values()].some((error) => !error.isTransient);
+    return this.getEndpoints(Health.Stopped) === 0 && this.#isRejectedByMajority();
   }
 
-  /** Returns why no endpoint takes calls. An error that will not pass by itself comes first. */
+  /** Returns why no endpoint takes calls. A permanent error comes first if a majority gives one, and else last. */
   explainUnavailability(onlyIndex?: number): RejectedError {
     const explainLink = ({ isReady }: Link) =>
       isReady
         ? createUnreachableError("no responsive executor has a quorum")
         : new RejectedError(503, "recovering", "the executors are recovering");
     const errors = [...this.connectionErrors, ...this.links.map((link) => [link.index, link] as const)];
-    const rankCause = (cause: RejectedError | Link) =>
-      cause instanceof RejectedError
-        ? Number(cause.isTransient) + Number(cause.code === "unreachable")
-        : 1 + Number(cause.isReady);
+    const permanentRank = this.#isRejectedByMajority() ? 0 : 3;
+    const rankCause = (cause: RejectedError | Link) => {
+      if (!(cause instanceof RejectedError)) return 1 + Number(cause.isReady);
+      return cause.isTransient ? 1 + Number(cause.code === "unreachable") : permanentRank;
+    };
     const causes = errors.filter(([index]) => index === (onlyIndex ?? index)).map(([, cause]) => cause);
     const [cause] = causes.sort((left, right) => rankCause(left) - rankCause(right));
     if (cause === undefined) return createUnreachableError("no executor has answered");
     return cause instanceof RejectedError ? cause : explainLink(cause);
+  }
+
+  /** A minority may merely lack the newest tokens. */
+  #isRejectedByMajority(): boolean {
+    return 2 * [...this.connectionErrors.values()].filter((error) => !error.isTransient).length > this.regions.length;
   }
 
   /** Returns the nearest of the healthiest `candidates` that are ready, in the order of their endpoints. */

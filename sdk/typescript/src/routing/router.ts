@@ -75,9 +75,9 @@ export class Router {
     this.dispatcher.statistics.disconnectCount += 1;
     const unsentCalls = new Set(link.outbox.listCalls());
     for (const call of this.scheduler.calls.values()) {
-      if (!(call.holders & link.mask)) continue;
-      // An executor that ends a stream with an error code has first replied to every call that it took.
-      const mayHaveEffect = error.isTransient && (call.backups & link.mask || !unsentCalls.has(call));
+      if (!((call.holders | call.expiredBackups) & link.mask)) continue;
+      // Whatever ends a stream, the replies before its end may be lost.
+      const mayHaveEffect = (call.backups | call.expiredBackups) & link.mask || !unsentCalls.has(call);
       if (call.kind !== "read" && (mayHaveEffect || call.indeterminateReason)) call.indeterminateReason = error.message;
       call.waiting &= ~link.mask;
       call.backups &= ~link.mask;
@@ -165,10 +165,12 @@ export class Router {
     const mayHaveEffect = error.code === "unreachable" || call.indeterminateReason !== undefined;
     if (call.kind !== "read" && mayHaveEffect) call.indeterminateReason = error.message;
     call.lastError = error;
+    // The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance.
+    if ([400, 403].includes(error.httpStatus) && error.code !== "missing_scope") call.expiredBackups &= ~link.mask;
     if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
     if (mayResend && this.#tryResend(call, error, now)) return;
-    if (call.indeterminateReason || (mayResend && error.code === "recovering")) this.#backOff(call, now);
+    if (call.isInDoubt || (mayResend && error.code === "recovering")) this.#backOff(call, now);
     else this.scheduler.finishCall(call, error);
   }
 

@@ -66,7 +66,8 @@ export class Scheduler {
 
   /** `error` is the result of a call that had no effect, and defaults to the reason that it had none. */
   expireCall(call: Call, error?: RejectedError): void {
-    const reason = call.indeterminateReason ?? (call.holders !== 0 ? NO_REPLY : undefined);
+    const backupReason = call.expiredBackups !== 0 ? (call.lastError?.message ?? NO_REPLY) : undefined;
+    const reason = call.indeterminateReason ?? backupReason ?? (call.holders !== 0 ? NO_REPLY : undefined);
     if (reason === undefined) {
       error ??= this.table.explainUnavailability(call.fixedIndex);
       this.finishCall(call, error.isTransient ? (call.lastError ?? error) : error);
@@ -107,9 +108,9 @@ export class Scheduler {
 
   reviewCall(call: Call, now: number): void {
     if (now >= call.deadline) this.endLiveness(call);
-    if (!call.isLive && call.backups !== 0) {
+    if (!call.isLive) {
+      call.expiredBackups |= call.backups;
       call.backups = 0;
-      call.indeterminateReason ??= NO_REPLY;
     }
     const mayResend = call.fixedIndex === undefined;
     const isAbandoned = call.holders === 0 && (!mayResend || this.table.hasPermanentError());

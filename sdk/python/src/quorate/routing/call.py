@@ -36,6 +36,8 @@ class Call:
     """The endpoints that owe a reply."""
     backups: int = 0
     """The endpoints that have a backup and have not acknowledged it. They may never reply."""
+    expired_backups: int = 0
+    """The endpoints that were in `backups` at the deadline. Each leaves the call in doubt until it rejects it."""
     tried: int = 0
     """The endpoints that got the call or a backup since the last backoff."""
     counted: int = 0
@@ -60,6 +62,15 @@ class Call:
     def list_holders(self) -> int:
         """Returns the endpoints that have a copy and have not replied."""
         return self.waiting | self.backups
+
+    def is_in_doubt(self) -> bool:
+        """Whether an executor that owes no reply may have taken the call."""
+        return self.indeterminate_reason is not None or self.expired_backups != 0
+
+    def list_unconfirmed_backups(self) -> int:
+        """Returns the endpoints whose expired backups alone keep a permanent error from ending the call."""
+        is_rejected = self.last_error is not None and not self.last_error.is_transient
+        return self.expired_backups if is_rejected and self.indeterminate_reason is None else 0
 
     def start_backoff(self, now: float) -> None:
         self.resend_at = now + (FIRST_BACKOFF_MS << min(self.backoff_count, MAX_BACKOFF_DOUBLING_COUNT))

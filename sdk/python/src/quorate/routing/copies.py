@@ -53,7 +53,10 @@ class Dispatcher:
         That takes the retry budget while another owes a reply, or if the best has failed: calls would pile up there,
         and be ahead of the new ones after the outage.
         """
-        if (link := self._table.select_link(call.tag, self._table.ready & ~call.waiting)) is None:
+        candidates = self._table.ready & ~call.waiting
+        if (
+            link := self._table.select_link(call.tag, candidates & call.list_unconfirmed_backups() or candidates)
+        ) is None:
             return False
         if (call.waiting or link.health is Health.FAILED) and not self._try_charge_copy(call, link, now):
             return False

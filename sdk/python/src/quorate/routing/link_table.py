@@ -73,10 +73,11 @@ class LinkTable:
 
     def has_permanent_error(self) -> bool:
         """Whether waiting for an executor is useless, as after the token's revocation."""
-        return not self.ready and not all(error.is_transient for error in self.connection_errors.values())
+        return not self.ready and self._is_rejected_by_majority()
 
     def explain_unavailability(self, only_index: int | None = None) -> RejectedError:
-        """Returns why no endpoint takes calls. An error that will not pass by itself comes first."""
+        """Returns why no endpoint takes calls. A permanent error comes first if a majority gives one, and else last."""
+        is_rejected = self._is_rejected_by_majority()
         errors = dict(self.connection_errors)
         for index, link in self.links.items():
             if link.state.is_ready:
@@ -85,11 +86,15 @@ class LinkTable:
                 errors[index] = RejectedError(503, "recovering", "the executors are recovering")
         error = min(
             (error for index, error in errors.items() if only_index in (None, index)),
-            key=lambda error: (error.is_transient, error.code == "unreachable"),
+            key=lambda error: (error.is_transient == is_rejected, error.code == "unreachable"),
             default=create_unreachable_error("no executor has answered"),
         )
         # An exception that many futures share would collect all their tracebacks.
         return RejectedError(error.http_status, error.code, error.message)
+
+    def _is_rejected_by_majority(self) -> bool:
+        """A minority may merely lack the newest tokens."""
+        return 2 * sum(not error.is_transient for error in self.connection_errors.values()) > len(self.regions)
 
     def _list_endpoints(self, worst_health: Health) -> int:
         return sum(link.mask for link in self.links.values() if link.health <= worst_health)

@@ -114,9 +114,9 @@ class Router:
         self.dispatcher.statistics.disconnect_count += 1
         unsent_calls = set(link.outbox)
         for call in self.scheduler.calls.values():
-            if call.list_holders() & link.mask:
-                # An executor that ends a stream with an error code has first replied to every call that it took.
-                may_have_effect = error.is_transient and (call.backups & link.mask or call not in unsent_calls)
+            if (call.list_holders() | call.expired_backups) & link.mask:
+                # Whatever ends a stream, the replies before its end may be lost.
+                may_have_effect = (call.backups | call.expired_backups) & link.mask or call not in unsent_calls
                 if call.kind != "read" and (may_have_effect or call.indeterminate_reason):
                     call.indeterminate_reason = str(error)
                 call.waiting &= ~link.mask
@@ -206,10 +206,13 @@ class Router:
         if call.kind != "read" and (error.code == "unreachable" or call.indeterminate_reason):
             call.indeterminate_reason = str(error)
         call.last_error = error
+        # The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance.
+        if error.http_status in (400, 403) and error.code != "missing_scope":
+            call.expired_backups &= ~link.mask
         may_resend = error.is_transient and call.fixed_index is None
         if call.list_holders() or (may_resend and self._try_resend(call, error, now)):
             return
-        if call.indeterminate_reason or (may_resend and error.code == "recovering"):
+        if call.is_in_doubt() or (may_resend and error.code == "recovering"):
             self._back_off(call, now)
         else:
             self.scheduler.finish_call(call, error)

@@ -59,7 +59,10 @@ class Scheduler:
 
     def expire_call(self, call: Call, error: RejectedError | None = None) -> None:
         """`error` is the result of a call that had no effect, and defaults to the reason that it had none."""
-        reason = call.indeterminate_reason or (NO_REPLY if call.list_holders() else None)
+        reason = call.indeterminate_reason
+        if reason is None and call.expired_backups:
+            reason = str(call.last_error or NO_REPLY)
+        reason = reason or (NO_REPLY if call.list_holders() else None)
         if reason is not None and call.kind != "read":
             self.finish_call(call, InDoubtError(reason))
         elif reason is not None:
@@ -97,8 +100,8 @@ class Scheduler:
     def review_call(self, call: Call, now: float) -> None:
         if now >= call.deadline:
             self.end_liveness(call)
-        if call.backups and not call.is_live:
-            call.backups, call.indeterminate_reason = 0, call.indeterminate_reason or NO_REPLY
+        if not call.is_live:
+            call.backups, call.expired_backups = 0, call.expired_backups | call.backups
         may_resend = call.fixed_index is None
         is_abandoned = not call.list_holders() and (not may_resend or self._table.has_permanent_error())
         if now >= call.expires_at or is_abandoned:

@@ -1,0 +1,15 @@
+# invalid_window_in_doubt
+
+**Found by** an independent tester (a model). In Python, `window_ms=0` ended with `InDoubtError` after 60 s. In all SDKs, so did any 400 or
+403 whose backup was dropped or lost.
+
+**Causes.** Python took 0 for the default, and sent a backup. A backup without a reply left the call in doubt for good, and the resends went
+to the executor that had already rejected it.
+
+**Fix.** After a permanent error and the deadline, the call goes to each executor that had a backup. Its 400 or 403 shows that it did not
+take the backup. A 401 or `missing_scope` does not, because it can overtake the backup's acceptance.
+
+**Not chosen.** Settling the id would refuse it while a redundant bot lands it. A reply to dropped backups would not cover lost datagrams.
+
+**Tests.** `test_empty_window_is_rejected_without_a_backup`, and the scenarios `invalid_intent_with_a_lost_backup_is_rejected_after_its_window`
+and `rejection_does_not_end_an_intent_whose_backup_is_at_a_silent_executor`.

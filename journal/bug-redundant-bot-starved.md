@@ -1,0 +1,9 @@
+# redundant_bot_starved
+
+**Found by** an independent tester (a model). A bot with a lagging node used up one id per slot, and a healthy bot that started later never caught up.
+
+**Cause.** The example waited for a new slot after each stored refusal.
+
+**Fix.** After an answer, it reads the following ids until one is unused.
+
+**Test.** `test_bot_passes_all_used_ids_within_one_slot`.
