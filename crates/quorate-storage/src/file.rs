@@ -180,5 +180,9 @@ pub(crate) fn is_temporary(file_name: &str) -> bool {
 }
 
 pub(crate) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> std::thread::JoinHandle<()> {
-    std::thread::Builder::new().name(name.to_owned()).spawn(body).expect("the process can start a storage thread")
+    let run = || {
+        quorate_scheduling::mark_service_thread();
+        body();
+    };
+    std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("the process can start a storage thread")
 }

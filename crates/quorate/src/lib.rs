@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
 use quorate_executor::{LOG_FLUSH_TIMEOUT, LogWriter, flush_log_output, print_line, start_log_output};
-use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
+use quorate_scheduling::{CpuList, is_service_thread, mark_service_thread, set_background_cpus, set_process_cpus};
 use quorate_transaction::StrategyRegistry;
 use tracing_subscriber::EnvFilter;
 
@@ -44,7 +44,11 @@ pub fn run_with_strategies(strategies: StrategyRegistry) -> ExitCode {
     arguments.background_cpus.into_iter().for_each(set_background_cpus);
     let placed = arguments.cpus.map_or(Ok(()), set_process_cpus).context("cannot use --cpus");
     start_log_output();
-    quorate_transaction::abort_on_panic_outside_strategies();
+    mark_service_thread();
+    // Only a custom strategy can start threads of its own.
+    let has_custom_strategies =
+        strategies.list_strategies().count() > StrategyRegistry::new().list_strategies().count();
+    quorate_transaction::abort_on_panic_outside_strategies(move || !has_custom_strategies || is_service_thread());
     let filter = EnvFilter::builder().with_default_directive(tracing_subscriber::filter::LevelFilter::INFO.into());
     let subscriber =
         tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(|| LogWriter).with_ansi(false);

@@ -1,6 +1,7 @@
 //! An executor binary whose strategy always panics. `tests/interop/test_refusals.py` runs a cluster of it.
 
 use std::process::ExitCode;
+use std::thread;
 
 use quorate_transaction::{PinnedState, Plan, RefusalReason, SettingsError, Strategy, StrategyInput, StrategyRegistry};
 
@@ -16,7 +17,13 @@ impl Strategy for Panicking {
     }
 
     fn build_plan(&self, input: StrategyInput<'_>, _state: &PinnedState<'_>) -> Result<Plan, RefusalReason> {
-        panic!("addresses has {} entries", input.addresses.len())
+        let build_plan = || panic!("addresses has {} entries", input.addresses.len());
+        // A library can start threads unseen.
+        if input.parameters.is_empty() {
+            build_plan()
+        } else {
+            thread::scope(|scope| scope.spawn(build_plan).join().unwrap())
+        }
     }
 }
 

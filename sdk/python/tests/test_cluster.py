@@ -155,9 +155,13 @@ async def test_revoked_token_fails_at_once(options: ClientOptions, cluster: Clus
         async with await Client.connect(own_options) as client:
             run_token_command("revoke")
             await wait_for_token(is_valid=False)
+            errors = []
             for _ in range(10):
-                with pytest.raises(RejectedError, match="unauthenticated"):
+                with pytest.raises((RejectedError, InDoubtError), match="unauthenticated") as failure:
                     await client.submit(create_intent())
+                errors.append(failure.type)
+            # A call that crosses the end of a stream has no reply. It lasts until every stream has ended.
+            assert errors.count(InDoubtError) <= 1
 
 
 async def test_temporary_signer_signs_its_own_intent_only(client: Client) -> None:

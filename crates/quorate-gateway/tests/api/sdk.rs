@@ -152,9 +152,15 @@ async fn revoked_token_fails_at_once() {
     fixture.tokens.records.clear();
     fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
+    let mut in_doubt_count = 0;
     for _ in 0..10 {
-        assert_eq!(get_rejection_code(client.submit(&create_intent("a")).await), "unauthenticated");
+        match client.submit(&create_intent("a")).await {
+            Err(ClientError::InDoubt { reason }) if reason.contains("unauthenticated") => in_doubt_count += 1,
+            result => assert_eq!(get_rejection_code(result), "unauthenticated"),
+        }
     }
+    // A call that crosses the end of a stream has no reply. It lasts until every stream has ended.
+    assert!(in_doubt_count <= 1);
 }
 
 #[tokio::test]

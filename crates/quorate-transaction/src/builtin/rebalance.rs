@@ -44,6 +44,28 @@ struct Allocation {
     target_value: u64,
 }
 
+fn compute_excess(allocation: &Allocation) -> u64 {
+    allocation.value.saturating_sub(allocation.target_value)
+}
+
+fn compute_deficit(allocation: &Allocation) -> u64 {
+    allocation.target_value.saturating_sub(allocation.value)
+}
+
+/// Returns the indexes to sell and to buy while any difference exceeds `tolerance`. Each side has its first asset beyond
+/// the tolerance, or else the one with the largest difference.
+fn choose_swap(allocations: &[Allocation], tolerance: u64) -> Option<(usize, usize)> {
+    let choose_asset = |compute_difference: fn(&Allocation) -> u64| {
+        let differences = allocations.iter().map(compute_difference).enumerate().filter(|&(_, value)| value > 0);
+        differences
+            .clone()
+            .find(|&(_, value)| value > tolerance)
+            .or_else(|| differences.max_by_key(|&(_, value)| value))
+    };
+    let ((sell_index, excess), (buy_index, deficit)) = (choose_asset(compute_excess)?, choose_asset(compute_deficit)?);
+    (excess.max(deficit) > tolerance).then_some((sell_index, buy_index))
+}
+
 impl Strategy for RebalanceStrategy {
     fn get_name(&self) -> &str {
         NAME
@@ -109,14 +131,10 @@ impl Strategy for RebalanceStrategy {
             allocation.target_value = scale_value(total_value, allocation.weight_bps.into(), BASIS_POINTS)?;
         }
 
-        // Each swap brings the first overweight or the first underweight asset to its target, so the loop ends.
+        // Each swap brings one of its assets to its target, so the loop ends.
         let tolerance = scale_value(total_value, TOLERANCE_BPS, BASIS_POINTS)?;
-        let compute_excess = |allocation: &Allocation| allocation.value.saturating_sub(allocation.target_value);
-        let compute_deficit = |allocation: &Allocation| allocation.target_value.saturating_sub(allocation.value);
         let mut instructions = Vec::with_capacity(allocations.len());
-        while let Some(sell_index) = allocations.iter().position(|allocation| compute_excess(allocation) > tolerance)
-            && let Some(buy_index) = allocations.iter().position(|allocation| compute_deficit(allocation) > tolerance)
-        {
+        while let Some((sell_index, buy_index)) = choose_swap(&allocations, tolerance) {
             let value = compute_excess(&allocations[sell_index]).min(compute_deficit(&allocations[buy_index]));
             allocations[sell_index].value -= value;
             allocations[buy_index].value += value;

@@ -180,10 +180,7 @@ impl Policy {
     ) -> Result<(), String> {
         let (limits, Instruction { program_id, data, .. }) = (&self.limits, instruction);
         // The fee limit covers everything that a compute-budget instruction can do.
-        if *program_id == COMPUTE_BUDGET_PROGRAM {
-            return Ok(());
-        }
-        if !limits.allowed_programs.contains(program_id) {
+        if *program_id != COMPUTE_BUDGET_PROGRAM && !limits.allowed_programs.contains(program_id) {
             return Err("it is not in allowed_programs".into());
         }
         let is_named = |table: &InstructionPrefixes| {

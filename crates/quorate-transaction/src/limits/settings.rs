@@ -14,6 +14,7 @@ use crate::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM};
 use crate::programs::{MEMO_PROGRAM, SIGNATURE_PROGRAMS, SYSTEM_PROGRAM};
 
 const DEFAULT_PERIOD_S: u64 = 24 * 60 * 60;
+const CONTROL_INSTRUCTIONS_KEY: &str = "allowed_control_instructions";
 
 /// The first bytes of an instruction's data, which name the instruction. Its text form is hex.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,6 +116,10 @@ impl TokenLimits {
     pub(super) fn apply_to(&self, limits: &Limits) -> Limits {
         let mut merged = serde_json::to_value(limits).expect("limits are JSON");
         replace_values(&mut merged, &self.0);
+        // An entry of the other tables restricts, and is inherited. One of this table permits.
+        if let Some(table) = self.0.get(CONTROL_INSTRUCTIONS_KEY) {
+            merged[CONTROL_INSTRUCTIONS_KEY] = table.clone();
+        }
         Limits::deserialize(merged).expect("both tables are valid limits")
     }
 }

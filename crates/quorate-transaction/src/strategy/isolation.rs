@@ -30,12 +30,13 @@ pub(crate) fn call_strategy<T>(strategy: &dyn Strategy, call: impl FnOnce() -> T
     })
 }
 
-/// Makes a panic on any thread abort the process after its message, unless a strategy caused it. An executor that
-/// outlived one of its threads would look healthy to its peers, and never vote or answer.
-pub fn abort_on_panic_outside_strategies() {
+/// Makes a panic abort the process after its message, unless a strategy caused it. An executor that outlived one of its
+/// threads would look healthy to its peers, and never vote or answer. `is_own_thread` must be false on a thread that a
+/// strategy has started, whose panic reaches the strategy through the join.
+pub fn abort_on_panic_outside_strategies(is_own_thread: impl Fn() -> bool + Send + Sync + 'static) {
     let (print_message, strategy_panic_count) = (panic::take_hook(), AtomicU64::new(0));
     panic::set_hook(Box::new(move |info| {
-        if !IS_IN_STRATEGY.get() {
+        if !IS_IN_STRATEGY.get() && is_own_thread() {
             print_message(info);
             std::process::abort();
         }

@@ -3,8 +3,11 @@
 
 use quorate_transaction::RefusalReason::{ProgramNotAllowed, TransferLimitExceeded};
 use quorate_transaction::builtin::LENDING_PROGRAM;
-use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
+use quorate_transaction::programs::{
+    ASSOCIATED_TOKEN_PROGRAM, COMPUTE_BUDGET_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM,
+};
 use quorate_transaction::{AccountMeta, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason};
+use serde_json::json;
 
 use crate::fixture::*;
 
@@ -69,6 +72,31 @@ fn only_system_transfers_are_allowed_without_a_new_account() {
         let expected = (![2, 11].contains(&tag) || length < 12).then_some(ProgramNotAllowed);
         let call = create_call(SYSTEM_PROGRAM, &[ACCOUNT, get_authority_address(0)], &[&data]);
         assert_eq!(find_violation(&[call]), expected, "tag={tag}, length={length}");
+    }
+}
+
+#[test]
+fn handovers_of_a_token_replace_those_of_the_cluster() {
+    let assign = create_call(SYSTEM_PROGRAM, &[get_fee_payer_address(0)], &[&[1, 0, 0, 0], STRANGER.as_ref()]);
+    let cases = [
+        (json!({}), None),
+        (json!({"allowed_control_instructions": {}}), Some(ProgramNotAllowed)),
+        (json!({"allowed_control_instructions": {TOKEN_PROGRAM.to_string(): ["04"]}}), Some(ProgramNotAllowed)),
+    ];
+    for (table, expected) in cases {
+        let limits = json!({"allowed_control_instructions": {SYSTEM_PROGRAM.to_string(): ["01000000"]}, "token": {"bot": table}});
+        let limits = serde_json::from_value(limits).unwrap();
+        assert_eq!(find_violation_with(limits, std::slice::from_ref(&assign)), expected, "table={table}");
+    }
+}
+
+#[test]
+fn instructions_of_the_compute_budget_program_can_be_restricted() {
+    let allowed_instructions = [(COMPUTE_BUDGET_PROGRAM, vec![DataPrefix(vec![2])])].into();
+    let limits = Limits { allowed_instructions, ..Limits::default() };
+    for (data, expected) in [(&[2, 1, 0, 0, 0][..], None), (&[3, 1, 0, 0, 0, 0, 0, 0, 0], Some(ProgramNotAllowed))] {
+        let call = create_call(COMPUTE_BUDGET_PROGRAM, &[], &[data]);
+        assert_eq!(find_violation_with(limits.clone(), &[call]), expected, "data={data:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! The expected amounts here are worked out from `docs/strategies.md`, not taken from the strategy's output.
 
 use proptest::prelude::*;
+use quorate_transaction::builtin::{ASSET_REGISTRY, Asset, AssetRegistry, OraclePrice};
 use quorate_transaction::{MessageVersion, RefusalReason, parse_transaction};
 
 use crate::fixture::*;
@@ -31,12 +32,36 @@ fn drift_within_the_tolerance_is_refused() {
 }
 
 #[test]
+fn large_difference_is_swapped_against_several_small_ones() {
+    // Of $1,000, the first asset is $1.60 off its target, and each of the others $0.80.
+    for weights in [[(0, 5_984), (1, 3_008), (3, 1_008)], [(0, 6_016), (1, 2_992), (3, 992)]] {
+        let built = build_action(&create_rebalance(&weights), &[]).unwrap();
+        assert_eq!(decode_arguments(&built).len(), 1, "weights={weights:?}");
+    }
+}
+
+#[test]
 fn eight_assets_fit_a_version_0_message() {
     let weights: Vec<_> = (0..8).map(|index| (index, 1_250)).collect();
     let built = build_action(&create_rebalance(&weights), &[create_portfolio(&[(1, 800 * MILLION)])]).unwrap();
     let sell_amounts: Vec<_> = decode_arguments(&built).iter().map(|arguments| arguments[0]).collect();
     assert_eq!(sell_amounts, [100 * MILLION; 7]);
     assert_eq!(parse_transaction(&built.bytes).unwrap().version, MessageVersion::V0);
+}
+
+#[test]
+#[should_panic(expected = "TransactionTooLarge")]
+fn known_issue_rebalance_of_twelve_assets_fits_a_transaction() {
+    let assets: Vec<_> = (0..12).map(get_asset).collect();
+    let entries: Vec<_> = assets.iter().flat_map(Asset::list_addresses).collect();
+    let mut accounts = vec![
+        (ASSET_REGISTRY, AssetRegistry::encode_account(&LOOKUP_TABLE, &assets)),
+        (LOOKUP_TABLE, create_table_account(&entries)),
+        create_portfolio(&[8, 9, 10, 11].map(|index| (index, 200 * MILLION))),
+    ];
+    accounts.extend(assets.iter().map(|asset| (asset.oracle, OraclePrice(MILLION).to_account())));
+    let weights: Vec<_> = (0..8).map(|index| (index, 1_250)).collect();
+    build_action(&create_rebalance(&weights), &accounts).unwrap();
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! A refusal carries its values, and the panic of a strategy affects only its request.
 
+use std::hint::black_box;
 use std::os::unix::process::ExitStatusExt;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use quorate_transaction::RefusalReason::*;
 use quorate_transaction::builtin::EXCHANGE_PROGRAM;
@@ -13,7 +14,11 @@ use quorate_types::{BuildError, Request};
 
 use crate::fixture::*;
 
-/// Panics in the method whose number is the first parameter byte.
+fn compute_depth(remaining_count: u64) -> u64 {
+    if remaining_count == 0 { 0 } else { black_box(compute_depth(black_box(remaining_count - 1))) + 1 }
+}
+
+/// Panics in the method whose number is the first parameter byte. With 3, it overflows the stack.
 struct Fragile;
 
 impl Strategy for Fragile {
@@ -27,6 +32,9 @@ impl Strategy for Fragile {
 
     fn validate_input(&self, input: StrategyInput<'_>) -> Result<(), String> {
         assert!(input.parameters != [0], "validation failed");
+        if input.parameters == [3] {
+            compute_depth(u64::MAX);
+        }
         Ok(())
     }
 
@@ -88,25 +96,38 @@ fn refusal_detail_has_the_values() {
     assert!(reason == StalePin && detail.contains("is 7; this executor keeps slot 1000"), "detail={detail}");
 }
 
+const CHILD_VARIABLE: &str = "QUORATE_TEST_PANIC_CHILD";
+
+/// Runs the test `name` in a process that has [`CHILD_VARIABLE`]. The shell disables the core dump.
+fn run_child_test(name: &str) -> Output {
+    let script = format!("ulimit -c 0; exec \"$0\" {name} --nocapture");
+    let program = std::env::current_exe().unwrap();
+    Command::new("sh").args(["-c", &script]).arg(program).env(CHILD_VARIABLE, "1").output().unwrap()
+}
+
 #[test]
 fn only_a_panic_outside_a_strategy_aborts_the_process() {
-    const CHILD_VARIABLE: &str = "QUORATE_TEST_PANIC_CHILD";
     const SIGABRT: i32 = 6;
     if std::env::var_os(CHILD_VARIABLE).is_some() {
-        abort_on_panic_outside_strategies();
+        abort_on_panic_outside_strategies(|| true);
         let thread = std::thread::spawn(|| {
             let error = create_active_builder().load().validate(&create_fragile_action(0), &Default::default());
             panic!("survived {}", error.unwrap_err().code);
         });
         return drop(thread.join());
     }
-    // The shell disables the core dump.
-    let output = Command::new("sh")
-        .args(["-c", "ulimit -c 0; exec \"$0\" only_a_panic_outside_a_strategy --nocapture"])
-        .arg(std::env::current_exe().unwrap())
-        .env(CHILD_VARIABLE, "1")
-        .output()
-        .unwrap();
+    let output = run_child_test("only_a_panic_outside_a_strategy");
     assert_eq!(output.status.signal(), Some(SIGABRT), "output={output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("survived strategy_panicked"), "output={output:?}");
+}
+
+#[test]
+#[should_panic(expected = "has overflowed its stack")]
+fn known_issue_stack_overflow_in_a_strategy_only_refuses_its_intent() {
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        _ = create_active_builder().load().validate(&create_fragile_action(3), &Default::default());
+        std::process::exit(0);
+    }
+    let output = run_child_test("known_issue_stack_overflow");
+    assert!(output.status.success(), "output={output:?}");
 }

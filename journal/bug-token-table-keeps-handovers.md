@@ -1,0 +1,13 @@
+# token_table_keeps_handovers, compute_budget_prefixes_ignored
+
+**Found by** an independent tester (a model). A token with `allowed_control_instructions = {}` could still assign the fee payer to a foreign
+program. An `allowed_instructions` entry for the Compute Budget program had no effect.
+
+**Causes.** A token's tables were merged with the cluster's, which keeps a restriction in the other tables but a permission in this one.
+The check returned early for the Compute Budget program.
+
+**Fix.** A token's `allowed_control_instructions` replaces the whole table. The Compute Budget program skips only `allowed_programs`.
+
+**Cost.** A token that relied on the merge must list the cluster's entries too.
+
+**Tests.** `handovers_of_a_token_replace_those_of_the_cluster` and `instructions_of_the_compute_budget_program_can_be_restricted`.
