@@ -127,6 +127,7 @@ def test_files_with_a_byte_order_mark_and_crlf_load(tmp_path: Path) -> None:
         ('name = "us-1"', "", "missing key 'name'"),
         ('"us-1"', "1", "name: expected a value of type str, got 1"),
         ('"token"', '"absent"', "absent"),
+        ('"token"', '"qrt_SECRET"', r"/\(a token\)'$"),
         ("127.0.0.1", "executor.invalid", "http on a loopback address"),
         ("http:", "https:", "https needs ca_file"),
         ("[[endpoint]]", "[[endpoint", "line 4"),

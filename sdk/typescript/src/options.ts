@@ -12,6 +12,8 @@ const MAX_ENDPOINT_COUNT = 7;
 /** About 12 days. Node runs a timer at once if its delay reaches twice this. */
 const MAX_TIMEOUT_MS = 2 ** 30;
 const CONFIG_VERSION = 1;
+/** A token that was pasted in place of a path or a key must not reach an error message. */
+const TOKEN_PATTERN = /qrt_[\w-]+/g;
 const CONFIG_TYPES = {
   version: "number",
   region: "string",
@@ -73,7 +75,11 @@ export async function loadClientOptions(path: string): Promise<ClientOptions> {
       region: config.region,
     });
   } catch (error) {
-    if (!(error instanceof TomlError)) throw new ConfigError(`${path}: ${(error as Error).message}`, { cause: error });
+    if (!(error instanceof TomlError)) {
+      const message = `${path}: ${(error as Error).message}`;
+      const redacted = message.replaceAll(TOKEN_PATTERN, "(a token)");
+      throw new ConfigError(redacted, redacted === message ? { cause: error } : {});
+    }
     // The rest of the parser's message quotes the lines around the error.
     throw new ConfigError(`${path}: ${error.message.split("\n")[0]}, at line ${error.line}, column ${error.column}`);
   }

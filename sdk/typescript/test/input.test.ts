@@ -199,3 +199,8 @@ test("a configuration error quotes no URL", async () => {
     await assert.rejects(loadClientOptions(path), (error) => !inspect(error).includes("SECRET"));
   }
 });
+
+test("a configuration error quotes no token", async () => {
+  const path = writeConfig(CONFIG.replace('"token"', '"qrt_SECRET"'));
+  await assert.rejects(loadClientOptions(path), (error) => !inspect(error).includes("SECRET"));
+});

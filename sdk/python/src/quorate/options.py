@@ -14,6 +14,8 @@ from .errors import ConfigError
 
 MAX_ENDPOINT_COUNT = 7
 CONFIG_VERSION = 1
+# A token that was pasted in place of a path or a key must not reach an error message.
+TOKEN_PATTERN = re.compile(r"qrt_[\w-]+")
 CONFIG_TYPES = {"version": int, "region": str, "token_file": str, "ca_file": str, "endpoint": list}
 ENDPOINT_TYPES = {"name": str, "region": str, "url": str}
 
@@ -74,7 +76,7 @@ class ClientOptions:
                 region=config.get("region"),
             )
         except (OSError, ValueError, ConfigError) as error:
-            raise ConfigError(f"{path}: {error}") from None
+            raise ConfigError(TOKEN_PATTERN.sub("(a token)", f"{path}: {error}")) from None
 
     def find_endpoint_index(self, name: str) -> int:
         names = [endpoint.name for endpoint in self.endpoints]
