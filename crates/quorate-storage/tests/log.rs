@@ -169,6 +169,17 @@ fn flipped_bits_in_the_last_frame_are_not_a_torn_write() {
 }
 
 #[test]
+#[should_panic(expected = "an overwritten sector looks torn")]
+fn known_issue_overwritten_sector_of_the_last_frame_is_not_a_torn_write() {
+    let root = tempfile::tempdir().unwrap();
+    let frames = write_frames(root.path(), 2);
+    let [.., last, seal] = &frames[..] else { unreachable!() };
+    erase_frame(seal);
+    modify_file(&last.path, |bytes| bytes[last.offset..][..512].fill(0));
+    assert!(open_log(root.path()).is_err(), "an overwritten sector looks torn");
+}
+
+#[test]
 fn any_unwritten_sector_of_a_frame_that_fills_a_segment_is_a_torn_write() {
     let mut batch = RecordBatch::new();
     (0..500_u64).for_each(|index| batch.push(&(1000 + index).to_le_bytes().repeat(128)));

@@ -67,6 +67,19 @@ fn filters_stay_within_their_budget() {
 }
 
 #[test]
+#[should_panic(expected = "new keys need a read")]
+fn known_issue_new_keys_need_no_read_beyond_the_filter_budget() {
+    // One day at peak leaves about a quarter of a byte per outcome.
+    let (root, options) =
+        (tempfile::tempdir().unwrap(), StoreOptions { filter_budget_bytes: 750, ..create_store_options() });
+    let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+    insert_outcomes(&store, 0..3000);
+    wait_until_indexed(&store);
+    let read_count = (3000..4000).filter(|&index| store.probe(create_outcome(index).key) == Probe::NeedsRead).count();
+    assert!(read_count < 10, "new keys need a read: read_count={read_count}");
+}
+
+#[test]
 fn repeated_insert_and_import_keep_the_first_outcome() {
     let root = tempfile::tempdir().unwrap();
     let store = open_store(root.path()).unwrap();

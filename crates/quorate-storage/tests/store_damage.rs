@@ -215,6 +215,16 @@ fn record_that_has_lost_its_hash_too_is_dropped_only_on_request() {
 }
 
 #[test]
+#[should_panic(expected = "UnknownKeys")]
+fn known_issue_record_that_has_lost_its_index_entry_too_is_quarantined() {
+    let root = tempfile::tempdir().unwrap();
+    let (segment_paths, run_paths) = create_store(root.path());
+    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9) + 20] ^= 1);
+    fs::remove_file(&run_paths[0]).unwrap();
+    check_repair(root.path(), 9..10);
+}
+
+#[test]
 fn damaged_run_is_rebuilt() {
     let root = tempfile::tempdir().unwrap();
     let (segment_paths, run_paths) = create_store(root.path());

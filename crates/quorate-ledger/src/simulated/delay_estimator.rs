@@ -196,6 +196,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a longer route counts as a queue")]
+    fn known_issue_longer_route_stops_counting_as_a_queue_within_a_second() {
+        let delay = simulate_link(1_300_000, |sent_us| if sent_us < 100_000 { 2_000 } else { 202_000 });
+        assert_eq!(delay.queue_us, 0, "a longer route counts as a queue");
+    }
+
+    #[test]
     fn growing_backlog_is_extrapolated_to_the_present() {
         // At twice the link's rate, a packet that leaves after 400 ms waits 400 ms, and the newest pong shows 200 ms.
         let backlog_us = simulate_link(404_000, |sent_us| 2_000 + sent_us).get_backlog_us();

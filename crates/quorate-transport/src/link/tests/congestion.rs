@@ -162,6 +162,62 @@ fn an_overloaded_link_adds_only_the_allowance_to_live_traffic_and_recovers_withi
     }
 }
 
+/// Returns the mean delays in milliseconds of heartbeats and of live traffic, beyond the path's, on a link that has
+/// two thirds of the capacity that its live traffic needs.
+fn measure_overload_delays(max_queue_ms: f64) -> [u64; 2] {
+    let mut simulation = create_simulation();
+    simulation.paths[0].bottleneck = Some(Bottleneck::new(2.0, max_queue_ms));
+    run_traffic(&mut simulation, 2000, 3, 1);
+    let overload = run_traffic(&mut simulation, 8000, 3, 1);
+    [Priority::Heartbeat, Priority::Live]
+        .map(|priority| measure_delivery(&mut simulation, &overload, priority).mean_delay_ms)
+}
+
+#[test]
+#[should_panic(expected = "heartbeats wait for the queue")]
+fn known_issue_heartbeats_on_an_overloaded_link_stay_timely() {
+    let [delay_ms, _] = measure_overload_delays(100.0);
+    assert!(delay_ms <= 50, "heartbeats wait for the queue: delay_ms={delay_ms}");
+}
+
+#[test]
+fn live_traffic_on_an_overloaded_link_with_a_short_buffer_stays_timely() {
+    assert!(measure_overload_delays(100.0)[1] <= 140);
+}
+
+#[test]
+#[should_panic(expected = "live traffic waits for the queue")]
+fn known_issue_live_traffic_on_an_overloaded_link_with_a_deep_buffer_stays_timely() {
+    let [_, delay_ms] = measure_overload_delays(2000.0);
+    assert!(delay_ms <= 140, "live traffic waits for the queue: delay_ms={delay_ms}");
+}
+
+#[test]
+fn jitter_and_route_steps_do_not_stop_the_duplicates_of_a_lossy_link() {
+    for (jitter_ms, extra_delay_ms) in [(15, 0), (50, 0), (0, 10), (0, 30)] {
+        let mut simulation = create_simulation();
+        simulation.paths.iter_mut().for_each(|path| (path.loss_fraction, path.jitter_ms) = (0.1, jitter_ms));
+        run_traffic(&mut simulation, 1000, 3, 0);
+        simulation.paths[0].extra_delay_ms = extra_delay_ms;
+        let period = run_traffic(&mut simulation, 3000, 3, 0);
+        let live = measure_delivery(&mut simulation, &period, Priority::Live);
+        assert!(live.delivered_per_ms >= 2.95, "jitter_ms={jitter_ms}, extra_delay_ms={extra_delay_ms}: {live:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a burst of loss takes both copies")]
+fn known_issue_duplicates_repair_short_bursts_of_loss() {
+    let mut simulation = create_simulation();
+    let period = simulation.now_ms + 1000..simulation.now_ms + 3000;
+    for step in 0..3000 {
+        simulation.paths[0].loss_fraction = if step % 10 == 0 { 1.0 } else { 0.0 };
+        run_traffic(&mut simulation, 1, 3, 0);
+    }
+    let live = measure_delivery(&mut simulation, &period, Priority::Live);
+    assert!(live.delivered_per_ms >= 2.95, "a burst of loss takes both copies: {live:?}");
+}
+
 #[test]
 fn repair_on_one_link_yields_to_live_traffic_on_others_that_share_the_uplink() {
     let bottleneck = Bottleneck::new(12.0, 100.0);
