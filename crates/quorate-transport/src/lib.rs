@@ -7,6 +7,7 @@
 mod error;
 mod link;
 mod links;
+mod mtu_probe;
 mod settings;
 mod socket;
 mod statistics;

@@ -49,6 +49,10 @@ impl PeerLinks {
         self.links[peer].as_ref().expect("an executor has no link to itself")
     }
 
+    pub(crate) fn get_link_mut(&mut self, peer: ExecutorIndex) -> &mut PeerLink {
+        self.links[peer].as_mut().expect("an executor has no link to itself")
+    }
+
     /// Closes the open packets, and puts `incarnations` on every later frame.
     pub fn set_incarnations(&mut self, now_us: u64, incarnations: &Incarnations) {
         self.close_packets(now_us, self.peers);

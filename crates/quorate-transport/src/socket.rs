@@ -8,8 +8,9 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use quorate_protocol::ExecutorIndex;
 
 use crate::error::TransportError;
-use crate::link::SegmentBatch;
+use crate::link::{PeerLink, SegmentBatch};
 use crate::links::PeerLinks;
+use crate::mtu_probe::{FALLBACK_DATAGRAM_BYTES, MtuProbe, PROBE_REPLY, create_probe, is_probe};
 use crate::settings::PeerSettings;
 use crate::statistics::{LinkStatistics, PortStatistics};
 use crate::stream_pacer::SharedLinkLoads;
@@ -28,9 +29,30 @@ struct Peer {
     address: SocketAddr,
     reported: LinkStatistics,
     warned_invalid_count: u64,
+    mtu_probe: MtuProbe,
+    is_size_reduced: bool,
 }
 
 impl Peer {
+    /// Sends a probe if one is due, and adapts the size of the datagrams of `link` to the replies.
+    fn probe_mtu(&mut self, now_us: u64, link: &mut PeerLink, port: &mut Port) {
+        let byte_count = link.get_configured_datagram_bytes();
+        if self.mtu_probe.poll_probe(now_us, !link.is_silent(now_us)) {
+            port.send_batch(self.address, SegmentBatch::from_datagram(&create_probe(byte_count)));
+        }
+        let is_reduced = self.mtu_probe.is_full_size_lost;
+        if std::mem::replace(&mut self.is_size_reduced, is_reduced) != is_reduced {
+            link.limit_datagram_bytes(if is_reduced { FALLBACK_DATAGRAM_BYTES } else { byte_count });
+            if is_reduced {
+                tracing::warn!(
+                    peer = self.name,
+                    byte_count,
+                    "the path drops full-size datagrams; sending smaller ones"
+                );
+            }
+        }
+    }
+
     /// Returns the number of invalid datagrams that need a warning. After a restart, the peer's datagrams belong to the
     /// previous session until the handshake completes. So a datagram counts only one report later, and only if no
     /// session has begun by then.
@@ -71,6 +93,8 @@ impl PeerSocket {
             address: executor.peer_address,
             reported: LinkStatistics::default(),
             warned_invalid_count: 0,
+            mtu_probe: MtuProbe::default(),
+            is_size_reduced: false,
         });
         Ok(Self {
             port,
@@ -92,6 +116,7 @@ impl PeerSocket {
     pub fn flush_links(&mut self, now_us: u64, links: &mut PeerLinks) {
         links.flush(now_us, |peer, batch| self.port.send_batch(self.peers[peer].address, batch));
         for peer in links.get_peers().iter() {
+            self.peers[peer].probe_mtu(now_us, links.get_link_mut(peer), &mut self.port);
             self.link_loads.set_queue_delay_us(peer, links.get_link(peer).get_queue_delay_us(now_us));
         }
         if now_us >= self.next_report_us {
@@ -122,7 +147,15 @@ impl PeerSocket {
                 let count = datagrams.len().max(1);
                 datagram_count += count;
                 if let Some(sender) = self.peers.iter().position(|peer| peer.address == metadata.addr) {
-                    datagrams.for_each(|datagram| deliver(now_us, sender, datagram));
+                    for datagram in datagrams {
+                        if is_probe(datagram) {
+                            self.port.send_batch(metadata.addr, SegmentBatch::from_datagram(&PROBE_REPLY));
+                        } else if datagram == PROBE_REPLY {
+                            self.peers[sender].mtu_probe.record_reply();
+                        } else {
+                            deliver(now_us, sender, datagram);
+                        }
+                    }
                 } else {
                     self.port.statistics.unknown_source_count += count as u64;
                     self.port.statistics.last_unknown_source = Some(metadata.addr);
@@ -228,8 +261,14 @@ mod tests {
     /// Each report is a session count and an invalid datagram count.
     fn list_invalid_counts(reports: [(u64, u64); 4]) -> [u64; 4] {
         let address = SocketAddr::from(([127, 0, 0, 1], 0));
-        let mut peer =
-            Peer { name: String::new(), address, reported: LinkStatistics::default(), warned_invalid_count: 0 };
+        let mut peer = Peer {
+            name: String::new(),
+            address,
+            reported: LinkStatistics::default(),
+            warned_invalid_count: 0,
+            mtu_probe: MtuProbe::default(),
+            is_size_reduced: false,
+        };
         reports.map(|(session_count, invalid_datagram_count)| {
             let current = LinkStatistics { session_count, invalid_datagram_count, ..LinkStatistics::default() };
             let invalid_count = peer.update_invalid_count(&current);

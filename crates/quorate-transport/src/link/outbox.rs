@@ -57,6 +57,10 @@ impl Outbox {
         }
     }
 
+    pub fn set_max_datagram_bytes(&mut self, max_datagram_bytes: usize) {
+        self.max_frames_bytes = max_datagram_bytes - SEAL_BYTES;
+    }
+
     pub fn get_max_payload_bytes(&self) -> usize {
         self.max_frames_bytes - Frame::PAYLOAD_HEADER_BYTES
     }

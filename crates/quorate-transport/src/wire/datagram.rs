@@ -1,4 +1,4 @@
-//! The three kinds of datagram.
+//! The three kinds of a link's datagrams. The first bytes 0x03 and 0x04 belong to the socket's probes of the MTU.
 //!
 //! ```text
 //! initiation: 0x01, version, Noise message 1 (48), descriptor
