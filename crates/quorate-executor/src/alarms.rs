@@ -4,7 +4,7 @@
 use parking_lot::Mutex;
 use quorate_api::format_signature;
 use quorate_protocol::{IntentKey, Signature, Slot};
-use quorate_storage::{AlarmRecord, DataDirectory, StorageError};
+use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, StorageError};
 
 /// The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,21 @@ impl Alarms {
 
     pub fn get_count(&self) -> u64 {
         self.record.lock().count
+    }
+
+    pub fn get_record(&self) -> AlarmRecord {
+        *self.record.lock()
+    }
+
+    /// Takes a peer's alarms if the directory has been refilled, and has not had an alarm since.
+    pub fn adopt_record(&self, peer_record: AlarmRecord) {
+        let is_refilled = self.directory.get_state() == DirectoryState::Empty;
+        let mut record = self.record.lock();
+        if is_refilled && *record == AlarmRecord::EMPTY && peer_record.count > 0 {
+            *record = peer_record;
+        }
+        drop(record);
+        self.try_sync();
     }
 
     pub fn describe_last_alarm(&self) -> Option<String> {

@@ -48,7 +48,8 @@ impl Names {
         let tokens = tokens.iter().map(|name| format!("{TOKEN_PREFIX}{name}"));
         let fee_payers = fee_payers.iter().map(|address| format!("{FEE_PAYER_PREFIX}{address}"));
         let lines: BTreeSet<_> = tokens.chain(fee_payers).collect();
-        if lines.is_subset(&self.lines) {
+        // The store also gets the names of the peers.
+        if lines.is_subset(&self.lines) && store.get_name_count() <= self.lines.len() {
             return self.clone();
         }
         let all_lines = &lines | &self.lines;

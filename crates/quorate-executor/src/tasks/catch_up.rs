@@ -30,6 +30,8 @@ pub(super) struct FramedStream {
     stream: PeerStream,
     /// `None` once the peer's hash has been read.
     expected_hash: Option<Hash>,
+    /// A frame that has been read, and that the next `receive_frame` returns.
+    peeked_frame: Option<CatchUpFrame>,
 }
 
 impl CatchUpStream for FramedStream {
@@ -47,7 +49,7 @@ impl CatchUpStream for FramedStream {
                 return Err(io::Error::other("the ledgers differ"));
             }
         }
-        CatchUpFrame::read_from(&mut self.stream)
+        self.peeked_frame.take().map_or_else(|| CatchUpFrame::read_from(&mut self.stream), Ok)
     }
 }
 
@@ -128,13 +130,19 @@ impl Tasks {
             genesis_hash.ok_or_else(|| io::Error::other("this executor has not reached its ledger yet"))?;
         stream.write_all(genesis_hash.as_ref())?;
         stream.flush()?;
-        Ok(FramedStream { stream, expected_hash: Some(genesis_hash) })
+        Ok(FramedStream { stream, expected_hash: Some(genesis_hash), peeked_frame: None })
     }
 
     fn serve_peer(&self, incoming: IncomingStream) -> anyhow::Result<()> {
         let mut stream = self.start_stream(incoming.authenticate()?)?;
         stream.stream.set_timeout(WRITE_TIMEOUT)?;
-        block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream))?;
+        match block_on(stream.receive_frame())? {
+            CatchUpFrame::AnnotationRequest => self.serve_annotations(&mut stream)?,
+            frame => {
+                stream.peeked_frame = Some(frame);
+                block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream))?;
+            }
+        }
         Ok(stream.stream.close()?)
     }
 }

@@ -1,5 +1,6 @@
 //! The threads that run the node core's tasks, and those that pass it the ledger's input.
 
+mod annotations;
 mod catch_up;
 mod landing_audit;
 
@@ -67,6 +68,10 @@ impl Tasks {
             watch_disk_space(disk.directory.get_path(), &disk.store, |space| *disk.space.lock() = space)
         });
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
+        tasks.spawn("annotations", Placement::Any, |tasks| {
+            tasks.copy_annotations();
+            Ok(())
+        });
         tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_landing_audit());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)

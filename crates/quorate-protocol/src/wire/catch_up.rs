@@ -40,6 +40,14 @@ pub enum CatchUpFrame {
     DetailRequest(Vec<IntentKey>),
     /// The peer's outcomes of those keys, and the requests of those that it has not finished.
     Details(Vec<Outcome>, Vec<(IntentKey, RequestSummary)>),
+    /// Instead of `Request`. The driver serves it, because no rule of the protocol depends on the reply.
+    AnnotationRequest,
+    /// The names that outcomes refer to, and the peer's record of its alarms.
+    Annotations {
+        names: Vec<String>,
+        alarm_values: [u64; 3],
+        alarm_subject: Vec<u8>,
+    },
 }
 
 impl CatchUpFrame {

@@ -211,7 +211,7 @@ async fn send_transfer(cluster: &TestCluster, other_payer: Option<FeePayer>, rec
 }
 
 #[tokio::test]
-async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart() {
+async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart_and_a_wipe() {
     let cluster = TestCluster::start().await;
     let signature = send_transfer(&cluster, None, [7; 32]).await;
     wait_for_problem(&cluster, 0, "alarm", EXECUTOR_COUNT).await;
@@ -225,6 +225,17 @@ async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart
         assert!(status["last_alarm"].as_str().unwrap().contains(&signature), "{status}");
         assert!(cluster.get_text(executor, "/metrics").await.1.contains("\nquorate_alarms 1\n"));
     }
+    // A replaced disk gets the alarm from a peer, and also the name of a token that is no longer in force.
+    let names_path = cluster.cluster.get_executor_config(1).data_dir.join("outcomes/names");
+    wait_until(async || names_path.exists()).await;
+    fs::write(&names_path, fs::read_to_string(&names_path).unwrap() + "token revoked\n").unwrap();
+    cluster.cluster.undo_fault(cluster.apply_fault(FaultKind::Wipe, "us-east-1")).unwrap();
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    wait_until(async || {
+        let status = cluster.get(0, "/v1/status").await.1;
+        status["last_alarm"].to_string().contains(&signature) && status["token_names"].to_string().contains("revoked")
+    })
+    .await;
     assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
     restart_executors().await;
     assert_eq!(list_executors(&cluster.run_json_command(&["status"]).1, "alarm"), [""; 0]);
