@@ -6,6 +6,7 @@ The deployment comes from the earlier `quorate init`, and runs on loopback addre
 import argparse
 import contextlib
 import itertools
+import os
 import random
 import re
 import shutil
@@ -25,9 +26,11 @@ from history import Json, compute_intent_key
 from http_client import call_http
 
 CLUSTER_FILE = Path(__file__).resolve().parents[2] / "deploy/cluster.toml"
-LEDGER_HOST = "127.0.0.9"
-HOSTS = {"us-east-1": "127.1.0.1", "us-east-2": "127.1.0.2", "eu-central-1": "127.2.0.1"}
-HOSTS |= {"eu-central-2": "127.2.0.2", "ap-northeast-1": "127.3.0.1"}
+# The ports are fixed, so concurrent audits need different addresses.
+NETWORK = f"127.{1 + os.getpid() // 256 % 127}.{os.getpid() % 256}"
+LEDGER_HOST = f"{NETWORK}.9"
+HOST_NUMBERS = {"us-east-1": 11, "us-east-2": 12, "eu-central-1": 21, "eu-central-2": 22, "ap-northeast-1": 31}
+HOSTS = {name: f"{NETWORK}.{number}" for name, number in HOST_NUMBERS.items()}
 THREAD_COUNT = 16
 LOAD_DURATION_S = 8
 
@@ -36,7 +39,8 @@ class Deployment:
     def __init__(self, directory: Path, binary: str) -> None:
         self.directory = directory
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        text = CLUSTER_FILE.read_text().replace("10.0.0.1", LEDGER_HOST).replace('"10.', '"127.')
+        text = CLUSTER_FILE.read_text().replace("10.0.0.1", LEDGER_HOST)
+        text = re.sub(r'"10\.(\d)\.0\.(\d)', rf'"{NETWORK}.\1\2', text)
         # The topology's delays must not exceed the network's.
         text = re.sub(r"rtt_ms = \d+", "rtt_ms = 0.1", text)
         (directory / "cluster.toml").write_text(f'data_root = "{directory}/cluster/data"\nlocal_rtt_ms = 0.1\n{text}')
