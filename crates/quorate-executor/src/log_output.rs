@@ -67,6 +67,7 @@ pub fn flush_log_output(timeout: Duration) {
 }
 
 fn write_lines() {
+    quorate_scheduling::mark_service_thread();
     let mut queue = QUEUE.lock();
     loop {
         CHANGE_SIGNAL.wait_while(&mut queue, |queue| queue.lines.is_empty());

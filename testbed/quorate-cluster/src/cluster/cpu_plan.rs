@@ -104,7 +104,7 @@ pub struct CpuPlan {
     pub emulator: CpuList,
     pub bots: CpuList,
     /// The ledger's delays do not count toward the latency, so it gets the last CPU, which takes the disk's interrupts.
-    /// The background work of every process runs here too, at idle priority.
+    /// The background work of every process runs here too, at a low priority.
     pub ledger: CpuList,
 }
 
