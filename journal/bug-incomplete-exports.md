@@ -11,7 +11,7 @@ retention was checked before the first page, against an estimate that ignores la
 **Fix.** The export reads every ready executor, and writes each outcome that any of them lists. Its time is the median of the copies'
 times. If a missing copy could move it across the period's bound, that is a gap. An executor that fails meanwhile is left out, which is
 a gap only if no quorum remains. The retention is checked after the last page, and an executor also reports the latest time in the
-newest segment that it has dropped from. With `--token`, a refusal without a token is a gap. `--ids` drops repeats, byte order marks
+newest segment that it has dropped from. With `--token`, a refusal without a token is a gap; a settlement and a close now carry theirs. `--ids` drops repeats, byte order marks
 and blank lines, fails on an id that is known only without its white space, and its look-ups have a timeout.
 
 **Cost.** An export reads five streams instead of three. Under load and with an executor down, it usually exits with 3 for the

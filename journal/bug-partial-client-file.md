@@ -1,6 +1,6 @@
 # `resume` succeeded through a client file with too few endpoints
 
-An independent tester (a model) suspected it.
+Report: partial_client_file. An independent tester (a model) found it.
 
 **Symptom.** With three of five endpoints in `client.toml`, `resume` exited with 0 and left two executors stopped. `stop`,
 `clear-alarms` and the checks of `fee-payer` likewise took the listed executors for all.

@@ -1,9 +1,9 @@
 # Tokens in force
 
-Reports: invalid_tokens_file, rotation_doubles_rate. An independent tester (a model) found them.
+Reports: invalid_tokens_file, rotation_doubles_rate, call_counter_drops. An independent tester (a model) found them.
 
 **Symptom.** An executor with a cut or outdated `tokens.toml` kept accepting a revoked token, and `status` showed nothing. During a
-rotation each secret had the token's whole rate.
+rotation each secret had the token's whole rate, and the token's call counter fell when the previous secret was revoked.
 
 **Cause.** The gateway only logged a failed reload, and nothing compared the executors' tokens. It kept a token's usage by secret.
 

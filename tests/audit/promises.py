@@ -289,10 +289,7 @@ def check_export(export: Export, intents_by_key: dict[str, Intent]) -> Iterator[
         if key in counts or min(item.sent_at for item in intent.exchanges) < export.since + CLOCK_TOLERANCE_S:
             continue
         is_answered = any(item.received_at < export.started_at for item in intent.list_final_answers())
-        # A refusal that executors prove from a peer's close has no token.
-        is_selected = export.token_name is None or (
-            intent.landings and list_token_names(intent, export.started_at) == {export.token_name}
-        )
+        is_selected = export.token_name is None or list_token_names(intent, export.started_at) == {export.token_name}
         if is_answered and is_selected:
             yield Violation("export_is_complete", intent.exchanges[0].intent_id, context)
 

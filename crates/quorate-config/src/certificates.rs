@@ -7,7 +7,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -54,6 +57,17 @@ pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'stati
     let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(read_text(path)?.as_bytes()).collect();
     let certificates = certificates.ok().filter(|certificates| !certificates.is_empty());
     certificates.ok_or_else(|| ConfigError::from_message("expected certificates in PEM format")).with_path(path)
+}
+
+/// Returns whether the authority at `ca_path` has issued the certificate at `path` to an executor.
+pub(crate) fn is_executor_certificate(path: &Path, ca_path: &Path) -> Result<bool, ConfigError> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(load_certificates(ca_path)?);
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build();
+    let verifier = verifier.map_err(ConfigError::from_message).with_path(ca_path)?;
+    let name = TlsIdentity::PEER_SERVER_NAME.try_into().expect("it is a DNS name");
+    Ok(verifier.verify_server_cert(&load_certificates(path)?[0], &[], &name, &[], UnixTime::now()).is_ok())
 }
 
 fn convert_error(error: rcgen::Error) -> ConfigError {

@@ -58,17 +58,18 @@ pub struct IdentityFiles {
     pub key_file: PathBuf,
 }
 
-impl IdentityFiles {
-    pub(crate) fn to_tls_files(&self) -> TlsFiles {
-        TlsFiles { certificate_file: self.certificate_file.clone(), key_file: self.key_file.clone() }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
     pub certificate_file: PathBuf,
     pub key_file: PathBuf,
+}
+
+impl Default for TlsFiles {
+    /// They differ from the [`IdentityFiles`], whose certificate the peers pin, so that an operator can replace them.
+    fn default() -> Self {
+        Self { certificate_file: "api-certificate.pem".into(), key_file: "api-key.pem".into() }
+    }
 }
 
 /// The content of an `executor.toml` file. It holds no secret.
@@ -223,6 +224,24 @@ impl ExecutorConfig {
     /// Returns the identity for catch-up streams.
     pub fn load_peer_identity(&self) -> Result<TlsIdentity, ConfigError> {
         self.load_identity(&self.identity.certificate_file, &self.identity.key_file)
+    }
+
+    /// Fails if the next start would, because of a certificate file.
+    pub fn check_certificate_files(&self) -> Result<(), ConfigError> {
+        if let Some(files) = &self.api_tls {
+            load_certificates(&self.base_directory.join(&files.certificate_file))?;
+        }
+        let path = self.base_directory.join(&self.identity.certificate_file);
+        let hash = CertificateHash::from_certificate(&load_certificates(&path)?[0]);
+        if hash != self.executors[self.get_own_index()].certificate_sha256 {
+            let message = format_args!(
+                "the peers do not accept this certificate, so the next start fails; restore it, or run `quorate replace {}`. \
+                 A certificate for the API needs other file names in [api_tls]",
+                self.name
+            );
+            return Err(ConfigError::from_message(message)).with_path(&path);
+        }
+        Ok(())
     }
 
     pub fn load_ca_certificates(&self) -> Result<Vec<CertificateDer<'static>>, ConfigError> {

@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use quorate_storage::DataDirectory;
 use quorate_transaction::Limits;
 
-use crate::certificates::{CertificateAuthority, IssuedCertificate};
+use crate::certificates::{CertificateAuthority, IssuedCertificate, is_executor_certificate};
 use crate::client_config::{ClientConfig, Endpoint, parse_api_host};
 use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, check_value};
-use crate::executor_config::{ExecutorAddresses, ExecutorConfig, IdentityFiles, Member};
+use crate::executor_config::{ExecutorAddresses, ExecutorConfig, IdentityFiles, Member, TlsFiles};
 use crate::fee_payers::FeePayerEntry;
 use crate::files::{FORMAT_VERSION, get_directory, write_text, write_toml};
 use crate::keys::{KeyAlgorithm, Keypair, PublicKey, generate_secret_bytes};
@@ -91,10 +91,21 @@ impl ExecutorSecrets {
         Ok(Self { peer_key: Keypair::generate(KeyAlgorithm::X25519), certificate })
     }
 
-    pub fn save(&self, ExecutorConfig { base_directory, identity, .. }: &ExecutorConfig) -> Result<(), ConfigError> {
+    /// Also gives the API the certificate, unless it has one that the operator has supplied.
+    pub fn save(&self, config: &ExecutorConfig, ca_path: &Path) -> Result<(), ConfigError> {
+        let ExecutorConfig { base_directory, identity, api_tls, .. } = config;
+        let save_certificate = |certificate_file: &Path, key_file: &Path| {
+            write_text(&base_directory.join(key_file), &self.certificate.key_pem)?;
+            write_text(&base_directory.join(certificate_file), &self.certificate.certificate_pem)
+        };
         self.peer_key.save(&base_directory.join(&identity.peer_key_file))?;
-        write_text(&base_directory.join(&identity.certificate_file), &self.certificate.certificate_pem)?;
-        write_text(&base_directory.join(&identity.key_file), &self.certificate.key_pem)
+        if let Some(files) = api_tls.as_ref().filter(|files| **files == TlsFiles::default()) {
+            let path = base_directory.join(&files.certificate_file);
+            if !path.exists() || is_executor_certificate(&path, ca_path)? {
+                save_certificate(&files.certificate_file, &files.key_file)?;
+            }
+        }
+        save_certificate(&identity.certificate_file, &identity.key_file)
     }
 }
 
@@ -127,7 +138,7 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
     for ((config, secrets), tpu_identity) in configs.iter().zip(&secrets).zip(&tpu_identities) {
         DataDirectory::format(&layout.get_data_directory(&config.name), cluster_id.0, config.get_own_index())
             .map_err(ConfigError::from_message)?;
-        secrets.save(config)?;
+        secrets.save(config, &layout.get_ca_certificate_path())?;
         tpu_identity.iter().try_for_each(|key| key.save(&config.base_directory.join(TPU_IDENTITY_FILE)))?;
         write_text(&config.base_directory.join(&config.identity.ca_file), &ca_pem)?;
         for (keypair, entry) in plan.fee_payers.iter().zip(&config.fee_payers) {
@@ -186,7 +197,7 @@ fn build_config(
         tokens_file: "tokens.toml".into(),
         listen: own.listen,
         ledger: own.ledger.clone(),
-        api_tls: own.api_url.starts_with("https:").then(|| identity.to_tls_files()),
+        api_tls: own.api_url.starts_with("https:").then(TlsFiles::default),
         identity,
         settings: plan.settings.clone(),
         limits: plan.limits.clone(),

@@ -275,3 +275,26 @@ fn known_issue_bot_accepts_the_certificate_of_a_replaced_machine() {
     let result = verifier.verify_server_cert(&old_certificate, &[], &machine.address.into(), &[], UnixTime::now());
     assert!(result.is_err(), "a bot accepts the replaced certificate");
 }
+
+#[test]
+fn api_certificate_is_replaced_without_the_identity_and_survives_a_replacement() {
+    let [(initialized, directory), (foreign, _foreign_directory)] = [(); 2].map(|()| create_cluster(CLUSTER_FILE));
+    let (config, files) = (&initialized.configs[4], initialized.configs[4].api_tls.as_ref().unwrap());
+    let load_certificate = |config: &ExecutorConfig| config.load_api_identity().unwrap().unwrap().certificate_chain;
+    let renew_keys = || {
+        let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+        cluster.replace_machine(&config.name, &Machine::from_address("10.3.0.1".parse().unwrap())).unwrap();
+        cluster.get_configs()[4].clone()
+    };
+    let (first_certificate, renewed) = (load_certificate(config), renew_keys());
+    assert_ne!(load_certificate(&renewed), first_certificate);
+
+    let copy_foreign_file = |file| fs::copy(foreign.configs[4].base_directory.join(file), config.base_directory.join(file));
+    [&files.certificate_file, &files.key_file].into_iter().for_each(|file| _ = copy_foreign_file(file).unwrap());
+    renewed.check_certificate_files().unwrap();
+    let renewed = renew_keys();
+    assert_eq!(load_certificate(&renewed), load_certificate(&foreign.configs[4]));
+
+    copy_foreign_file(&config.identity.certificate_file).unwrap();
+    assert_error(renewed.check_certificate_files(), "the next start fails");
+}

@@ -38,7 +38,7 @@ fn the_reference_names_every_key() {
 
 #[test]
 fn invalid_executor_configurations_name_the_key() {
-    let api_tls = "[api_tls]\ncertificate_file = \"certificate.pem\"\nkey_file = \"certificate-key.pem\"\n";
+    let api_tls = "[api_tls]\ncertificate_file = \"api-certificate.pem\"\nkey_file = \"api-key.pem\"\n";
     let cases = [
         ("version = 1", "version = 2", "version = 2"),
         ("version = 1", "version = 1\ndata_directory = \"/\"", "unknown field `data_directory`"),
@@ -176,4 +176,13 @@ proptest! {
         let bytes = Keypair::from_secret(KeyAlgorithm::X25519, secret).to_secret_bytes();
         prop_assert_eq!(Keypair::parse(KeyAlgorithm::X25519, &format!("{bytes:?}\n")).unwrap().to_secret_bytes(), bytes);
     }
+}
+
+#[test]
+fn token_in_place_of_a_path_is_not_quoted() {
+    let token = quorate_config::Token::generate();
+    let create_text = |path: &str| include_str!("golden/client.toml").replace("\"token\"", &format!("{path:?}"));
+    let error = ClientConfig::parse(&create_text(token.expose_secret())).unwrap_err().to_string();
+    assert!(error.contains("token_file holds a token") && !error.contains(token.expose_secret()), "{error}");
+    ClientConfig::parse(&create_text("../qrt_bot/token")).unwrap();
 }

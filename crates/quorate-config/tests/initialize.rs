@@ -85,7 +85,7 @@ fn secrets_that_others_can_read_are_refused() {
     }
     assert_error(config.create_transaction_builder(StrategyRegistry::default()), ".json: mode 640");
     assert_error(config.load_peer_key(), "peer-key.json: mode 640");
-    assert_error(config.load_api_identity(), "certificate-key.pem: mode 640");
+    assert_error(config.load_api_identity(), "api-key.pem: mode 640");
     assert_error(ClientConfig::load(&client_path).unwrap().load_token(), "token: mode 640");
 }
 

@@ -42,10 +42,7 @@ impl ActiveConfiguration {
             std::thread::sleep(RELOAD_INTERVAL);
             let previous = self.get_status();
             let (config, reload_error) = match self.reload(&previous.config, builder, spending) {
-                Ok((config, fixed_keys)) if fixed_keys.is_empty() => (config, None),
-                Ok((config, fixed_keys)) => {
-                    (config, Some(format!("a change of {} needs a restart", fixed_keys.join(", "))))
-                }
+                Ok(result) => result,
                 Err(error) => (previous.config.clone(), Some(error.to_string())),
             };
             let summary = ConfigurationSummary::new(&config, &self.strategies);
@@ -59,20 +56,23 @@ impl ActiveConfiguration {
         }
     }
 
-    /// Applies the reloadable parts of the file, all or none. Returns the configuration that is then in force, and the
-    /// keys in which the file still differs from it.
+    /// Applies the reloadable parts of the file, all or none. Returns the configuration that is then in force, and
+    /// what keeps the rest of the file from it.
     fn reload(
         &self,
         current: &ExecutorConfig,
         builder: &ActiveBuilder,
         spending: &SpendingMeter,
-    ) -> Result<(ExecutorConfig, Vec<String>), ConfigError> {
-        let (config, fixed_keys) = current.merge_reloadable(ExecutorConfig::load(&self.path)?)?;
+    ) -> Result<(ExecutorConfig, Option<String>), ConfigError> {
+        let newer = ExecutorConfig::load(&self.path)?;
+        let file_error = newer.check_certificate_files().err().map(|error| error.to_string());
+        let (config, fixed_keys) = current.merge_reloadable(newer)?;
         config.check_token_limits()?;
         if config != *current {
             builder.replace(config.create_transaction_builder(self.strategies.clone())?);
             spending.set_caps(builder.load().get_message_builder().get_period_caps().clone());
         }
-        Ok((config, fixed_keys))
+        let restart_note = (!fixed_keys.is_empty()).then(|| format!("a change of {} needs a restart", fixed_keys.join(", ")));
+        Ok((config, file_error.or(restart_note)))
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{ConfigError, HIDDEN_URL, WithPath, check_range, check_unique, check_value};
 use super::files::{check_version, get_directory, parse_toml, read_text};
-use super::token::Token;
+use super::token::{Token, contains_token};
 
 /// One executor's API. gRPC and HTTP share the URL.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +43,13 @@ impl ClientConfig {
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
         let config: Self = parse_toml(text)?;
         check_version(config.version)?;
+        // An error about such a file would quote the token.
+        for (key, path) in [("token_file", Some(&config.token_file)), ("ca_file", config.ca_file.as_ref())] {
+            if path.is_some_and(|path| contains_token(&path.to_string_lossy())) {
+                let message = format_args!("{key} holds a token, which belongs in the file that token_file names");
+                return Err(ConfigError::from_message(message));
+            }
+        }
         check_range("number of endpoint entries", config.endpoints.len(), 1..=quorate_types::MAX_EXECUTOR_COUNT)?;
         check_unique("endpoint.name", config.endpoints.iter().map(|endpoint| &endpoint.name))?;
         for endpoint in &config.endpoints {

@@ -11,6 +11,14 @@ use super::files::read_secret_text;
 /// Lets a secret scanner recognize a token.
 pub const TOKEN_PREFIX: &str = "qrt_";
 
+/// A generated token has about 44 characters after its prefix.
+const MIN_SECRET_LENGTH: usize = 32;
+
+pub(super) fn contains_token(text: &str) -> bool {
+    let is_secret = |rest: &str| rest.bytes().take_while(u8::is_ascii_alphanumeric).count() >= MIN_SECRET_LENGTH;
+    text.split(TOKEN_PREFIX).skip(1).any(is_secret)
+}
+
 /// A bearer token whose `Debug` output omits the secret.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Token(String);

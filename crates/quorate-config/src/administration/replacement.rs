@@ -58,7 +58,7 @@ impl ClusterDirectory {
             }
             if config.name == name {
                 config.listen = if keeps_listen { config.listen } else { machine.get_listen_addresses() };
-                let tls_files = config.api_tls.take().unwrap_or_else(|| config.identity.to_tls_files());
+                let tls_files = config.api_tls.take().unwrap_or_default();
                 config.api_tls = api_url.starts_with("https:").then_some(tls_files);
             }
         })?;
@@ -73,7 +73,7 @@ impl ClusterDirectory {
         }
         let save_config = |config: &ExecutorConfig| config.save(&self.layout.get_executor_config_path(&config.name));
         configs.iter().filter(|config| config.name != name).try_for_each(save_config)?;
-        secrets.save(&configs[index])?;
+        secrets.save(&configs[index], &self.layout.get_ca_certificate_path())?;
         save_config(&configs[index])?;
         self.configs = configs;
         Ok(())

@@ -143,6 +143,7 @@ fn find_margin(cluster: &Cluster, members: &Members) -> (i32, Vec<ExecutorSet>) 
             |index: ExecutorIndex| effects[index] < Effect::NoSend && (members[index].silent & set).is_empty();
         let would_land = is_landing && set.len() >= cluster.get_quorum_size() && set.iter().any(can_send);
         let margin = set.filter(|index| effects[index] == Effect::None).len() as i32 - cluster.get_quorum_size() as i32;
+        let margin = margin.min(find_link_margin(cluster, members, set));
         (if would_land { margin.max(0) } else { margin.min(-1) }, set)
     };
     let subsets = (0..=voters.0).map(ExecutorSet).filter(|&set| (set - voters).is_empty());
@@ -153,4 +154,15 @@ fn find_margin(cluster: &Cluster, members: &Members) -> (i32, Vec<ExecutorSet>) 
     let to_rank = |&(margin, set): &(i32, ExecutorSet)| (margin, set.len());
     let best_rank = margins.iter().map(to_rank).max().expect("the empty set is a subset");
     (best_rank.0, margins.iter().filter(|entry| to_rank(entry) == best_rank).map(|&(_, set)| set).collect())
+}
+
+/// Returns how many of `set` may fail so that one of the rest still hears a quorum of the rest.
+fn find_link_margin(cluster: &Cluster, members: &Members, set: ExecutorSet) -> i32 {
+    if set.iter().all(|index| (members[index].silent & set).is_empty()) {
+        return i32::MAX;
+    }
+    let has_quorum = |rest: ExecutorSet| rest.iter().any(|index| (rest - members[index].silent).len() >= cluster.get_quorum_size());
+    let subsets = (0..=set.0).map(ExecutorSet).filter(|&rest| (rest - set).is_empty());
+    let largest_failing_count = subsets.filter(|&rest| !has_quorum(rest)).map(ExecutorSet::len).max().unwrap_or(0);
+    set.len() as i32 - largest_failing_count as i32 - 1
 }

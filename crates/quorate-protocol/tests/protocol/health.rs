@@ -140,6 +140,17 @@ fn a_sender_must_hear_the_quorum() {
     assert_eq!(summarize(&health), ("not_serving", -2, false));
 }
 
+#[test]
+fn margin_counts_the_loss_of_the_executor_that_bridges_a_cut_link() {
+    for (first, second, expected_margin) in [(0b00011, 0b01100, 0), (0b00001, 0b00100, 2), (0b00001, 0b01100, 1)] {
+        let health = evaluate_members(|members| {
+            ExecutorSet(first).iter().for_each(|index| members[index].silent = ExecutorSet(second));
+            ExecutorSet(second).iter().for_each(|index| members[index].silent = ExecutorSet(first));
+        });
+        assert_eq!((health.is_serving, health.margin), (true, expected_margin), "first={first:b}, second={second:b}");
+    }
+}
+
 /// A monitor of a healthy executor whose ledger produces a slot every `SLOT_US`.
 struct Observer {
     monitor: HealthMonitor,

@@ -36,16 +36,24 @@ pub struct ExecutorFailure {
     pub message: String,
 }
 
-/// Runs `call` on all executors at once.
+async fn call_with_timeout<T>(
+    executor: &ExecutorClient,
+    call: impl AsyncFn(&ExecutorClient) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let report_timeout = |_| Err(ErrorCode::Unreachable.with_message(format_args!("no answer in {CALL_TIMEOUT:?}")));
+    tokio::time::timeout(CALL_TIMEOUT, call(executor)).await.unwrap_or_else(report_timeout)
+}
+
+/// Runs `call` on all executors at once. The timeout starts after the lookup of the host, which takes 5 s for each name
+/// server that is silent.
 async fn call_all<T>(
     executors: &[ExecutorClient],
     call: impl AsyncFn(&ExecutorClient) -> Result<T, ApiError>,
 ) -> (Vec<T>, Vec<ExecutorFailure>) {
     let (mut answers, mut failures) = (Vec::new(), Vec::new());
-    let calls = executors.iter().map(|executor| tokio::time::timeout(CALL_TIMEOUT, call(executor)));
-    let report_timeout = |_| Err(ErrorCode::Unreachable.with_message(format_args!("no answer in {CALL_TIMEOUT:?}")));
+    let calls = executors.iter().map(async |executor| call_with_timeout(&executor.resolve_host().await?, &call).await);
     for (executor, result) in executors.iter().zip(futures::future::join_all(calls).await) {
-        match result.unwrap_or_else(report_timeout) {
+        match result {
             Ok(answer) => answers.push(answer),
             Err(ApiError { code, message, .. }) => {
                 failures.push(ExecutorFailure { executor: executor.get_name().into(), code: code.into(), message });

@@ -49,6 +49,9 @@ impl ClusterStatus {
         let is_serving = |status: &ExecutorStatus| matches!(status.verdict.as_str(), "serving" | "degraded");
         let best = executors.iter().max_by_key(|status| (is_serving(status), status.is_ready, status.quorum_margin));
         let mut problems = best.map(|status| status.problems.clone()).unwrap_or_default();
+        // The best-connected executor may hear two that do not hear each other.
+        let reports = executors.iter().filter(|status| is_serving(status)).flat_map(|status| &status.problems);
+        reports.filter(|problem| problem.code == "unreachable").for_each(|problem| merge_problem(&mut problems, problem));
         problems.extend(list_file_problems(&executors));
         Self {
             is_serving: best.is_some_and(is_serving),
@@ -117,6 +120,14 @@ impl ClusterStatus {
             format!("{}\t{value}", if has_all(&names) { "all that answered".to_owned() } else { names.join(", ") })
         })
     }
+}
+
+fn merge_problem(problems: &mut Vec<Problem>, other: &Problem) {
+    let Some(problem) = problems.iter_mut().find(|problem| problem.code == other.code) else {
+        return problems.insert(0, other.clone());
+    };
+    let new_names: Vec<_> = other.executors.iter().filter(|name| !problem.executors.contains(name)).cloned().collect();
+    problem.executors.extend(new_names);
 }
 
 /// Returns the problems of the executors' files, which their heartbeats do not carry.

@@ -60,6 +60,9 @@ async fn outcomes_are_exported_by_period_token_and_id() {
     std::fs::write(&ids_file, "unseen \n").unwrap();
     let (exit_code, text) = cluster.run_command(&["outcomes", "--ids", ids_file.path().to_str().unwrap()]);
     assert!(exit_code == 1 && text.contains("remove the white space"), "{text}");
+
+    assert_eq!(cluster.post(1, "/v1/settlements/settled?wait_ms=30000").await.1["reason"], "not_started");
+    assert_eq!(export(&["--token", token]).last().unwrap()["reason"], "not_started");
 }
 
 #[tokio::test]
