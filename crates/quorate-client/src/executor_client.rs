@@ -47,6 +47,8 @@ pub struct ExecutorClient {
     name: String,
     transport: tonic::transport::Endpoint,
     connector: Option<Connector>,
+    /// The result of [`Self::resolve_host`].
+    addresses: Option<Vec<SocketAddr>>,
     token: BearerToken,
 }
 
@@ -81,15 +83,29 @@ impl ExecutorClient {
         let mut value: AsciiMetadataValue =
             format!("Bearer {}", options.token.expose_secret()).parse().expect("a token is printable ASCII");
         value.set_sensitive(true);
-        Ok(Self { name: name.clone(), transport, connector: options.connector.clone(), token: BearerToken(value) })
+        Ok(Self {
+            name: name.clone(),
+            transport,
+            connector: options.connector.clone(),
+            addresses: None,
+            token: BearerToken(value),
+        })
     }
 
     pub fn get_name(&self) -> &str {
         &self.name
     }
 
+    /// Looks the host up, and returns a client whose calls use those addresses and wait for no name server.
+    pub async fn resolve_host(&self) -> Result<Self, ApiError> {
+        Ok(Self { addresses: Some(self.resolve_addresses().await?), ..self.clone() })
+    }
+
     /// No connect timeout covers this, because a lookup takes 5 s for each name server that is silent.
     pub(crate) async fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, ApiError> {
+        if let Some(addresses) = &self.addresses {
+            return Ok(addresses.clone());
+        }
         let uri = self.transport.uri();
         let default_port = if uri.scheme_str() == Some("https") { 443 } else { 80 };
         let host = uri.host().unwrap_or_default();

@@ -289,7 +289,8 @@ fn api_certificate_is_replaced_without_the_identity_and_survives_a_replacement()
     let (first_certificate, renewed) = (load_certificate(config), renew_keys());
     assert_ne!(load_certificate(&renewed), first_certificate);
 
-    let copy_foreign_file = |file| fs::copy(foreign.configs[4].base_directory.join(file), config.base_directory.join(file));
+    let copy_foreign_file =
+        |file| fs::copy(foreign.configs[4].base_directory.join(file), config.base_directory.join(file));
     [&files.certificate_file, &files.key_file].into_iter().for_each(|file| _ = copy_foreign_file(file).unwrap());
     renewed.check_certificate_files().unwrap();
     let renewed = renew_keys();

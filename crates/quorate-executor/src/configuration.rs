@@ -72,7 +72,8 @@ impl ActiveConfiguration {
             builder.replace(config.create_transaction_builder(self.strategies.clone())?);
             spending.set_caps(builder.load().get_message_builder().get_period_caps().clone());
         }
-        let restart_note = (!fixed_keys.is_empty()).then(|| format!("a change of {} needs a restart", fixed_keys.join(", ")));
+        let restart_note =
+            (!fixed_keys.is_empty()).then(|| format!("a change of {} needs a restart", fixed_keys.join(", ")));
         Ok((config, file_error.or(restart_note)))
     }
 }

@@ -161,7 +161,8 @@ fn find_link_margin(cluster: &Cluster, members: &Members, set: ExecutorSet) -> i
     if set.iter().all(|index| (members[index].silent & set).is_empty()) {
         return i32::MAX;
     }
-    let has_quorum = |rest: ExecutorSet| rest.iter().any(|index| (rest - members[index].silent).len() >= cluster.get_quorum_size());
+    let has_quorum =
+        |rest: ExecutorSet| rest.iter().any(|index| (rest - members[index].silent).len() >= cluster.get_quorum_size());
     let subsets = (0..=set.0).map(ExecutorSet).filter(|&rest| (rest - set).is_empty());
     let largest_failing_count = subsets.filter(|&rest| !has_quorum(rest)).map(ExecutorSet::len).max().unwrap_or(0);
     set.len() as i32 - largest_failing_count as i32 - 1

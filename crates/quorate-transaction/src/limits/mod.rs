@@ -89,6 +89,15 @@ impl Policy {
         self.limits.max_fee_lamports
     }
 
+    /// Fails if a built-in strategy's action always calls `program_id`, and may not.
+    pub fn check_program(&self, program_id: &Address) -> Result<(), ValidationError> {
+        if !self.limits.allowed_programs.contains(program_id) {
+            let message = format!("the action calls {program_id}, which is not in allowed_programs");
+            return Err(ValidationError::new(RefusalReason::ProgramNotAllowed, message));
+        }
+        Ok(())
+    }
+
     pub fn check_authority(&self, address: &Address) -> Result<(), ValidationError> {
         if self.limits.allowed_authorities.as_ref().is_some_and(|allowed| !allowed.contains(address)) {
             let message = format!("the action needs a signature of {address}, which is not in allowed_authorities");

@@ -13,7 +13,7 @@ use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
 use crate::build_failure::BuildFailure;
-use crate::builtin::instructions;
+use crate::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM, instructions};
 use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
 use crate::strategy::{call_strategy, release_instructions};
@@ -118,6 +118,11 @@ impl MessageBuilder {
                 (resolved.compute_unit_limit, options.compute_unit_price.unwrap_or(0));
             let budget = ComputeBudget { compute_unit_limit, compute_unit_price, precompile_signature_count: 0 };
             self.check_limits(&resolved, &[], &budget, 1)?;
+            match action {
+                Action::Liquidation { .. } => resolved.policy.check_program(&LENDING_PROGRAM)?,
+                Action::Rebalance { .. } => resolved.policy.check_program(&EXCHANGE_PROGRAM)?,
+                Action::Instructions { .. } | Action::Custom { .. } => {}
+            }
         }
         Ok(body)
     }

@@ -82,6 +82,10 @@ fn allowed_programs_apply_to_bots_and_strategies() {
     let builder = create_builder(Limits { allowed_programs: vec![LENDING_PROGRAM], ..Limits::default() });
     let request = create_request(&create_liquidation(), &TransactionOptions::default());
     assert_eq!(builder.build(&request, &create_window(&[])), Err(BuildError::Refused(ProgramNotAllowed)));
+    // Every liquidation calls the lending program, so the request is rejected before it can use up its id.
+    let builder = create_builder(Limits { allowed_programs: Vec::new(), ..Limits::default() });
+    let error = builder.validate(&create_liquidation(), &TransactionOptions::default()).unwrap_err();
+    assert_eq!(error.reason, ProgramNotAllowed);
 }
 
 #[test]

@@ -51,7 +51,9 @@ impl ClusterStatus {
         let mut problems = best.map(|status| status.problems.clone()).unwrap_or_default();
         // The best-connected executor may hear two that do not hear each other.
         let reports = executors.iter().filter(|status| is_serving(status)).flat_map(|status| &status.problems);
-        reports.filter(|problem| problem.code == "unreachable").for_each(|problem| merge_problem(&mut problems, problem));
+        reports
+            .filter(|problem| problem.code == "unreachable")
+            .for_each(|problem| merge_problem(&mut problems, problem));
         problems.extend(list_file_problems(&executors));
         Self {
             is_serving: best.is_some_and(is_serving),
