@@ -256,7 +256,7 @@ impl World {
         copy
     }
 
-    /// Applies `fault`. A target keeps its data if the loss would leave fewer than a quorum of intact disks.
+    /// Applies `fault`. A target keeps its data if the loss would leave fewer than a quorum of disks, or an outcome without a copy.
     pub fn apply_fault(&mut self, fault: Fault) -> FaultId {
         self.environment.print_trace("world", format_args!("apply {fault:?}"));
         if fault.kind.disturbs_heartbeats() {
@@ -267,14 +267,11 @@ impl World {
                 self.stop_process(target, fault.kind == FaultKind::PowerLoss);
             }
             let is_damaging = fault.kind.loses_synced_data() || matches!(fault.kind, FaultKind::Clone { .. });
-            let is_tolerated = self.tolerates_disk_loss(target);
-            if is_damaging && is_tolerated {
+            if is_damaging && self.tolerates_disk_loss(target) {
                 self.damaged.insert(target);
                 self.damage_disk(target, fault.kind);
             }
-            if let FaultKind::CorruptOutcomes { fraction } = fault.kind
-                && (is_tolerated || self.damaged.is_empty())
-            {
+            if let FaultKind::CorruptOutcomes { fraction } = fault.kind {
                 self.damage_outcomes(target, fraction);
             }
             if let FaultKind::ClockSlew { offset_us } = fault.kind {
@@ -292,15 +289,28 @@ impl World {
         FaultId(self.faults.len() - 1)
     }
 
-    /// Returns whether a quorum of disks without any damage remains, apart from that of `target`.
+    /// Returns whether a quorum of disks remains apart from that of `target`, with enough copies of each damaged outcome.
     fn tolerates_disk_loss(&mut self, target: ExecutorIndex) -> bool {
-        let mut lost = self.damaged | ExecutorSet::from_index(target);
+        let mut damaged_outcomes = Vec::new();
         for index in 0..self.environment.clusters.len() {
-            if self.access_disk(index, |disk| !disk.store.damaged.is_empty()) {
-                lost.insert(index);
-            }
+            self.access_disk(index, |disk| {
+                damaged_outcomes.extend(disk.store.damaged.keys().map(|&sequence| disk.store.outcomes[sequence]))
+            });
         }
-        lost.len() < self.environment.history.quorum_size
+        (self.damaged | ExecutorSet::from_index(target)).len() < self.environment.history.quorum_size
+            && damaged_outcomes.iter().all(|outcome| self.has_other_copies(target, outcome))
+    }
+
+    /// Returns whether `outcome` can be repaired without the disk of `target`.
+    fn has_other_copies(&mut self, target: ExecutorIndex, outcome: &Outcome) -> bool {
+        let others =
+            self.environment.settings.topology.get_all_executors() - self.damaged - ExecutorSet::from_index(target);
+        // Only a quorum of peers can tell that the retention has dropped the last copy.
+        let can_expire = self.environment.settings.retention_slots.is_some()
+            && self.get_history().intents[&outcome.key].calls[0].request.flags.is_slot_bound;
+        let min_copy_count = if can_expire { self.environment.history.quorum_size } else { 1 };
+        let has_copy = |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome.key));
+        others.iter().filter(has_copy).count() >= min_copy_count
     }
 
     fn damage_disk(&mut self, target: ExecutorIndex, kind: FaultKind) {
@@ -315,16 +325,8 @@ impl World {
     }
 
     fn damage_outcomes(&mut self, target: ExecutorIndex, fraction: f64) {
-        let others =
-            self.environment.settings.topology.get_all_executors() - self.damaged - ExecutorSet::from_index(target);
-        // Only a quorum of peers can tell that the retention has dropped the last copy.
-        let min_copy_count =
-            if self.environment.settings.retention_slots.is_some() { self.environment.history.quorum_size } else { 1 };
         for outcome in self.access_disk(target, |disk| disk.store.outcomes.clone()) {
-            let has_copy =
-                |&index: &ExecutorIndex| self.access_disk(index, |disk| disk.store.has_synced_copy(outcome.key));
-            if others.iter().filter(has_copy).count() >= min_copy_count && self.environment.random.random_bool(fraction)
-            {
+            if self.has_other_copies(target, &outcome) && self.environment.random.random_bool(fraction) {
                 self.damage_outcome(target, outcome.key);
             }
         }
@@ -359,10 +361,14 @@ impl World {
         self.access_disk(target, |disk| disk.log.get_end())
     }
 
-    /// Returns the number of damaged records, summed over the executors.
+    /// Returns the number of damaged records and inherited hashes, summed over the executors.
     pub fn count_damaged_outcomes(&self) -> usize {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        processes.map(|process| process.get_disk().store.damaged.len()).sum()
+        processes
+            .map(|process| {
+                process.get_disk().store.damaged.len() + process.get_coordinator().get_progress().inherited_damage.len()
+            })
+            .sum()
     }
 
     fn access_disk<R>(&mut self, machine: MachineIndex, access: impl FnOnce(&mut Disk) -> R) -> R {

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 pub use clock::CLOCK_TOLERANCE_US;
 pub use heartbeat::{Heartbeat, Phase};
-pub use progress::{Checkpoint, LogPosition, Progress, StorePosition};
+pub use progress::{Checkpoint, InheritedDamage, LogPosition, Progress, StorePosition};
 pub use recovery::{CatchUpReply, CatchUpRequest, CatchUpScope};
 pub use recovery_wait::RecoveryWait;
 pub use view::{PeerStatus, View};
@@ -70,8 +70,10 @@ pub enum Effect {
     },
     /// Abandon the copies in progress, then activate every shard.
     Activate,
-    /// Store the emergency stop before any further effect.
-    ApplyEmergencyStop,
+    /// Apply or lift the emergency stop, and store that before any further effect.
+    SetEmergencyStop {
+        is_stopped: bool,
+    },
     /// Another process has taken this executor's identity. Send nothing more.
     Exit,
 }
@@ -295,6 +297,18 @@ impl Coordinator {
 
     fn get_scanned_slot(&self) -> Slot {
         self.progress.checkpoint.map_or(0, |checkpoint| checkpoint.scanned_slot)
+    }
+
+    /// Quarantines `hashes`, in the same progress record as any later copy position.
+    pub fn inherit_damage(&mut self, hashes: &[u64]) {
+        for &hash in hashes {
+            self.progress.inherited_damage.entry(hash).or_insert(self.progress.is_complete);
+        }
+    }
+
+    /// Reports that the store has synced the outcomes of `hashes`, or that the retention has dropped them.
+    pub fn resolve_damage(&mut self, hashes: &[u64]) {
+        self.progress.inherited_damage.retain(|hash, _| !hashes.contains(hash));
     }
 
     /// Raises the retention floor. The driver drops outcomes below it only after a later progress record is synced, and

@@ -1,5 +1,7 @@
 //! The executor-wide state that survives a restart.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{FeePayerTable, Incarnation, Incarnations, MAX_EXECUTOR_COUNT, Slot};
@@ -20,6 +22,9 @@ pub struct StorePosition {
     pub incarnation: Incarnation,
     pub outcome_count: u64,
 }
+
+/// The key hashes of the damaged records that a source could not send, each with whether this disk was complete then.
+pub type InheritedDamage = BTreeMap<u64, bool>;
 
 /// What the synced outcome store holds by itself, whatever the log has lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +64,9 @@ pub struct Progress {
     pub fee_payers: FeePayerTable,
     /// It was read before a sync of the store that `outcome_count` covers.
     pub checkpoint: Option<Checkpoint>,
+    /// An operator has stopped this executor since its last recovery ended, so the stop is not from an old copy.
+    pub has_new_stop: bool,
+    pub inherited_damage: InheritedDamage,
 }
 
 impl Progress {

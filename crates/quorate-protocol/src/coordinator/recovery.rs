@@ -420,7 +420,7 @@ impl Coordinator {
         if !std::mem::replace(&mut self.progress.is_complete, true) {
             self.remove_unheard_reporters();
         }
-        self.progress.has_unknown_landing = false;
+        (self.progress.has_unknown_landing, self.progress.has_new_stop) = (false, false);
         self.progress.log_position = LogPosition { incarnation, sequence: self.appended_sequence + 1 };
         self.recovery.completion_sequence = Some(self.append_progress());
     }

@@ -12,6 +12,8 @@ use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// A comparison starts at most this often.
 const COMPARISON_INTERVAL_US: u64 = 500_000;
+/// A backlog of builds delays a comparison by at most this long.
+const MAX_DEFERRAL_US: u64 = 10_000_000;
 
 pub(super) struct RefusalCopies {
     /// This executor has every refusal before these positions.
@@ -19,11 +21,18 @@ pub(super) struct RefusalCopies {
     /// When each peer was last compared.
     compared_times_us: [u64; MAX_EXECUTOR_COUNT],
     fetching: ExecutorSet,
+    /// Since when a backlog has delayed the next comparison.
+    deferred_us: Option<u64>,
 }
 
 impl RefusalCopies {
     pub fn new(progress: &Progress) -> Self {
-        Self { positions: progress.copy_positions, compared_times_us: Default::default(), fetching: ExecutorSet::EMPTY }
+        Self {
+            positions: progress.copy_positions,
+            compared_times_us: Default::default(),
+            fetching: ExecutorSet::EMPTY,
+            deferred_us: None,
+        }
     }
 
     pub fn get_positions(&self) -> [StorePosition; MAX_EXECUTOR_COUNT] {
@@ -58,10 +67,16 @@ impl Coordinator {
             }
         }
         let is_due = copies.compared_times_us.iter().all(|time_us| now_us >= time_us + COMPARISON_INTERVAL_US);
-        let has_time = self.local.is_activated && self.local.backlog_us < self.cluster.settings.suspicion_timeout_us;
+        // A slow disk has a backlog for as long as it has any load, and a comparison does not add to it.
+        let is_busy = self.local.backlog_us.saturating_sub(self.local.disk_backlog_us)
+            >= self.cluster.settings.suspicion_timeout_us;
+        copies.deferred_us = is_busy.then(|| copies.deferred_us.unwrap_or(now_us));
+        let has_time =
+            self.local.is_activated && copies.deferred_us.is_none_or(|time_us| now_us >= time_us + MAX_DEFERRAL_US);
         let next_peer = self.cluster.iter_nearest_peers(behind).min_by_key(|&peer| copies.compared_times_us[peer]);
         if let Some(peer) = next_peer.filter(|_| is_due && has_time) {
             copies.compared_times_us[peer] = now_us;
+            copies.deferred_us = None;
             copies.fetching.insert(peer);
             self.request_copy(peer, self.refusal_copies.positions[peer], CatchUpScope::Refusals);
         }

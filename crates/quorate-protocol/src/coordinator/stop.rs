@@ -1,6 +1,6 @@
 //! What an executor knows of its peers' emergency stops, and when a recovery adopts one.
 
-use super::{Coordinator, Effect, Heartbeat, Phase};
+use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase};
 use crate::{ExecutorIndex, ExecutorSet};
 
 impl Coordinator {
@@ -51,11 +51,28 @@ impl Coordinator {
             .then_some(self.local.is_stopped)
     }
 
+    /// Reports that an operator has stopped this executor.
+    pub fn handle_stop_command(&mut self) {
+        if self.recovery.completion_sequence.is_none() && !std::mem::replace(&mut self.progress.has_new_stop, true) {
+            self.append_progress();
+        }
+    }
+
     /// Adopts a peer's stop, unless a quorum of peers is active without one. This disk may have lost its part in a
     /// majority's stop, and only such a quorum rules that out. Returns false while the decision needs more heartbeats.
+    ///
+    /// Such a quorum also lifts the stop of a disk that is proven old, as if the disk were empty. A resume may have followed it.
     pub(super) fn decide_stop(&mut self, sources: ExecutorSet, is_discovery_over: bool) -> bool {
         let current = self.cluster.peers.filter(|peer| self.peers[peer].has_current_heartbeat);
         let running = (current - self.stopped_peers).filter(|peer| self.peers[peer].is_active());
+        let is_disk_old = !self.progress.is_complete && self.progress.log_position != LogPosition::default();
+        if self.local.is_stopped && is_disk_old && !self.progress.has_new_stop {
+            if running.len() < self.cluster.get_quorum_size() {
+                return is_discovery_over;
+            }
+            self.local.is_stopped = false;
+            self.effects.push_back(Effect::SetEmergencyStop { is_stopped: false });
+        }
         if self.local.is_stopped || running.len() >= self.cluster.get_quorum_size() {
             return true;
         }
@@ -64,7 +81,7 @@ impl Coordinator {
         }
         if is_discovery_over {
             self.local.is_stopped = true;
-            self.effects.push_back(Effect::ApplyEmergencyStop);
+            self.effects.push_back(Effect::SetEmergencyStop { is_stopped: true });
         }
         is_discovery_over
     }

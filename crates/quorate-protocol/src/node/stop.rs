@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::{Driver, Node};
+use super::{ControlInput, Driver, Node};
 use crate::wire::Message;
 
 /// A change waits at most this long for the peers to acknowledge it.
@@ -15,10 +15,17 @@ impl<D: Driver> Node<D> {
     ///
     /// A resume fails with [`io::ErrorKind::ResourceBusy`] during the recovery, which may still adopt a peer's stop.
     pub async fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        if !is_stopped && !self.is_ready() {
+        let is_recovering = !self.is_ready();
+        if !is_stopped && is_recovering {
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, "an executor resumes only after its recovery"));
         }
         self.driver.store_stop(is_stopped)?;
+        if is_recovering {
+            // Until the control knows of this command, the recovery may lift the stop as that of an old disk.
+            self.ask_control(ControlInput::NoteStopCommand).await;
+            self.driver.store_stop(true)?;
+            self.driver.sync_log().await;
+        }
         let end_us = self.driver.get_monotonic_us() + ACKNOWLEDGEMENT_TIMEOUT_US;
         while self.get_view().acknowledged_stop != Some(self.driver.is_stopped())
             && self.driver.get_monotonic_us() < end_us

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::Event;
 use crate::wire::{IntentTerms, LogRecord, Message};
 use crate::{
-    ActionHash, CertifiedTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, RequestSummary,
-    Signature, Slot, SpendingMeter,
+    ActionHash, CertifiedTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails,
+    OutcomeStatus, RequestSummary, Signature, Slot, SpendingMeter,
 };
 
 /// Orders the log appends of one shard or coordinator. It starts above zero and never decreases.
@@ -27,6 +27,22 @@ pub struct Landing {
     pub signature: Signature,
     pub fee_payer: FeePayerId,
     pub execution: Execution,
+}
+
+impl Landing {
+    /// Returns what the block of `slot` shows of the outcome.
+    pub fn to_outcome(self, slot: Slot) -> Outcome {
+        let Self { key, signature, fee_payer, execution } = self;
+        Outcome {
+            key,
+            status: OutcomeStatus::Submitted { signature, slot },
+            pinned_slot: None,
+            action_hash: None,
+            voters: ExecutorSet::EMPTY,
+            is_slot_bound: false,
+            details: OutcomeDetails { fee_payer: Some(fee_payer), execution, ..OutcomeDetails::default() },
+        }
+    }
 }
 
 /// What recovery needs to close an intent that has no outcome.

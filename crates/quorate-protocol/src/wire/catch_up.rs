@@ -48,6 +48,8 @@ pub enum CatchUpFrame {
         alarm_values: [u64; 3],
         alarm_subject: Vec<u8>,
     },
+    /// The key hashes of outcomes that the peer's pages lack because of damage. It precedes any position after them.
+    DamagedHashes(Vec<u64>),
 }
 
 impl CatchUpFrame {

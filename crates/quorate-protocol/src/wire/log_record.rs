@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
-use crate::{Checkpoint, Counters, FeePayerTable, IntentKey, IntentKind, Outcome, Progress, Record, RequestSummary};
+use crate::{
+    Checkpoint, Counters, FeePayerTable, InheritedDamage, IntentKey, IntentKind, Outcome, Progress, Record,
+    RequestSummary,
+};
 
 pub const LOG_FORMAT_VERSION: u8 = 4;
 
@@ -49,7 +52,7 @@ impl LogRecord {
     fn decode_version_3(mut input: &[u8]) -> Result<Self, DecodeError> {
         let [2, ..] = input else { return decode_value(&mut input) };
         let mut bytes = input.to_vec();
-        encode_value(&None::<Checkpoint>, &mut bytes);
+        encode_value(&(None::<Checkpoint>, false, InheritedDamage::new()), &mut bytes);
         decode_value(&mut &bytes[..])
     }
 

@@ -1,8 +1,8 @@
 //! The number of replies with which a recovery ends.
 
 use quorate_protocol::{
-    CatchUpReply, Coordinator, Effect, ExecutorIndex, ExecutorSet, FeePayerReport, Heartbeat, LocalStatus, LogPosition,
-    Phase, Progress, RecoveryWait,
+    CatchUpReply, CatchUpScope, Coordinator, Effect, ExecutorIndex, ExecutorSet, FeePayerReport, Heartbeat,
+    LocalStatus, LogPosition, Phase, Progress, RecoveryWait,
 };
 
 use crate::coordinators::{create_cluster, create_coordinator};
@@ -25,7 +25,12 @@ impl Fixture {
     }
 
     fn run_for_one_second(&mut self, peer_phase: Phase) {
-        let local = LocalStatus { newest_slot: Some(100), followed_slot: 200, ..LocalStatus::default() };
+        self.list_copies_of_one_second(peer_phase, LocalStatus::default());
+    }
+
+    /// Returns the scopes of the copies that start. Every peer has one refusal.
+    fn list_copies_of_one_second(&mut self, peer_phase: Phase, local: LocalStatus) -> Vec<CatchUpScope> {
+        let (local, mut scopes) = (LocalStatus { newest_slot: Some(100), followed_slot: 200, ..local }, Vec::new());
         for _ in 0..100 {
             self.now_us += 10_000;
             let incarnations = self.coordinator.get_progress().incarnations;
@@ -33,17 +38,20 @@ impl Fixture {
                 assert!(self.coordinator.handle_packet(self.now_us, peer, &incarnations));
                 let mut heartbeat =
                     Heartbeat { phase: peer_phase, ledger_id: self.peer_ledger_id, ..Heartbeat::default() };
-                heartbeat.clock.sent_us = self.now_us;
+                (heartbeat.clock.sent_us, heartbeat.outcome_count, heartbeat.refusal_end) = (self.now_us, 1, 1);
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
                 self.coordinator.handle_fee_payer_report(peer, &FeePayerReport::default());
             }
             self.coordinator.take_steps(self.now_us, &local);
             while let Some(effect) = self.coordinator.poll_effect() {
-                if let Effect::AppendProgress { sequence, .. } = effect {
-                    self.coordinator.handle_synced(sequence);
+                match effect {
+                    Effect::AppendProgress { sequence, .. } => self.coordinator.handle_synced(sequence),
+                    Effect::FetchState { request, .. } => scopes.push(request.scope),
+                    _ => {}
                 }
             }
         }
+        scopes
     }
 
     fn receive_reply(&mut self, peer: ExecutorIndex, phase: Phase) {
@@ -120,4 +128,15 @@ fn disk_that_was_declared_old_starts_with_the_reply_of_every_peer() {
     }
     fixture.run_for_one_second(Phase::Recovering);
     assert_eq!(fixture.coordinator.get_phase(), Phase::Active);
+}
+
+#[test]
+fn lasting_backlog_does_not_stop_the_comparison_of_refusals() {
+    for (disk_backlog_us, max_delay_s) in [(70_000, 1), (0, 11)] {
+        let mut fixture = Fixture::from_cold_start();
+        fixture.run_for_one_second(Phase::Recovering);
+        let local = LocalStatus { is_activated: true, backlog_us: 70_000, disk_backlog_us, ..LocalStatus::default() };
+        let mut scopes = (0..max_delay_s).flat_map(|_| fixture.list_copies_of_one_second(Phase::Active, local));
+        assert_eq!(scopes.next(), Some(CatchUpScope::Refusals), "disk_backlog_us={disk_backlog_us}");
+    }
 }

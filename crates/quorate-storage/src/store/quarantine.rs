@@ -58,6 +58,11 @@ impl OutcomeStore {
         records.into_iter().take(limit).map(|(hash, _)| hash).collect()
     }
 
+    /// Returns the index hash of the record at `sequence` if it is known to be damaged.
+    pub fn find_damaged_hash(&self, sequence: u64) -> Option<u64> {
+        self.shared.quarantine.records.load().iter().find(|record| record.1 == sequence).map(|&(hash, _)| hash)
+    }
+
     /// Returns the outcomes whose keys have the index hash `hash`, and fails if one of them may be damaged.
     pub fn read_by_hash(&self, hash: u64) -> Result<Vec<Outcome>> {
         let mut outcomes: Vec<_> =

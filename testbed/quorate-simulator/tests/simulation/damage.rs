@@ -185,3 +185,61 @@ fn repair_keeps_the_details_of_a_landing() {
     assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
     assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
 }
+
+#[test]
+fn empty_disk_recovers_from_a_source_whose_damaged_outcome_has_expired() {
+    let (mut world, outage) = damage_expired_outcome(false);
+    world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.unmount_disk(D);
+    world.undo_fault(outage);
+    await_activation(&mut world, D);
+    finish_run(&mut world);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+}
+
+/// A, B and E hold a refusal. A's copy is damaged, B loses its disk, and E is down.
+#[test]
+fn empty_disk_neither_votes_on_nor_witnesses_the_absence_of_a_damaged_refusal() {
+    let mut world = start_world(create_settings());
+    let first_outage = world.apply_fault(FaultKind::Kill.with_targets([C, D]));
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&create_trigger(A));
+    let refusal = await_outcome(&mut world, call);
+    world.run_for(3 * SECOND);
+    world.undo_fault(failure);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([B, E]));
+    world.unmount_disk(B);
+    world.damage_outcome(A, get_key());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    [first_outage, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    await_activation(&mut world, B);
+    restart_executor(&mut world, B, FaultKind::PowerLoss);
+    await_activation(&mut world, B);
+    world.run_for(5 * SECOND);
+    let calls = [B, C].map(|ingress| world.fire_trigger(&create_trigger(ingress)));
+    world.run_for(SECOND);
+    assert!(!find_voters(&world).contains(C) && count_landings(&world) == 0);
+    world.undo_fault(partition);
+    assert_eq!(calls.map(|call| await_outcome(&mut world, call).status), [refusal.status; 2]);
+    finish_run(&mut world);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+}
+
+#[test]
+fn repair_continues_after_the_records_that_it_cannot_resolve() {
+    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
+    let mut keys = Vec::new();
+    for intent_number in 0..=20 {
+        let flags = RequestFlags { is_slot_bound: intent_number < 20, is_dry_run: false };
+        let call = world.fire_trigger(&Trigger { intent_number, flags, ..create_trigger(A) });
+        keys.push(await_outcome(&mut world, call).key);
+    }
+    world.run_for(2 * SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([A]));
+    keys.into_iter().for_each(|key| world.damage_outcome(A, key));
+    assert!(world.wait_until(TIMEOUT_US, |world| [B, C].iter().all(|&peer| world.list_outcomes(peer).len() == 1)));
+    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).len() == 1));
+    finish_run(&mut world);
+}

@@ -1,6 +1,6 @@
 //! A stop that a majority has confirmed is final.
 
-use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason};
+use quorate_protocol::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World, create_topology};
 
 use crate::fixture::*;
@@ -166,4 +166,29 @@ fn known_issue_missed_resume_stops_the_cluster_again_at_a_cold_start() {
     world.undo_fault(outage);
     assert!(world.wait_until(TIMEOUT_US, World::is_ready));
     assert_eq!(world.find_stopped_executors(), to_set(&[E]), "the stop has spread");
+}
+
+/// Restores backups of C and D from during a stop that all five have lifted since.
+fn restore_stopped_backups(stops_again: bool) -> ExecutorSet {
+    let mut world = start_world(create_settings());
+    stop_executors(&mut world, &ALL);
+    let backup = world.take_snapshot();
+    world.set_stopped(to_set(&ALL), false);
+    world.run_for(SECOND);
+    for index in [C, D] {
+        let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([index]));
+        restart_executor(&mut world, index, to_rollback(backup));
+        if stops_again {
+            stop_executors(&mut world, &[index]);
+            restart_executor(&mut world, index, FaultKind::PowerLoss);
+        }
+        world.undo_fault(partition);
+        assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    }
+    world.find_stopped_executors()
+}
+
+#[test]
+fn restored_backup_keeps_only_a_stop_from_after_the_restore() {
+    assert_eq!([false, true].map(restore_stopped_backups), [ExecutorSet::EMPTY, to_set(&[C, D])]);
 }

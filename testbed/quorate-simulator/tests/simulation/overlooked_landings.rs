@@ -155,3 +155,15 @@ fn two_peers_that_omit_a_landing_take_nobody_past_a_gap_while_other_nodes_are_un
     finish_run(&mut world);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
 }
+
+#[test]
+#[should_panic(expected = "the store lacks the landing")]
+fn known_issue_omitted_landing_is_missing_from_the_outcome_stream() {
+    let mut world = start_world(create_settings());
+    let faults = [cut_from_peers(&mut world, E), world.apply_fault(FaultKind::OmittedLandings.with_targets([E]))];
+    let call = world.fire_trigger(&create_trigger(A));
+    await_outcome(&mut world, call);
+    world.run_for(3 * SECOND);
+    faults.into_iter().for_each(|fault| world.undo_fault(fault));
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()), "the store lacks the landing");
+}

@@ -28,3 +28,14 @@ fn retention_of_one_executor_deletes_nothing_at_the_others() {
         finish_run(&mut world);
     }
 }
+
+#[test]
+#[should_panic(expected = "the outcome is kept")]
+fn known_issue_landing_from_a_block_alone_outlasts_the_retention() {
+    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
+    drop_messages(&mut world, &ALL, &[E]);
+    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+    world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
+}

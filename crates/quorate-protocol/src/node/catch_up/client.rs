@@ -116,6 +116,10 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                     self.unknown_keys.push_back((self.node.driver.list_unknown_keys(keys).await, position));
                     self.wait_for_bulk(MAX_UNKNOWN_KEY_COUNT, 0).await?;
                 }
+                CatchUpFrame::DamagedHashes(hashes) => {
+                    let _import_guard = self.allow_import().await?;
+                    self.node.inherit_damage(hashes).await?;
+                }
                 CatchUpFrame::Unfinished(intents) => {
                     let _import_guard = self.allow_import().await?;
                     self.node.restore_intents(&intents);

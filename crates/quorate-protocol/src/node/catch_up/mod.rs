@@ -4,6 +4,7 @@ mod client;
 mod comparison;
 mod details;
 mod gaps;
+mod inherited_damage;
 mod repair;
 mod server;
 

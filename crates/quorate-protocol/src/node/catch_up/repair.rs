@@ -17,8 +17,6 @@ use crate::wire::CatchUpFrame;
 use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 
 const REPAIR_INTERVAL_US: u64 = 100_000;
-/// The most damaged records in one request.
-const MAX_HASH_COUNT: usize = 65_536;
 
 /// What one peer has of the requested hashes.
 struct PeerCopies {
@@ -50,12 +48,22 @@ impl<D: Driver> Node<D> {
 
     /// Runs for the life of the executor, also during its recovery. `connect` opens a stream to a peer.
     pub async fn run_repairs<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) -> ! {
+        let mut first_index = 0;
         loop {
             self.driver.sleep(REPAIR_INTERVAL_US).await;
-            self.repair_outcomes(&connect).await;
+            self.resolve_inherited_damage(&[]).await;
+            // Each round continues after the records that the previous one could not resolve.
+            let mut hashes = self.driver.list_damaged_hashes(first_index + self.settings.repair_batch_size);
+            hashes.drain(..first_index.min(hashes.len()));
+            let is_last_round = hashes.len() < self.settings.repair_batch_size;
+            if is_last_round {
+                hashes.extend(self.list_inherited_hashes());
+            }
+            let unresolved_count = self.repair_outcomes(&connect, hashes).await;
+            first_index = if is_last_round { 0 } else { first_index + unresolved_count };
             let keys = std::mem::take(&mut *self.blocked_lookups.lock());
             for key in keys {
-                let is_quarantined = self.driver.is_quarantined(key);
+                let is_quarantined = self.driver.is_quarantined(key) || self.has_inherited_damage(key);
                 self.complete_lookup(
                     key,
                     if is_quarantined { Err(Damaged) } else { self.driver.read_outcome(key).await },
@@ -64,14 +72,18 @@ impl<D: Driver> Node<D> {
         }
     }
 
-    async fn repair_outcomes<S: CatchUpStream>(&self, connect: &impl AsyncFn(ExecutorIndex) -> io::Result<S>) {
+    /// Returns how many of `hashes` remain damaged.
+    async fn repair_outcomes<S: CatchUpStream>(
+        &self,
+        connect: &impl AsyncFn(ExecutorIndex) -> io::Result<S>,
+        mut hashes: Vec<u64>,
+    ) -> usize {
         let (cluster, inactive) = (&self.cluster, self.get_view().inactive);
         let (mut absent_at, mut retention_floor) = (BTreeMap::<u64, ExecutorSet>::new(), 0);
         let (mut replied, mut active) = (ExecutorSet::EMPTY, ExecutorSet::EMPTY);
-        let mut hashes = self.driver.list_damaged_hashes(MAX_HASH_COUNT);
         for peer in cluster.iter_nearest_peers(cluster.peers - inactive).chain(inactive.iter()) {
             if hashes.is_empty() {
-                return;
+                return 0;
             }
             let fetch = async { self.fetch_copies(connect(peer).await?, hashes.clone()).await };
             let Ok(mut copies) = fetch.await else { continue };
@@ -79,6 +91,7 @@ impl<D: Driver> Node<D> {
             for outcomes in copies.outcomes.chunks_mut(CatchUpFrame::MAX_ITEM_COUNT) {
                 details.complete_outcomes(self, peer, outcomes).await;
             }
+            self.import_inherited_outcomes(&copies.outcomes).await;
             self.driver.repair_outcomes(&copies.outcomes, &[]).await;
             let repaired_hashes = BTreeSet::from_iter(copies.outcomes.iter().map(|outcome| D::hash_key(outcome.key)));
             hashes.retain(|hash| !repaired_hashes.contains(hash));
@@ -89,6 +102,7 @@ impl<D: Driver> Node<D> {
             }
             retention_floor = retention_floor.max(copies.retention_floor);
         }
+        let unrepaired_count = hashes.len();
         let trusted = if replied == cluster.peers { replied } else { active };
         hashes.retain(|hash| {
             absent_at.get(hash).is_some_and(|&peers| (peers & trusted).len() >= cluster.get_quorum_size())
@@ -96,7 +110,9 @@ impl<D: Driver> Node<D> {
         if !hashes.is_empty() {
             self.store_progress(None, retention_floor).await;
             self.driver.repair_outcomes(&[], &hashes).await;
+            self.resolve_inherited_damage(&hashes).await;
         }
+        unrepaired_count - hashes.len()
     }
 
     async fn fetch_copies(&self, mut stream: impl CatchUpStream, hashes: Vec<u64>) -> io::Result<PeerCopies> {
@@ -127,7 +143,10 @@ impl<D: Driver> Node<D> {
         stream: &mut impl CatchUpStream,
         hashes: Vec<u64>,
     ) -> io::Result<()> {
-        let is_active = self.is_ready();
+        let is_ready = self.is_ready();
+        // A disk that inherited a hash while it was complete counts as a recovering one does. Any other is no witness.
+        let inherited = self.inherited_damage.load_full();
+        let is_active = is_ready && hashes.iter().all(|hash| inherited.get(hash) != Some(&true));
         let is_source = self.create_reply(peer, CatchUpScope::Outcomes).await.is_ok();
         // An intent that finishes meanwhile is in this list, among the outcomes, or both.
         let mut unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
@@ -141,7 +160,7 @@ impl<D: Driver> Node<D> {
             for &hash in chunk {
                 let Ok(found) = self.driver.read_by_hash(hash).await else { continue };
                 outcomes.extend(found);
-                if is_source && !unfinished.contains(&hash) {
+                if is_source && !unfinished.contains(&hash) && inherited.get(&hash) != Some(&false) {
                     complete_hashes.push(hash);
                 }
             }

@@ -28,6 +28,9 @@ impl<D: Driver> Node<D> {
         };
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
         let mut position = first_position.ok_or_else(create_source_error)?;
+        if request.scope == CatchUpScope::Gap && !self.list_inherited_hashes().is_empty() {
+            return Err(io::Error::other("this executor may lack a landing that awaits its repair"));
+        }
         if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
             return self.serve_comparison(peer, stream, position.outcome_count, &request).await;
         }
@@ -36,6 +39,11 @@ impl<D: Driver> Node<D> {
             return Err(io::Error::other(format!("this executor's log has stalled: backlog_us={backlog_us}")));
         }
         self.driver.sync_log().await;
+        // An outcome that resolves one of these later is among the pages, or is found by the requester's repair.
+        let inherited_hashes = self.list_inherited_hashes();
+        if !inherited_hashes.is_empty() {
+            stream.send_frame(CatchUpFrame::DamagedHashes(inherited_hashes)).await?;
+        }
         // The long part goes first, so that the state below is recent when it arrives.
         self.send_pages(stream, &request, &mut position).await?;
         let reply = self.create_reply(peer, request.scope).await?;
@@ -65,8 +73,8 @@ impl<D: Driver> Node<D> {
         if scope.permits_source(reply.phase) { Ok(reply) } else { Err(create_source_error()) }
     }
 
-    /// Sends the outcomes or their keys from `position` to the store's present end, and advances `position`. It fails at
-    /// a damaged record, since the requester would take that outcome for one that never was.
+    /// Sends the outcomes or their keys from `position` to the store's present end, and advances `position`. It names
+    /// each damaged record, since the requester would take that outcome for one that never was.
     async fn send_pages(
         &self,
         stream: &mut impl CatchUpStream,
@@ -76,9 +84,12 @@ impl<D: Driver> Node<D> {
         let end_sequence = self.driver.get_store_status().outcome_count;
         position.outcome_count = position.outcome_count.min(end_sequence);
         while position.outcome_count < end_sequence {
-            let page = self.driver.scan_outcomes(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT).await;
-            let mut outcomes;
-            (outcomes, position.outcome_count) = page.map_err(io::Error::other)?;
+            let (mut outcomes, damaged_hashes);
+            (outcomes, position.outcome_count, damaged_hashes) =
+                self.scan_past_damage(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT).await?;
+            if !damaged_hashes.is_empty() {
+                stream.send_frame(CatchUpFrame::DamagedHashes(damaged_hashes)).await?;
+            }
             outcomes.retain(|outcome| request.needs_outcome(outcome));
             let frame = match request.scope {
                 CatchUpScope::Outcomes => CatchUpFrame::OutcomePage(outcomes, *position),

@@ -81,6 +81,10 @@ impl<D: Driver> ShardWorker<D> {
 
 impl<D: Driver> SharedQueries for Node<D> {
     fn find_outcome(&self, key: IntentKey) -> Lookup {
+        if self.has_inherited_damage(key) {
+            self.blocked_lookups.lock().push(key);
+            return Lookup::Deferred;
+        }
         self.driver.find_outcome(key)
     }
 
