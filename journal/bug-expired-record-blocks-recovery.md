@@ -1,0 +1,17 @@
+# Damaged records that no peer retains blocked recoveries and repairs
+
+**Reports:** `expired_record_blocks_recovery` and `repair_starves_behind_expired_records`. **Found by:** independent testers (models).
+
+**A source ended every copy at a damaged record,** which only three peers could prove expired. It now sends the key's hash. The requester stores the hash in its
+progress, and treats the id as damaged until a copy, a block or three witnesses resolve it. A disk that was empty never witnesses that absence. One that was
+complete does so only if every peer has replied, as a recovering peer does.
+**Tests:** `empty_disk_recovers_from_a_source_whose_damaged_outcome_has_expired`, `empty_disk_neither_votes_on_nor_witnesses_the_absence_of_a_damaged_refusal`.
+
+**The repair asked for the same oldest 65,536 records in every round.** It now continues after them. That may also explain a wait of 110 s for sources with
+damaged segments, which was not reproduced. **Test:** `repair_continues_after_the_records_that_it_cannot_resolve`.
+
+**Limits:** at most 256 hashes are inherited, so a whole lost segment that has expired still blocks that source while a peer is down. An inherited hash ends
+when the store has any outcome with it, and two keys share one with a chance of 1 in 10,000 per 100 million outcomes.
+
+**The simulator** now combines damaged outcomes with two lost disks, as long as one copy is intact. It keeps three copies only of ids that can expire. Its
+check of the block scan counts an inherited hash as it counts a damaged record.
