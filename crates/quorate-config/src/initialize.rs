@@ -83,29 +83,32 @@ pub struct InitializedCluster {
 pub(crate) struct ExecutorSecrets {
     pub peer_key: Keypair,
     pub certificate: IssuedCertificate,
+    api_certificate: IssuedCertificate,
 }
 
 impl ExecutorSecrets {
     pub fn generate(authority: &CertificateAuthority, name: &str, api_url: &str) -> Result<Self, ConfigError> {
-        let certificate = authority.issue_certificate(name, &[parse_api_host("api_url", api_url)?])?;
-        Ok(Self { peer_key: Keypair::generate(KeyAlgorithm::X25519), certificate })
+        let hosts = [parse_api_host("api_url", api_url)?];
+        let (certificate, api_certificate) =
+            (authority.issue_certificate(name, &hosts)?, authority.issue_certificate(name, &hosts)?);
+        Ok(Self { peer_key: Keypair::generate(KeyAlgorithm::X25519), certificate, api_certificate })
     }
 
-    /// Also gives the API the certificate, unless it has one that the operator has supplied.
+    /// Skips the certificate of the API if it has one that the operator has supplied.
     pub fn save(&self, config: &ExecutorConfig, ca_path: &Path) -> Result<(), ConfigError> {
         let ExecutorConfig { base_directory, identity, api_tls, .. } = config;
-        let save_certificate = |certificate_file: &Path, key_file: &Path| {
-            write_text(&base_directory.join(key_file), &self.certificate.key_pem)?;
-            write_text(&base_directory.join(certificate_file), &self.certificate.certificate_pem)
+        let save_certificate = |certificate: &IssuedCertificate, certificate_file: &Path, key_file: &Path| {
+            write_text(&base_directory.join(key_file), &certificate.key_pem)?;
+            write_text(&base_directory.join(certificate_file), &certificate.certificate_pem)
         };
         self.peer_key.save(&base_directory.join(&identity.peer_key_file))?;
         if let Some(files) = api_tls.as_ref().filter(|files| **files == TlsFiles::default()) {
             let path = base_directory.join(&files.certificate_file);
             if !path.exists() || is_executor_certificate(&path, ca_path)? {
-                save_certificate(&files.certificate_file, &files.key_file)?;
+                save_certificate(&self.api_certificate, &files.certificate_file, &files.key_file)?;
             }
         }
-        save_certificate(&identity.certificate_file, &identity.key_file)
+        save_certificate(&self.certificate, &identity.certificate_file, &identity.key_file)
     }
 }
 

@@ -73,7 +73,7 @@ fn an_executor_holds_only_its_own_secrets() {
             }
         }
     }
-    assert_eq!(private_texts.len(), 1 + 2 * 5);
+    assert_eq!(private_texts.len(), 1 + 3 * 5);
 }
 
 #[test]
