@@ -11,7 +11,7 @@ node's "not yet". No hash covers the list of transactions, so one node decided f
 may go to another node than the blocks. A node loses the polls when its confirmed block is more than two behind another's.
 `init` and `replace` reject an own node that a quorum shares, and heartbeats carry hashes of the own nodes for `shared_ledger_node`.
 
-**Cost.** The heartbeat changed. A probe takes two more requests. An existing fallback no longer serves refusals or cold starts, even if
+**Cost.** The heartbeat changed. A probe takes two more requests. An existing fallback serves refusals and cold starts only together with two peers, even if
 only one executor has it; such a node belongs in `own_fallback_rpc_url`. `init` still accepts a cluster that is on loopback together with its node.
 
 **Not built.** Trusting a fallback for two executors: with one omitting own node, two faulty nodes would then refuse a landing.

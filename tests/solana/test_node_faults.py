@@ -2,6 +2,7 @@
 
 import time
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -68,7 +69,15 @@ def test_paused_ingress_does_not_pin_a_block_from_before_its_pause(cluster: Clus
     cluster.wait_until_healthy()
 
 
-def test_three_executors_get_past_a_gap_that_two_peers_have_scanned(cluster: Cluster) -> None:
+@pytest.fixture(scope="module")
+def shared_fallback(cluster: Cluster) -> Iterator[None]:
+    setting = f'fallback_rpc_urls = ["{cluster.node.url}"]'
+    with cluster.override_config(lambda text: text.replace("fallback_rpc_urls = []", setting)):
+        yield
+
+
+@pytest.mark.usefixtures("shared_fallback")
+def test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback(cluster: Cluster) -> None:
     try:
         apply_gap(cluster, node_count=3)
         height = cluster.node.get_height()
@@ -77,3 +86,20 @@ def test_three_executors_get_past_a_gap_that_two_peers_have_scanned(cluster: Clu
         cluster.wait_until_healthy()
     finally:
         cluster.run_command("heal")
+
+
+@pytest.mark.usefixtures("shared_fallback")
+def test_shared_fallback_answers_a_landing_but_is_not_followed(cluster: Cluster) -> None:
+    def submit_transfer() -> Json | None:
+        action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL)])
+        request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
+        status, answer = cluster.call_api(0, "/v1/intents?wait_ms=5000", request)
+        return answer if status == 200 and answer["status"] == "submitted" else None
+
+    cluster.run_command("fault", "node_errors", *cluster.list_names(), "--loss-percent=100")
+    try:
+        answer = wait_until("an intent is answered", submit_transfer)
+        assert all(cluster.get_status(index)["followed_slot"] < answer["slot"] for index in range(5))
+    finally:
+        cluster.run_command("heal")
+    cluster.wait_until_healthy()

@@ -123,3 +123,10 @@ def test_executor_exits_if_its_node_has_another_genesis_hash(cluster: Cluster) -
     assert (
         result.returncode != 0 and "cannot use the Solana ledger" in result.stderr and "genesis hash" in result.stderr
     )
+
+
+def test_validator_listens_only_on_loopback(cluster: Cluster) -> None:
+    tables = [Path(f"/proc/net/{name}").read_text().splitlines()[1:] for name in ("tcp", "tcp6")]
+    listeners = [line.split()[1].split(":") for lines in tables for line in lines if line.split()[3] == "0A"]
+    assert int(cluster.node.url.rstrip("/").rsplit(":", 1)[1]) in [int(port, 16) for _, port in listeners]
+    assert [int(port, 16) for address, port in listeners if int(address, 16) == 0] == []

@@ -20,6 +20,7 @@ class Service:
     """With `failure`, it answers that status and message instead of forwarding a transaction."""
 
     failure: tuple[int, str] | None = None
+    is_down: bool = False
     copy_times: list[float] = dataclasses.field(default_factory=list)
 
 
@@ -31,6 +32,7 @@ def service(cluster: Cluster) -> Iterator[Service]:
         def do_POST(self) -> None:
             call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             failure = None if self.headers["x-api-key"] == API_KEY else (401, "no key")
+            failure = (503, "down") if state.is_down else failure
             if call["method"] == "sendTransaction":
                 state.copy_times.append(time.time())
                 if not (failure := failure or state.failure):
@@ -76,6 +78,19 @@ def test_rejection_reaches_the_bot_and_no_leader_gets_the_tipped_bytes(cluster: 
     assert cluster.node.list_landings(request["intent_id"]) == []
     assert "the tip is too small" in cluster.run_command("explain", request["intent_id"])
     assert cluster.call_api(0, "/readyz")[0] == 200
+
+
+def test_tipped_intent_keeps_its_id_while_its_only_endpoint_is_down(cluster: Cluster, service: Service) -> None:
+    service.is_down = True
+    try:
+        # A probe finds the outage, or else the copies of this intent.
+        cluster.call_api(0, "/v1/intents?wait_ms=0", create_tipped_request(cluster, 1500))
+        wait_until("status names the endpoint", lambda: "its tip" in str(cluster.get_status(0)["ledger"]["errors"]))
+        status, answer = cluster.call_api(0, "/v1/intents", create_tipped_request(cluster, 1500))
+        assert (status, answer["error"]["code"]) == (503, "ledger_unavailable")
+    finally:
+        service.is_down = False
+    cluster.wait_until_healthy()
 
 
 def test_emergency_stop_ends_the_copies(cluster: Cluster, service: Service) -> None:

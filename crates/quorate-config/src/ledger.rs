@@ -50,8 +50,8 @@ pub struct SolanaConfig {
     pub rpc_url: String,
     /// A second node that only this executor uses. It replaces `rpc_url` for every purpose.
     pub own_fallback_rpc_url: Option<String>,
-    /// The nodes that get a call after the own ones have failed it. Executors may share them, so their blocks never
-    /// prove that a landing is absent.
+    /// The nodes that get a call after the own ones have failed it. Executors may share them, so their blocks alone
+    /// never prove that a landing is absent.
     #[serde(default)]
     pub fallback_rpc_urls: Vec<String>,
     /// The limit on the calls to each node.

@@ -8,7 +8,7 @@ use url::{Host, Url};
 
 use crate::error::ConfigError;
 use crate::executor_config::ExecutorConfig;
-use crate::ledger::LedgerConfig;
+use crate::ledger::{LedgerConfig, SolanaConfig};
 
 /// A server as every executor would name it. Another path, key or scheme at one provider is the same server.
 #[derive(PartialEq)]
@@ -20,6 +20,11 @@ struct NodeAddress {
 }
 
 impl NodeAddress {
+    fn compute_hash(&self) -> u32 {
+        let digest = Sha256::digest(format!("{}:{}", self.host.as_deref().unwrap_or_default(), self.port.unwrap_or(0)));
+        u32::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")).max(1)
+    }
+
     /// `machine_address` is that of the executor that uses `text`.
     fn parse(text: &str, machine_address: IpAddr) -> Option<Self> {
         let url = Url::parse(text).ok()?;
@@ -38,20 +43,28 @@ impl NodeAddress {
 }
 
 impl ExecutorConfig {
-    fn list_own_nodes(&self) -> Vec<NodeAddress> {
+    fn list_nodes(&self, select_urls: impl Fn(&SolanaConfig) -> Vec<&String>) -> Vec<NodeAddress> {
         let LedgerConfig::Solana(solana) = &self.ledger else { return Vec::new() };
         let machine_address = self.executors[self.get_own_index()].peer_address.ip();
-        solana.iter_own_urls().filter_map(|url| NodeAddress::parse(url, machine_address)).collect()
+        select_urls(solana).into_iter().filter_map(|url| NodeAddress::parse(url, machine_address)).collect()
+    }
+
+    fn list_own_nodes(&self) -> Vec<NodeAddress> {
+        self.list_nodes(|solana| solana.iter_own_urls().collect())
     }
 
     /// Returns a hash of each own Solana node's host and port, and zero for each that is absent.
     pub fn hash_own_nodes(&self) -> [u32; 2] {
         let nodes = self.list_own_nodes();
-        let hash_node = |NodeAddress { host, port }: &NodeAddress| {
-            let digest = Sha256::digest(format!("{}:{}", host.as_deref().unwrap_or_default(), port.unwrap_or(0)));
-            u32::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")).max(1)
-        };
-        std::array::from_fn(|index| nodes.get(index).map_or(0, hash_node))
+        std::array::from_fn(|index| nodes.get(index).map_or(0, NodeAddress::compute_hash))
+    }
+
+    /// Like [`Self::hash_own_nodes`] for `ledger.fallback_rpc_urls`.
+    pub fn hash_fallback_nodes(&self) -> Vec<u32> {
+        self.list_nodes(|solana| solana.fallback_rpc_urls.iter().collect())
+            .iter()
+            .map(NodeAddress::compute_hash)
+            .collect()
     }
 
     /// Fails if a quorum of `configs` has one of this executor's own nodes. A cluster that runs on one machine together

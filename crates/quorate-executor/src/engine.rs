@@ -7,10 +7,11 @@ use std::time::Duration;
 use crossbeam_channel::Sender;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
+use quorate_ledger::Route;
 use quorate_protocol::node::{Backup, NodeState};
 use quorate_protocol::{HealthStatus, IntentKey, Outcome, RefusalReason, Request, Slot, TokenId};
 use quorate_storage::{OutcomeStore, Probe};
-use quorate_transaction::ActionValidator;
+use quorate_transaction::{ActionValidator, list_instruction_keys};
 use tokio::sync::watch;
 
 use crate::clock::get_monotonic_us;
@@ -51,8 +52,15 @@ impl ExecutorEngine {
             return Some(add_timeout((request, waiter)));
         }
         let health = self.health.find_status(get_monotonic_us());
-        let is_unavailable = health.is_some_and(|health| health.is_ledger_unavailable());
-        if is_unavailable || health.is_none() || self.node.get_driver().ledger.get_connection().is_saturated() {
+        let connection = self.node.get_driver().ledger.get_connection();
+        // Only a build shows the accounts of another strategy's transaction.
+        let keys = list_instruction_keys(&request.body);
+        let is_unavailable = match if keys.is_empty() { Route::Default } else { connection.find_route(keys) } {
+            Route::Default => health.is_some_and(|health| health.is_ledger_unavailable),
+            Route::Tipped => health.is_some_and(|health| health.is_ledger_unreadable),
+            Route::Unavailable => true,
+        };
+        if is_unavailable || health.is_none() || connection.is_saturated() {
             let rejection = if is_unavailable { Rejection::LedgerUnavailable } else { Rejection::Overloaded };
             waiter.send_reply(Reply::Rejected(rejection));
             return None;

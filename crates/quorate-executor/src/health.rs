@@ -6,8 +6,8 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
 use quorate_protocol::{
-    Budget, CapUsage, Condition, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts, RefusalReason,
-    Resource, Slot,
+    Budget, CapUsage, Condition, Coordinator, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts,
+    RefusalReason, Resource, Slot,
 };
 use quorate_transaction::compute_fee_lamports;
 
@@ -24,6 +24,7 @@ pub struct HealthPublisher {
     config: Arc<ExecutorConfig>,
     monitor: HealthMonitor,
     node_hashes: [u32; 2],
+    fallback_hashes: Vec<u32>,
     published: Arc<PublishedHealth>,
     logged: HealthStatus,
     next_update_us: u64,
@@ -35,6 +36,7 @@ impl HealthPublisher {
         let monitor = HealthMonitor::new(node.get_driver().slot_us);
         Self {
             node_hashes: config.hash_own_nodes(),
+            fallback_hashes: config.hash_fallback_nodes(),
             node,
             config,
             monitor,
@@ -54,6 +56,7 @@ impl HealthPublisher {
         C: PeerChannel<quorate_gateway::Waiter>,
     {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
+        self.update_ledger(control.get_coordinator());
         let input = self.collect_input(control.get_followed_slot());
         let health = control.update_health(now_us, &mut self.monitor, &input);
         self.published.publish_status(health, now_us);
@@ -61,6 +64,16 @@ impl HealthPublisher {
             (self.logged, self.next_log_us) = (health, now_us + LOG_INTERVAL_US);
             self.log_health(&health);
         }
+    }
+
+    fn update_ledger(&self, coordinator: &Coordinator) {
+        let ledger = &self.node.get_driver().ledger;
+        ledger.get_connection().set_recovering(!self.node.is_ready());
+        let is_independent = |peer| {
+            let hashes = coordinator.get_peer_status(peer).heartbeat.health.node_hashes;
+            hashes[0] != 0 && !hashes.iter().any(|hash| self.fallback_hashes.contains(hash))
+        };
+        ledger.set_independent_peers(self.node.get_cluster().peers.filter(is_independent));
     }
 
     fn collect_input(&self, followed_slot: Slot) -> HealthInput {
@@ -86,6 +99,8 @@ impl HealthPublisher {
             is_cap_spent: self.node.get_spending().list_usage().iter().any(is_fee_cap_spent),
             has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
+            has_funded_fee_payer: report.fee_payer_balances.keys().any(|key| report.is_funded(key) == Some(true)),
+            has_separate_send_path: driver.ledger.lacks_receipts(),
             accepts_submissions: report.link.accepts_submissions,
             ledger_round_trip_us: report.link.round_trip_us.map(|time_us| time_us.max(probe_round_trip_us)),
             ledger_slot: driver.ledger.get_ledger_slot(),

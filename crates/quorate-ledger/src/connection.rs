@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
@@ -11,6 +12,19 @@ use crate::{Receipt, TableCache};
 
 /// Tells whether the executor needs the transactions of a fee payer.
 pub type FeePayerFilter = Box<dyn Fn(&Address) -> bool + Send + Sync>;
+
+pub type SimulationHandler = Box<dyn FnOnce(Option<Simulation>) + Send>;
+
+/// The targets that would get a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Those that [`LinkStatus::accepts_submissions`] describes.
+    Default,
+    /// Only the sending services that it tips, of which one is up.
+    Tipped,
+    /// None that is up, whatever the state of the default ones.
+    Unavailable,
+}
 
 /// The properties on which a refusal's proof depends. A ledger states them at every connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,6 +182,14 @@ pub trait LedgerConnection: Send + Sync {
     /// submission, and none gets a new one. A transport that never retransmits needs no stop.
     fn set_stopped(&self, _is_stopped: bool) {}
 
+    /// Tells whether the executor is still recovering, so that reading old blocks is all that is urgent.
+    fn set_recovering(&self, _is_recovering: bool) {}
+
+    /// Returns the route of a transaction that names `addresses`.
+    fn find_route(&self, _addresses: &[Address]) -> Route {
+        Route::Default
+    }
+
     /// Returns whether transactions are waiting for stream credit or a rate limit, so that a new one would wait too.
     fn is_saturated(&self) -> bool {
         false
@@ -231,8 +253,9 @@ pub trait LedgerConnection: Send + Sync {
         Ok(None)
     }
 
-    /// Runs a transaction whose signatures are zeros on the newest state. Returns `None` if the ledger runs no programs.
-    fn simulate_transaction(&self, _unsigned_bytes: &[u8]) -> Result<Option<Simulation>, LedgerError> {
-        Ok(None)
+    /// Runs a transaction whose signatures are zeros on the newest state. `handle_result` is called by `deadline`, with
+    /// `None` if there is no result yet or the ledger runs no programs.
+    fn start_simulation(&self, _unsigned_bytes: Vec<u8>, _deadline: Instant, handle_result: SimulationHandler) {
+        handle_result(None);
     }
 }

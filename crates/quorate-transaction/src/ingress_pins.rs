@@ -25,6 +25,11 @@ pub fn list_lookup_tables(body: &[u8]) -> &[Address] {
     BodyView::parse(body).map_or(&[], |body| split_addresses(&body).0)
 }
 
+/// Returns the keys of a bot's own instructions, or none for another strategy.
+pub fn list_instruction_keys(body: &[u8]) -> &[Address] {
+    BodyView::parse(body).map_or(&[], |body| split_addresses(&body).1)
+}
+
 /// Returns `body` with its pins. `tables` has the finalized entries of each of [`list_lookup_tables`].
 ///
 /// A pin that cannot affect the bytes is left out, so that two ingresses usually make the same request.

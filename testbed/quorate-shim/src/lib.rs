@@ -41,7 +41,7 @@ mod tracker;
 
 #[cfg(not(preload))]
 pub use {
-    shim::{Shim, ShimFaults, list_tree},
+    shim::{Shim, ShimFaults, confine_to_loopback, list_tree},
     snapshot::PendingSnapshot,
     state_directory::ignore_missing,
 };

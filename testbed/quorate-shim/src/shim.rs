@@ -10,11 +10,26 @@ use std::time::Duration;
 use crate::control::MappedControl;
 use crate::file_journal::undo_unsynced_writes;
 use crate::name_journal::NameJournal;
-use crate::state_directory::{DATA_DIRECTORY_VARIABLE, STATE_DIRECTORY_VARIABLE, StateDirectory, ignore_missing};
+use crate::state_directory::{
+    DATA_DIRECTORY_VARIABLE, LOOPBACK_VARIABLE, STATE_DIRECTORY_VARIABLE, StateDirectory, ignore_missing,
+};
 
 const LIBRARY_BYTES: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libquorate_shim.so"));
 /// Relative to the state directory, because LD_PRELOAD cannot hold a path with a space or a colon.
 const LIBRARY_PATH: &str = "./libquorate_shim.so";
+
+/// Makes `command` listen on loopback wherever it asks for every interface, and injects no fault. The library is stored
+/// in `directory`.
+pub fn confine_to_loopback(command: &mut Command, directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    fs::write(directory.join(LIBRARY_PATH), LIBRARY_BYTES)?;
+    // Unlike LD_PRELOAD, the search path may hold a space, and the working directory stays as it is.
+    let inherited = std::env::var_os("LD_LIBRARY_PATH");
+    let paths = [directory.canonicalize()?].into_iter().chain(inherited.iter().flat_map(std::env::split_paths));
+    command.env("LD_LIBRARY_PATH", std::env::join_paths(paths).map_err(io::Error::other)?);
+    command.env("LD_PRELOAD", LIBRARY_PATH.trim_start_matches("./")).env(LOOPBACK_VARIABLE, "1");
+    Ok(())
+}
 
 /// The faults that last until they are replaced.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

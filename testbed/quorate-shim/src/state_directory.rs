@@ -9,6 +9,8 @@ use std::time::UNIX_EPOCH;
 /// Environment variables. Only files below the data directory are subject to disk faults.
 pub const DATA_DIRECTORY_VARIABLE: &str = "QUORATE_SHIM_DATA_DIRECTORY";
 pub const STATE_DIRECTORY_VARIABLE: &str = "QUORATE_SHIM_STATE_DIRECTORY";
+/// If it is set, a socket that would listen on every interface listens on loopback.
+pub const LOOPBACK_VARIABLE: &str = "QUORATE_SHIM_LOOPBACK";
 
 /// Identifies a file across renames. The birth time tells apart two files that reuse one inode number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -26,7 +26,7 @@ pub struct Arguments {
     /// Runs the executors from this binary, for example one with custom strategies.
     #[arg(long, value_name = "FILE")]
     executor_binary: Option<PathBuf>,
-    /// `solana` starts a validator, which listens on every network interface.
+    /// `solana` starts a validator.
     #[arg(long, value_enum, default_value = "simulated")]
     ledger: LedgerKind,
     /// The `solana-test-validator` that `scripts/install-solana-validator` builds.
@@ -64,7 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let shard_count = options.settings.shard_count;
         options.settings = SolanaConfig::create_default_settings();
         options.settings.shard_count = shard_count;
-        eprintln!("The validator listens on every network interface. A new one needs 150 blocks before it can serve.");
+        eprintln!("A new validator needs 150 blocks before it can serve.");
     }
     options.ledger_arguments = arguments.ledger_argument;
     options.load_shim = true;

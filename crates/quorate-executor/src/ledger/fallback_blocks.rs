@@ -1,12 +1,14 @@
 //! Reads landings from the shared fallbacks while the executor's own nodes hold up the block scanner.
 //!
-//! A quorum may share such a node, so its blocks never count as followed: they answer the intents that have landed, and
-//! refuse none.
+//! A quorum may share such a node, so its blocks alone never count as followed. They answer the intents that have
+//! landed, and replace one follower in a gap fill.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quorate_ledger::Block;
+use quorate_protocol::ExecutorSet;
+use quorate_protocol::node::FallbackCoverage;
 
 use super::LedgerState;
 
@@ -14,6 +16,15 @@ use super::LedgerState;
 const MAX_SCANNER_DELAY: Duration = Duration::from_millis(500);
 
 impl LedgerState {
+    pub fn get_fallback_coverage(&self) -> FallbackCoverage {
+        *self.fallback.lock()
+    }
+
+    /// `peers` are known to have none of this executor's shared fallbacks as an own node.
+    pub fn set_independent_peers(&self, peers: ExecutorSet) {
+        self.fallback.lock().independent_peers = peers;
+    }
+
     /// Passes final blocks that the scanner has not reached to `handle_block`. Returns at once without a fallback.
     pub fn follow_fallback_blocks(
         &self,
@@ -36,6 +47,7 @@ impl LedgerState {
                 }
                 read_slot = block.slot;
                 handle_block(block)?;
+                self.fallback.lock().slot = read_slot;
             }
         }
         Ok(())

@@ -11,20 +11,21 @@ mod state_feed;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerConnection, LedgerError, Subscription};
+use quorate_protocol::node::FallbackCoverage;
 use quorate_protocol::{LedgerDelay, Slot};
 use quorate_storage::{DataDirectory, OutcomeStore};
 
 pub use self::connect::connect_ledger;
 use self::identity::IdentityCheck;
 use self::link::LedgerReport;
-pub use self::state_feed::SubscribingConnection;
-use self::state_feed::{Feed, FirstSubscription};
+use self::state_feed::FirstSubscription;
+pub use self::state_feed::{Feed, SubscribingConnection};
 
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 /// The search for a block that no node has takes several calls.
@@ -42,6 +43,7 @@ pub struct LedgerState {
     ledger_slot: AtomicU64,
     /// The first block that the scanner has not received; zero before it starts.
     next_block_slot: AtomicU64,
+    fallback: Mutex<FallbackCoverage>,
 }
 
 impl LedgerState {
@@ -61,6 +63,7 @@ impl LedgerState {
             start_slot_number: AtomicU64::new(0),
             ledger_slot: AtomicU64::new(0),
             next_block_slot: AtomicU64::new(0),
+            fallback: Mutex::default(),
         })
     }
 
@@ -109,7 +112,7 @@ impl LedgerState {
     }
 
     /// Passes each message to `handle_message` until that returns a value. Calls `subscribe` again whenever the
-    /// subscription fails, with whether a block was missing.
+    /// subscription fails, with whether a block is missing or has failed repeatedly.
     fn run_subscription<T, R>(
         &self,
         kind: &'static str,
@@ -117,6 +120,8 @@ impl LedgerState {
         mut handle_message: impl FnMut(T) -> anyhow::Result<Option<R>>,
     ) -> anyhow::Result<R> {
         let (mut is_failing, mut has_gap) = (false, false);
+        // The time of the last message, or of the last report of a gap.
+        let mut attempted_at = Instant::now();
         loop {
             let error = match subscribe(has_gap) {
                 Ok(mut subscription) => {
@@ -133,6 +138,7 @@ impl LedgerState {
                         if let Some(result) = handle_message(message)? {
                             return Ok(result);
                         }
+                        attempted_at = Instant::now();
                     }
                 }
                 Err(error) => error,
@@ -145,8 +151,13 @@ impl LedgerState {
                 tracing::warn!("{message}");
             }
             self.report.lock().errors.insert(kind, message);
-            has_gap = matches!(error, LedgerError::MissingBlock(_));
-            std::thread::sleep(if has_gap { GAP_RETRY_DELAY } else { RESUBSCRIBE_DELAY });
+            let is_missing = matches!(error, LedgerError::MissingBlock(_));
+            // A Solana node can fail one block for good with any error. The simulated ledger has every block.
+            has_gap = is_missing || (self.lacks_receipts() && attempted_at.elapsed() >= GAP_RETRY_DELAY);
+            if has_gap {
+                attempted_at = Instant::now();
+            }
+            std::thread::sleep(if is_missing { GAP_RETRY_DELAY } else { RESUBSCRIBE_DELAY });
         }
     }
 

@@ -86,7 +86,8 @@ impl Tasks {
 
     /// See [`quorate_protocol::node::Node::skip_blocks`].
     pub(super) fn skip_blocks(&self, next_slot: Slot) -> Option<Slot> {
-        let last_slot = block_on(self.node.skip_blocks(next_slot, async |peer| self.connect(peer)))?;
+        let fallback = self.node.get_driver().ledger.get_fallback_coverage();
+        let last_slot = block_on(self.node.skip_blocks(next_slot, fallback, async |peer| self.connect(peer)))?;
         tracing::warn!(first_slot = next_slot, last_slot, "copied the peers' landings in place of missing blocks");
         Some(last_slot)
     }

@@ -27,7 +27,7 @@ const MAX_CONCURRENT_FETCH_COUNT: usize = 32;
 const MAX_UNFINALIZED_COUNT: usize = 128;
 /// After this many slots without a block, a search for the next height needs fewer calls than going on.
 const MAX_EMPTY_SLOT_COUNT: Slot = 64;
-/// A longer run of slots without a block is a gap in the nodes' history.
+/// A search passes a longer run of slots without a block only if the next block's parent precedes it.
 const MAX_SKIPPED_SLOT_COUNT: Slot = 1024;
 /// The number of slots without a block after which a search tests for the end of the history, and the slots that it tests.
 const HISTORY_SAMPLE_COUNT: Slot = 16;
@@ -199,20 +199,43 @@ impl BlockSource {
     async fn find_block(&self, height: Slot) -> Result<ParsedBlock, LedgerError> {
         let newest = self.tips.wait_for_bank(|position| position.height >= height).await.position;
         let mut slot = newest.solana_slot.saturating_sub(newest.height - height);
-        let mut empty_count = 0;
+        let (mut empty_count, mut later_slot) = (0, newest.solana_slot);
         loop {
             let block = self.fetch_block(slot, Purpose::Search).await?.map(|fetched| fetched.block);
             empty_count = if block.is_some() { 0 } else { empty_count + 1 };
-            let earlier_slot = match block {
+            let has_block = block.is_some();
+            let mut earlier_slot = match block {
                 Some(block) if block.position.height == height => return Ok(block),
                 Some(block) => (block.position.height.checked_sub(height + 1))
                     .and_then(|distance| block.parent_slot.checked_sub(distance)),
                 None if empty_count == HISTORY_SAMPLE_COUNT && !self.has_earlier_block(slot).await? => None,
                 None => slot.checked_sub(1).filter(|_| empty_count < MAX_SKIPPED_SLOT_COUNT),
             };
+            if has_block {
+                later_slot = slot;
+            } else if earlier_slot.is_none() {
+                (earlier_slot, empty_count) = (self.find_slot_before_skip(slot, later_slot).await?, 0);
+            }
             slot = earlier_slot
                 .ok_or_else(|| LedgerError::MissingBlock(format!("no node has the block of height {height}")))?;
         }
+    }
+
+    /// Returns the slot of the last block before `empty_slot`, if the first block after it names that as its parent.
+    /// `later_slot` has a block.
+    async fn find_slot_before_skip(&self, empty_slot: Slot, later_slot: Slot) -> Result<Option<Slot>, LedgerError> {
+        // A bisection between `parent_slot`, which must have a block, and the last of `empty_slots` before it.
+        let (mut empty_slots, mut parent_slot) = (vec![empty_slot], later_slot);
+        while let Some(&low_slot) = empty_slots.iter().rfind(|&&slot| slot <= parent_slot) {
+            let slot = (low_slot + parent_slot).div_ceil(2);
+            match self.fetch_block(slot, Purpose::Search).await? {
+                Some(fetched) if fetched.block.parent_slot < slot => parent_slot = fetched.block.parent_slot,
+                None if slot < parent_slot => empty_slots.push(slot),
+                _ => return Ok(None),
+            }
+        }
+        let has_block = self.fetch_block(parent_slot, Purpose::Search).await?.is_some();
+        Ok(has_block.then_some(parent_slot))
     }
 
     /// Samples the slots before `slot`. Reading all of them would take minutes at the default rate limit.

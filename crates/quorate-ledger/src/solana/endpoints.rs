@@ -90,6 +90,10 @@ impl EndpointSender {
         Ok(sender)
     }
 
+    pub fn get_name(&self) -> String {
+        describe_url(&self.url)
+    }
+
     pub fn get_tip_accounts(&self) -> &[Address] {
         &self.tip_accounts
     }
@@ -118,9 +122,9 @@ impl EndpointSender {
         let sender = Arc::clone(self);
         tokio::spawn(async move {
             // A request that the deadline or a stop ends says nothing about the endpoint.
-            let result = send_permit.run_transmission(sender.call_method("sendTransaction", parameters)).await;
+            let result = send_permit.run_transmission(sender.post_call("sendTransaction", parameters)).await;
             drop((permit, send_permit));
-            if let Some(Err(error)) = result {
+            if let Some(Err(error)) = result.map(|response| sender.record_response(response)) {
                 sender.lost_count.fetch_add(1, Ordering::Relaxed);
                 handle_error(error);
             }
@@ -135,18 +139,30 @@ impl EndpointSender {
                 status.failing_since.is_some() || status.answered_at.is_none_or(|at| at.elapsed() > MAX_IDLE_DURATION)
             };
             if is_due && self.try_acquire(Priority::Bulk) {
-                // A service that rejects the method has answered all the same.
-                let _ = self.call_method("getHealth", json!([])).await;
+                // A service that rejects the call has answered all the same. One that forbids every method but its own
+                // gets that without a transaction.
+                let mut response = self.post_call("getHealth", json!([])).await;
+                if matches!(
+                    response,
+                    Ok((StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_IMPLEMENTED, _))
+                ) && self.try_acquire(Priority::Live)
+                {
+                    response = self.post_call("sendTransaction", json!([])).await;
+                }
+                let _ = self.record_response(response);
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }
 
-    /// Makes one call, and records whether the endpoint has answered it.
-    async fn call_method(&self, method: &str, parameters: Value) -> Result<(), SendError> {
+    async fn post_call(&self, method: &str, parameters: Value) -> Result<(StatusCode, String), CallError> {
         let request = self.client.post_json(json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": parameters}));
-        let response = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
-        let result = match response.unwrap_or(Err(CallError::Timeout(REQUEST_TIMEOUT))) {
+        tokio::time::timeout(REQUEST_TIMEOUT, request).await.unwrap_or(Err(CallError::Timeout(REQUEST_TIMEOUT)))
+    }
+
+    /// Records whether the endpoint has answered a call.
+    fn record_response(&self, response: Result<(StatusCode, String), CallError>) -> Result<(), SendError> {
+        let result = match response {
             Ok((status, body)) => self.interpret_response(status, &body),
             Err(error) => Err(SendError::Unavailable(self.describe_error("failed", &error.to_string()))),
         };

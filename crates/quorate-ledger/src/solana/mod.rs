@@ -16,6 +16,7 @@ mod redaction;
 mod rpc;
 mod send_gate;
 mod sender;
+mod simulation;
 mod state;
 mod tables;
 mod tip;
@@ -23,17 +24,14 @@ mod tip;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
-use quorate_types::{ExecutionError, IntentKey, Slot};
+use quorate_types::{IntentKey, Slot};
 use reqwest::Url;
-use serde::Deserialize;
-use serde_json::{Value, json};
 use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use self::blocks::{BlockReader, BlockSource};
@@ -42,16 +40,16 @@ pub use self::endpoints::EndpointSettings;
 use self::leaders::LeaderSender;
 use self::market_price::follow_market_price;
 use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole};
-use self::rate_limiter::Priority;
 use self::redaction::describe_url;
-use self::rpc::{Contextual, Node, create_error};
+use self::rpc::{Node, create_error};
 use self::sender::TransactionSender;
+use self::simulation::simulate_transaction;
 use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
-use self::tip::TipPoller;
+use self::tip::{PollIntervals, TipPoller};
 use crate::{
-    Block, FeePayerFilter, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, SendReport, Simulation,
-    Submission, Subscription,
+    Block, FeePayerFilter, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, Route, SendReport,
+    SimulationHandler, Submission, Subscription,
 };
 
 /// A bank accepts a blockhash that is at most 150 blocks older than its parent. So the hash of height `h` lands up to and
@@ -62,6 +60,9 @@ const MAX_SILENCE: Duration = Duration::from_secs(1);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The probes, the balances and the fees take this many requests per second.
 const PERIODIC_REQUESTS_PER_S: f64 = 9.0;
+const MAX_BALANCE_AGE_SLOTS: Slot = 16;
+/// The node runs at most this many simulations at a time for this executor.
+const MAX_SIMULATION_COUNT: usize = 4;
 const CONFIRMED_QUEUE_LENGTH: usize = 64;
 
 pub struct SolanaSettings {
@@ -89,12 +90,23 @@ pub struct SolanaSettings {
 }
 
 impl SolanaSettings {
-    /// Each block takes two requests. The polls get two thirds of the rate that remains, and the rest is for catching up,
-    /// retries and lookup tables.
-    fn compute_poll_interval(&self) -> Duration {
-        let steady_rate = PERIODIC_REQUESTS_PER_S + 2.0 / self.slot_duration.as_secs_f64();
-        let poll_rate = (f64::from(self.max_requests_per_s) - steady_rate) * 2.0 / 3.0;
-        Duration::from_secs(1).div_f64(poll_rate.clamp(2.0, 100.0))
+    /// Returns the requests per second that the periodic calls and the two calls for each block leave.
+    fn compute_spare_rate(&self) -> f64 {
+        f64::from(self.max_requests_per_s) - PERIODIC_REQUESTS_PER_S - 2.0 / self.slot_duration.as_secs_f64()
+    }
+
+    /// The polls get two thirds of the spare rate, and at most a third while catching up, retries or lookup tables need
+    /// the rest.
+    fn compute_poll_intervals(&self) -> PollIntervals {
+        let compute_interval =
+            |share: f64| Duration::from_secs(1).div_f64((self.compute_spare_rate() * share).clamp(2.0, 100.0));
+        // A poll that comes less often than the blocks misses the state of some.
+        let idle = compute_interval(2.0 / 3.0);
+        PollIntervals { idle, backlogged: compute_interval(1.0 / 3.0).min(self.slot_duration * 3 / 4).max(idle) }
+    }
+
+    fn compute_table_rate(&self) -> u32 {
+        (self.compute_spare_rate() * 0.55).max(2.0) as u32
     }
 }
 
@@ -113,20 +125,14 @@ pub struct SolanaConnection {
     market_price: Arc<AtomicU64>,
     sender: Arc<TransactionSender>,
     lost_count: Arc<AtomicU64>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct SimulationJson {
-    err: Value,
-    units_consumed: Option<u64>,
-    logs: Option<Vec<String>>,
+    simulation_permits: Arc<Semaphore>,
 }
 
 fn create_runtime(thread_name: &str) -> io::Result<Arc<Runtime>> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
         .thread_name(thread_name)
+        .on_thread_start(quorate_scheduling::mark_service_thread)
         .enable_all()
         .build()
         .map(Arc::new)
@@ -147,8 +153,8 @@ impl SolanaConnection {
         let name = format!("the Solana ledger (rpc_url={})", describe_url(&urls[0]));
         let nodes = urls.into_iter().map(|url| Node::new(url, settings.genesis_hash, settings.max_requests_per_s));
         let pool = NodePool::start(nodes.collect::<io::Result<_>>()?, settings.rpc_urls.len());
-        let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_interval());
-        let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips));
+        let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_intervals());
+        let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips), settings.compute_table_rate());
 
         let lost_count = Arc::<AtomicU64>::default();
         let start_leaders =
@@ -178,6 +184,7 @@ impl SolanaConnection {
             tables,
             sender,
             lost_count,
+            simulation_permits: Arc::new(Semaphore::new(MAX_SIMULATION_COUNT)),
         })
     }
 
@@ -218,6 +225,14 @@ impl LedgerConnection for SolanaConnection {
         self.sender.gate.set_stopped(is_stopped);
     }
 
+    fn set_recovering(&self, is_recovering: bool) {
+        self.pool.set_recovering(is_recovering);
+    }
+
+    fn find_route(&self, addresses: &[Address]) -> Route {
+        self.sender.find_route(addresses)
+    }
+
     fn is_saturated(&self) -> bool {
         self.sender.is_saturated()
     }
@@ -250,7 +265,8 @@ impl LedgerConnection for SolanaConnection {
     fn find_problem(&self) -> Option<String> {
         let pool = self.pool.get_status();
         let frequent_error = pool.last_error.clone().filter(|_| pool.has_frequent_errors());
-        self.tips.get_last_poll().error.or(frequent_error)
+        let health_error = pool.health_error.filter(|_| pool.start_height.is_none());
+        self.tips.get_last_poll().error.or(health_error).or(frequent_error).or_else(|| self.sender.find_problem())
     }
 
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
@@ -309,25 +325,25 @@ impl LedgerConnection for SolanaConnection {
     }
 
     fn read_balances(&self, addresses: &[Address]) -> Result<Option<Vec<u64>>, LedgerError> {
-        let mut balances = Vec::new();
+        // A node that trails, or replays its ledger, shows an account from before its funding.
+        let bank = self.runtime.block_on(self.tips.wait_for_bank(|_| true));
+        let (min_slot, mut balances) = (bank.position.solana_slot.saturating_sub(MAX_BALANCE_AGE_SLOTS), Vec::new());
         for chunk in addresses.chunks(MAX_ACCOUNTS_PER_CALL) {
-            let accounts = self.runtime.block_on(self.pool.read_accounts(chunk, "confirmed", Priority::Live))?.value;
+            let accounts = self.runtime.block_on(self.pool.read_accounts(chunk, min_slot))?;
             balances.extend(accounts.iter().map(|account| account.lamports));
         }
         Ok(Some(balances))
     }
 
-    fn simulate_transaction(&self, unsigned_bytes: &[u8]) -> Result<Option<Simulation>, LedgerError> {
-        // A simulation rejects a blockhash in the last six blocks of its life, which a leader accepts.
-        let options = json!({"encoding": "base64", "commitment": "confirmed", "replaceRecentBlockhash": true});
-        let call = ("simulateTransaction", json!([BASE64_STANDARD.encode(unsigned_bytes), options]));
-        let Contextual::<SimulationJson> { context, value } =
-            self.runtime.block_on(self.pool.call_optional_method(call))?;
-        Ok(Some(Simulation {
-            error: (!value.err.is_null()).then(|| ExecutionError::from_json(&value.err)),
-            compute_units: value.units_consumed.unwrap_or(0),
-            logs: value.logs.unwrap_or_default(),
-            solana_slot: context.slot,
-        }))
+    fn start_simulation(&self, unsigned_bytes: Vec<u8>, deadline: Instant, handle_result: SimulationHandler) {
+        let (pool, permits) = (Arc::clone(&self.pool), Arc::clone(&self.simulation_permits));
+        self.runtime.spawn(async move {
+            let simulation = async {
+                let _permit = permits.acquire().await;
+                let result = simulate_transaction(&pool, &unsigned_bytes).await;
+                result.inspect_err(|error| tracing::debug!("a simulation failed: {error}")).ok()
+            };
+            handle_result(tokio::time::timeout_at(deadline.into(), simulation).await.ok().flatten());
+        });
     }
 }

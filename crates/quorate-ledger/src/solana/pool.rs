@@ -1,6 +1,7 @@
 //! The executor's own node and its fallbacks: which one gets a call, and what happens after a failure.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -14,14 +15,14 @@ use tokio::sync::watch;
 
 use super::rate_limiter::{Priority, compute_backoff};
 use super::redaction::{describe_url, redact_message};
-use super::rpc::{
-    Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
-};
+use super::rpc::{Call, CallError, ClusterCheck, Node, Reply, create_accounts_call, create_error, parse_accounts};
 use super::tip::{Position, create_latest_block_call, parse_latest_block};
 use crate::LedgerError;
 
 pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// During a replay, one probe in this many is made.
+const REPLAY_PROBE_PERIOD: u64 = 4;
 /// A node that hangs, throttles, trails or gives invalid data is the last choice for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// Two absent leaders in a row put the newest shred this many slots after the newest block.
@@ -84,6 +85,8 @@ pub(super) struct PoolStatus {
     /// How far the best node trails the cluster, or zero if that is within the usual variation.
     pub lag_slots: Slot,
     pub last_error: Option<String>,
+    /// The last reply to `getHealth` that was an error.
+    pub health_error: Option<String>,
     failure_ratio: f64,
     nodes: Vec<NodeStatus>,
 }
@@ -100,6 +103,7 @@ pub(super) struct NodePool {
     own_count: usize,
     status: Mutex<PoolStatus>,
     slots: watch::Sender<Vec<NodeSlots>>,
+    is_recovering: AtomicBool,
 }
 
 impl NodePool {
@@ -107,7 +111,13 @@ impl NodePool {
     pub fn start(nodes: Vec<Node>, own_count: usize) -> Arc<Self> {
         let status = PoolStatus { nodes: vec![NodeStatus::default(); nodes.len()], ..PoolStatus::default() };
         let slots = watch::Sender::new(vec![NodeSlots::default(); nodes.len()]);
-        let pool = Arc::new(Self { nodes, own_count, status: Mutex::new(status), slots });
+        let pool = Arc::new(Self {
+            nodes,
+            own_count,
+            status: Mutex::new(status),
+            slots,
+            is_recovering: AtomicBool::new(false),
+        });
         tokio::spawn(Arc::clone(&pool).probe_continuously());
         pool
     }
@@ -127,6 +137,21 @@ impl NodePool {
         let (status, now) = (self.status.lock(), Instant::now());
         let indexes = status.nodes.iter().positions(|node| node.mismatch.is_none());
         indexes.sorted_by_key(|&index| status.nodes[index].demoted_until.filter(|&until| until > now)).collect()
+    }
+
+    /// Returns whether calls to the best node are waiting for its rate limit.
+    pub fn is_backlogged(&self) -> bool {
+        self.list_nodes().first().is_some_and(|&index| self.nodes[index].is_backlogged())
+    }
+
+    /// Returns whether the block scanner of a recovering executor is waiting for the rate limit. Nothing else is urgent
+    /// then.
+    pub fn is_replaying(&self) -> bool {
+        self.is_recovering.load(Ordering::Relaxed) && self.is_backlogged()
+    }
+
+    pub fn set_recovering(&self, is_recovering: bool) {
+        self.is_recovering.store(is_recovering, Ordering::Relaxed);
     }
 
     pub fn get_role(&self, index: usize) -> NodeRole {
@@ -228,23 +253,21 @@ impl NodePool {
             .map_err(|error| create_error(redact_message(&error.to_string(), self.nodes[index].get_url(), &[])))
     }
 
-    /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one bank.
-    pub async fn read_accounts(
-        &self,
-        addresses: &[Address],
-        commitment: &str,
-        priority: Priority,
-    ) -> Result<Contextual<Vec<Account>>, LedgerError> {
-        let calls = [create_accounts_call(addresses, commitment, 0)];
+    /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one confirmed bank, whose slot is at least `min_slot`.
+    pub async fn read_accounts(&self, addresses: &[Address], min_slot: Slot) -> Result<Vec<Account>, LedgerError> {
+        let calls = [create_accounts_call(addresses, "confirmed", min_slot)];
         let parse_replies = |[reply]: [Reply; 1], _| parse_accounts(&reply, addresses.len());
-        Ok(self.call_batch(calls, (priority, ClusterCheck::Genesis), parse_replies).await?.0)
+        Ok(self.call_batch(calls, (Priority::Bulk, ClusterCheck::Genesis), parse_replies).await?.0.value)
     }
 
     async fn probe_continuously(self: Arc<Self>) {
         let mut interval = tokio::time::interval(PROBE_INTERVAL);
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        loop {
+        for tick_count in 0_u64.. {
             interval.tick().await;
+            if self.is_replaying() && !tick_count.is_multiple_of(REPLAY_PROBE_PERIOD) {
+                continue;
+            }
             let probed_at = Instant::now();
             let probes = join_all((0..self.nodes.len()).map(|index| self.probe_node(index))).await;
             self.record_probes(&probes, probed_at);
@@ -261,6 +284,12 @@ impl NodePool {
         ];
         let parse_replies = |[epoch, health, shred_slot, confirmed, finalized]: [Reply; 5], _| {
             let health = health.parse_result::<String>();
+            if let Err(error) = &health {
+                let (cause, url) = (error.to_string(), self.nodes[index].get_url());
+                let message =
+                    format!("getHealth failed on {}: {}", describe_url(url), redact_message(&cause, url, &[]));
+                self.status.lock().health_error = Some(format!("the start waits for a healthy node; {message}"));
+            }
             let lag_slots = match &health {
                 Err(CallError::Rpc(error)) => error.data["numSlotsBehind"].as_u64().unwrap_or(0),
                 _ => 0,

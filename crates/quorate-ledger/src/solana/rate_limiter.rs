@@ -12,7 +12,7 @@ pub(super) enum Priority {
 }
 
 const LIVE_BURST: Duration = Duration::from_millis(250);
-const BULK_BURST: Duration = Duration::from_millis(100);
+const BULK_BURST: Duration = Duration::from_millis(150);
 
 /// The oldest bulk request waits for live ones at most this many times its own cost, so bulk requests get a quarter of
 /// the rate if they need it.
@@ -59,6 +59,12 @@ impl RateLimiter {
         }
         *drained_at = now.max(*drained_at) + self.interval * request_count;
         Ok(())
+    }
+
+    /// Returns whether a bulk request would have to wait.
+    pub fn is_backlogged(&self) -> bool {
+        *self.drained_at.lock() > Instant::now() + BULK_BURST
+            || self.queues[Priority::Bulk as usize].try_lock().is_err()
     }
 
     /// Makes [`Self::acquire`] admit no request for `duration`, and only a short burst afterwards.

@@ -189,6 +189,10 @@ impl Node {
         &self.url
     }
 
+    pub fn is_backlogged(&self) -> bool {
+        self.limiter.is_backlogged()
+    }
+
     /// Sends `calls` as one batch. Returns their replies in order, and the round trip.
     pub async fn send_batch<const N: usize>(
         &self,

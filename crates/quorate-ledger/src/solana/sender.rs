@@ -17,7 +17,7 @@ use super::leaders::LeaderSender;
 use super::rate_limiter::Priority;
 use super::send_gate::SendGate;
 use super::tables::TableCache;
-use crate::{Block, SendFailure, SendReport, Submission};
+use crate::{Block, Route, SendFailure, SendReport, Submission};
 
 /// Every second offer. A leader can lose its copy on a fork, and discards equal packets until its filter's next reset,
 /// which comes every 2 s at an unknown phase.
@@ -71,8 +71,35 @@ impl TransactionSender {
         }
     }
 
+    /// Returns whether a transaction without a tip has a target that is up. If the configuration has no such target at
+    /// all, every transaction needs a tip, and any endpoint counts.
     pub fn has_route(&self) -> bool {
-        self.leaders.as_ref().is_some_and(LeaderSender::is_connected) || self.endpoints.iter().any(|each| each.is_up())
+        let is_default =
+            |endpoint: &&Arc<EndpointSender>| endpoint.get_tip_accounts().is_empty() || self.requires_tip();
+        self.leaders.as_ref().is_some_and(LeaderSender::is_connected)
+            || self.endpoints.iter().filter(is_default).any(|endpoint| endpoint.is_up())
+    }
+
+    fn requires_tip(&self) -> bool {
+        self.leaders.is_none() && self.endpoints.iter().all(|endpoint| !endpoint.get_tip_accounts().is_empty())
+    }
+
+    pub fn find_route(&self, addresses: &[Address]) -> Route {
+        match self.find_tipped_endpoints(addresses) {
+            indexes if indexes.iter().any(|&index| self.endpoints[index].is_up()) => Route::Tipped,
+            indexes if indexes.is_empty() && !self.requires_tip() => Route::Default,
+            _ => Route::Unavailable,
+        }
+    }
+
+    /// Describes an endpoint that is down although no other gets the transactions with one of its tips.
+    pub fn find_problem(&self) -> Option<String> {
+        let is_unreachable = |tip: &Address| self.find_route(&[*tip]) == Route::Unavailable;
+        let is_needed = |endpoint: &&Arc<EndpointSender>| {
+            !endpoint.is_up() && endpoint.get_tip_accounts().iter().any(is_unreachable)
+        };
+        let endpoint = self.endpoints.iter().find(is_needed)?;
+        Some(format!("{} is down, so transactions with its tip cannot be sent", endpoint.get_name()))
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -192,9 +219,13 @@ impl TransactionSender {
                 addresses.push(self.tables.find_entries(&lookup.table_address, index + 1)?[index]);
             }
         }
+        Some(self.find_tipped_endpoints(&addresses))
+    }
+
+    fn find_tipped_endpoints(&self, addresses: &[Address]) -> Vec<usize> {
         let is_tipped =
             |&index: &usize| self.endpoints[index].get_tip_accounts().iter().any(|tip| addresses.contains(tip));
-        Some((0..self.endpoints.len()).filter(is_tipped).collect())
+        (0..self.endpoints.len()).filter(is_tipped).collect()
     }
 }
 

@@ -3,29 +3,34 @@
 //! A leader resolves tables in its root block, and silently drops a transaction with entries that are not there. So only
 //! finalized entries count. They never change, and a closed table's address cannot be used again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use parking_lot::RwLock;
-use quorate_transaction::{Account, Address, TableSource, parse_lookup_table};
+use parking_lot::{Mutex, RwLock};
+use quorate_transaction::{Account, Address, TableSource, parse_stored_table};
 use quorate_types::Slot;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool};
-use super::rate_limiter::Priority;
-use super::tip::TipPoller;
+use super::rate_limiter::{Priority, RateLimiter};
+use super::rpc::{CallError, ClusterCheck, Contextual, Reply, create_accounts_call, parse_accounts};
+use super::tip::{RECENT_BLOCKHASHES_SYSVAR, TipPoller, parse_blockhashes};
+use crate::LedgerError;
 
 /// A full table takes 8 KiB.
 const MAX_TABLE_COUNT: usize = 4096;
 const MAX_QUEUE_LENGTH: usize = 1024;
+/// The last account of a call shows which chain the reply is of.
+const MAX_TABLES_PER_CALL: usize = MAX_ACCOUNTS_PER_CALL - 1;
+const MAX_CONCURRENT_CALL_COUNT: usize = 16;
 /// A table that is used at this age is read again in the background.
 const REFRESH_AGE: Duration = Duration::from_secs(10);
 /// A table can be closed 513 slots after its deactivation, so the ingress does not pin an older copy.
 const MAX_PINNED_AGE: Duration = Duration::from_secs(60);
-/// Reads that follow each other more closely yield to the polls, and repeat no table in the background.
+/// A table is not read again in the background within this time.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(150);
 /// A request that waited longer for its tables would have a stale pin.
 const LOAD_TIMEOUT: Duration = Duration::from_millis(400);
@@ -52,17 +57,27 @@ pub struct TableCache {
     runtime: Handle,
     tables: RwLock<HashMap<Address, Table>>,
     reads: mpsc::Sender<Read>,
+    /// The tables whose read in the background is queued or in progress.
+    pending_addresses: Mutex<HashSet<Address>>,
     /// Changes after each read.
     updates: watch::Sender<()>,
 }
 
 impl TableCache {
-    /// Starts on the current runtime.
-    pub(super) fn start(pool: Arc<NodePool>, tips: Arc<TipPoller>) -> Arc<Self> {
+    /// Starts on the current runtime. Reads beyond `max_calls_per_s` share calls.
+    pub(super) fn start(pool: Arc<NodePool>, tips: Arc<TipPoller>, max_calls_per_s: u32) -> Arc<Self> {
         let (reads, receiver) = mpsc::channel(MAX_QUEUE_LENGTH);
         let (tables, updates) = (RwLock::default(), watch::Sender::default());
-        let cache = Arc::new(Self { pool, tips, runtime: Handle::current(), tables, reads, updates });
-        tokio::spawn(Arc::clone(&cache).serve_reads(receiver));
+        let cache = Arc::new(Self {
+            pool,
+            tips,
+            runtime: Handle::current(),
+            tables,
+            reads,
+            pending_addresses: Mutex::default(),
+            updates,
+        });
+        tokio::spawn(Arc::clone(&cache).serve_reads(receiver, RateLimiter::new(max_calls_per_s)));
         cache
     }
 
@@ -121,57 +136,94 @@ impl TableCache {
     }
 
     fn start_read(&self, address: &Address) {
-        let _ = self.reads.try_send(Read { addresses: vec![*address], waiter: None });
+        if self.pending_addresses.lock().insert(*address)
+            && self.reads.try_send(Read { addresses: vec![*address], waiter: None }).is_err()
+        {
+            self.pending_addresses.lock().remove(address);
+        }
     }
 
-    /// Serves all reads that have queued up with as few calls as possible.
-    async fn serve_reads(self: Arc<Self>, mut receiver: mpsc::Receiver<Read>) {
-        let (mut reads, mut next_live_at) = (Vec::new(), Instant::now());
-        while receiver.recv_many(&mut reads, MAX_QUEUE_LENGTH).await > 0 {
-            let is_due = |address: &&Address| {
-                self.tables.read().get(*address).is_none_or(|table| table.read_at.elapsed() > MIN_READ_INTERVAL)
-            };
-            let addresses = reads
-                .iter()
-                .flat_map(|read| read.addresses.iter().filter(move |address| read.waiter.is_some() || is_due(address)));
-            let addresses: Vec<_> = addresses.copied().unique().collect();
-            let mut has_succeeded = true;
-            for chunk in addresses.chunks(MAX_ACCOUNTS_PER_CALL) {
-                let mut priority = Priority::Bulk;
-                if Instant::now() >= next_live_at {
-                    (priority, next_live_at) = (Priority::Live, Instant::now() + MIN_READ_INTERVAL);
-                }
-                match self.pool.read_accounts(chunk, "finalized", priority).await {
-                    Ok(accounts) => self.store_tables(chunk, &accounts.value, accounts.context.slot),
-                    Err(_) => has_succeeded = false,
-                }
+    /// Serves all reads that have queued up with as few calls as possible. A slow call holds up no later one.
+    async fn serve_reads(self: Arc<Self>, mut receiver: mpsc::Receiver<Read>, limiter: RateLimiter) {
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CALL_COUNT));
+        while let Some(first_read) = receiver.recv().await {
+            if first_read.waiter.is_none() && !self.is_due(&first_read.addresses[0]) {
+                self.pending_addresses.lock().remove(&first_read.addresses[0]);
+                continue;
             }
-            for waiter in reads.drain(..).filter_map(|read| read.waiter) {
-                let _ = waiter.send(has_succeeded);
+            let permit = Arc::clone(&permits).acquire_owned().await;
+            // This limiter is never paused.
+            let _ = limiter.acquire(1, Priority::Live).await;
+            let reads = std::iter::once(first_read).chain(std::iter::from_fn(|| receiver.try_recv().ok()));
+            let (cache, reads) = (Arc::clone(&self), reads.take(MAX_QUEUE_LENGTH).collect_vec());
+            tokio::spawn(async move {
+                cache.complete_reads(reads).await;
+                drop(permit);
+            });
+        }
+    }
+
+    fn is_due(&self, address: &Address) -> bool {
+        self.tables.read().get(address).is_none_or(|table| table.read_at.elapsed() > MIN_READ_INTERVAL)
+    }
+
+    async fn complete_reads(&self, reads: Vec<Read>) {
+        let addresses = reads.iter().flat_map(|read| &read.addresses).copied().unique().collect_vec();
+        let mut has_succeeded = true;
+        for chunk in addresses.chunks(MAX_TABLES_PER_CALL) {
+            match self.read_accounts(chunk).await {
+                Ok(accounts) => self.store_tables(chunk, &accounts.value, accounts.context.slot),
+                Err(_) => has_succeeded = false,
             }
         }
+        for read in reads {
+            match read.waiter {
+                Some(waiter) => _ = waiter.send(has_succeeded),
+                None => _ = self.pending_addresses.lock().remove(&read.addresses[0]),
+            }
+        }
+        self.updates.send_replace(());
+    }
+
+    /// Takes one request, where a check of the genesis hash would take a second.
+    async fn read_accounts(&self, addresses: &[Address]) -> Result<Contextual<Vec<Account>>, LedgerError> {
+        let bank = self.tips.wait_for_bank(|_| true).await;
+        let call = create_accounts_call(&[addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat(), "finalized", 0);
+        let parse_replies = |[reply]: [Reply; 1], _| {
+            let mut accounts = parse_accounts(&reply, addresses.len() + 1)?;
+            let sysvar = accounts.value.pop().expect("the sysvar is the last address");
+            let blockhashes = parse_blockhashes(&sysvar.data);
+            match blockhashes.iter().rev().any(|hash| bank.blockhashes.contains(hash)) {
+                true => Ok(accounts),
+                false => Err(CallError::Failed("the reply has no recent blockhash of the confirmed chain".into())),
+            }
+        };
+        Ok(self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?.0)
     }
 
     /// `solana_slot` is that of the bank with the `accounts`.
     fn store_tables(&self, addresses: &[Address], accounts: &[Account], solana_slot: Slot) {
         let (mut tables, read_at) = (self.tables.write(), Instant::now());
         for (address, account) in addresses.iter().zip(accounts) {
-            let parsed = parse_lookup_table(*address, account);
+            // An ingress may have pinned a table before its deactivation, and leaders resolve it for 513 more slots.
+            let parsed = parse_stored_table(*address, account);
             // An entry is usable from the block after the one that added it.
-            let entries = parsed.map_or(&[][..], |table| match table.last_extended_slot < solana_slot {
+            let entries = parsed.map_or(&[][..], |(table, _)| match table.last_extended_slot < solana_slot {
                 true => table.entries,
                 false => &table.entries[..table.previous_length],
             });
             let known = tables.remove(address).map(|table| table.entries).filter(|known| known.len() >= entries.len());
             let entries = known.unwrap_or_else(|| entries.into());
-            tables.insert(*address, Table { entries, is_active: parsed.is_some(), read_at });
+            tables.insert(
+                *address,
+                Table { entries, is_active: parsed.is_some_and(|(_, is_active)| is_active), read_at },
+            );
         }
         if tables.len() > MAX_TABLE_COUNT {
             let read_times = tables.values().map(|table| table.read_at).sorted_unstable();
             let min_read_at = read_times.rev().nth(MAX_TABLE_COUNT / 2).expect("the cache is full");
             tables.retain(|_, table| table.read_at >= min_read_at);
         }
-        self.updates.send_replace(());
     }
 }
 

@@ -22,12 +22,15 @@ use super::rpc::{
 use crate::LedgerError;
 
 /// Entry `i` of this account is the blockhash of the bank's height minus `i`.
-const RECENT_BLOCKHASHES_SYSVAR: Address = Address::from_str_const("SysvarRecentB1ockHashes11111111111111111111");
+pub(super) const RECENT_BLOCKHASHES_SYSVAR: Address =
+    Address::from_str_const("SysvarRecentB1ockHashes11111111111111111111");
 const RECENT_BLOCKHASH_COUNT: usize = 150;
 /// The sysvar is a count (8 bytes), then per entry a blockhash and a fee (8).
 const SYSVAR_HEADER_BYTES: usize = 8;
 const SYSVAR_ENTRY_BYTES: usize = 40;
 const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS) as usize;
+/// A recovering executor needs no bank's accounts, and the polls must still show that the node answers.
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(600);
 const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// The Solana slot and the height of one block.
@@ -69,6 +72,14 @@ struct BlockhashJson {
     last_valid_block_height: Slot,
 }
 
+/// The times between two polls for the confirmed bank.
+#[derive(Clone, Copy)]
+pub(super) struct PollIntervals {
+    pub idle: Duration,
+    /// While other calls wait for the rate limit.
+    pub backlogged: Duration,
+}
+
 pub(super) struct TipPoller {
     pool: Arc<NodePool>,
     tip: watch::Sender<Tip>,
@@ -84,10 +95,10 @@ pub(super) struct LastPoll {
 
 impl TipPoller {
     /// Starts polling on the current runtime.
-    pub fn start(pool: Arc<NodePool>, watched_addresses: &[Address], poll_interval: Duration) -> Arc<Self> {
+    pub fn start(pool: Arc<NodePool>, watched_addresses: &[Address], intervals: PollIntervals) -> Arc<Self> {
         let poller = Arc::new(Self { pool, tip: watch::Sender::default(), last_poll: Mutex::default() });
         let addresses = [watched_addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat();
-        tokio::spawn(Arc::clone(&poller).poll_confirmed(addresses, poll_interval));
+        tokio::spawn(Arc::clone(&poller).poll_confirmed(addresses, intervals));
         tokio::spawn(Arc::clone(&poller).poll_finalized());
         poller
     }
@@ -115,24 +126,32 @@ impl TipPoller {
         self.wait_for_tip(|tip| tip.finalized.filter(|&(position, _)| is_match(position))).await
     }
 
-    async fn poll_confirmed(self: Arc<Self>, addresses: Vec<Address>, poll_interval: Duration) {
+    async fn poll_confirmed(self: Arc<Self>, addresses: Vec<Address>, intervals: PollIntervals) {
         let mut known = None;
         loop {
-            let mut next_poll_at = tokio::time::Instant::now() + poll_interval;
+            let polled_at = tokio::time::Instant::now();
+            let mut next_poll_at =
+                polled_at + if self.pool.is_backlogged() { intervals.backlogged } else { intervals.idle };
             let result = self.poll_bank(&addresses, &mut known).await;
             if result.is_err() {
                 next_poll_at = tokio::time::Instant::now() + compute_backoff(ROUND_COUNT - 1);
             }
             self.last_poll.lock().error = result.err().map(|error| error.to_string());
             tokio::time::sleep_until(next_poll_at).await;
+            while self.pool.is_replaying() && polled_at.elapsed() < REPLAY_POLL_INTERVAL {
+                tokio::time::sleep(intervals.idle).await;
+            }
         }
     }
 
     /// Publishes the newest confirmed bank if it is later than `known`, which is `None` until a chain is known.
     async fn poll_bank(&self, addresses: &[Address], known: &mut Option<Arc<Bank>>) -> Result<(), LedgerError> {
+        let mut earlier_block = None;
         let previous = match known {
             Some(bank) => Arc::clone(bank),
             None => {
+                // Every later height is counted from this one, so a second reply must agree with it.
+                earlier_block = Some(self.read_latest_block("confirmed", ClusterCheck::Genesis).await?.0);
                 let ((position, blockhash), _) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
                 let received_at = Instant::now();
                 Arc::new(Bank { position, blockhashes: vec![blockhash], accounts: Vec::new(), received_at })
@@ -148,7 +167,10 @@ impl TipPoller {
         let ((accounts, round_trip), node_index) =
             self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
         if let Some(accounts) = accounts.filter(|accounts| accounts.context.slot >= min_slot) {
-            *known = derive_bank(&previous, accounts)?.map(Arc::new);
+            let is_confirmed = |bank: &Bank| {
+                earlier_block.is_none_or(|(position, hash)| bank.find_blockhash(position.height) == Some(hash))
+            };
+            *known = derive_bank(&previous, accounts)?.filter(is_confirmed).map(Arc::new);
             if let Some(bank) = known {
                 self.pool.update_node_slots(node_index, |slots| slots.confirmed = bank.position.solana_slot);
             }
@@ -228,7 +250,13 @@ pub(super) fn parse_latest_block(reply: &Reply) -> Result<(Position, Hash), Call
 /// Returns the bank of `accounts`, whose last is the sysvar, or `None` if `previous` is not among its recent ancestors.
 fn derive_bank(previous: &Bank, accounts: Contextual<Vec<Account>>) -> Result<Option<Bank>, LedgerError> {
     let Contextual { context, value: mut accounts } = accounts;
-    let recent = parse_blockhashes(&accounts.pop().expect("the sysvar is the last address").data)?;
+    let recent = parse_blockhashes(&accounts.pop().expect("the sysvar is the last address").data);
+    if recent.len() < RECENT_BLOCKHASH_COUNT {
+        let count = recent.len();
+        return Err(create_error(format!(
+            "the chain has {count} recent blockhashes; expected {RECENT_BLOCKHASH_COUNT}"
+        )));
+    }
     let Some(new_count) = recent.iter().rev().position(|hash| Some(hash) == previous.blockhashes.last()) else {
         return Ok(None);
     };
@@ -240,14 +268,8 @@ fn derive_bank(previous: &Bank, accounts: Contextual<Vec<Account>>) -> Result<Op
 }
 
 /// Returns the sysvar's blockhashes, oldest first.
-fn parse_blockhashes(data: &[u8]) -> Result<Vec<Hash>, LedgerError> {
+pub(super) fn parse_blockhashes(data: &[u8]) -> Vec<Hash> {
     let (header, entries) = data.split_first_chunk::<SYSVAR_HEADER_BYTES>().unwrap_or((&[0; 8], &[]));
     let entries = entries.as_chunks::<SYSVAR_ENTRY_BYTES>().0.iter().take(Slot::from_le_bytes(*header) as usize);
-    if entries.len() < RECENT_BLOCKHASH_COUNT {
-        let count = entries.len();
-        return Err(create_error(format!(
-            "the chain has {count} recent blockhashes; expected {RECENT_BLOCKHASH_COUNT}"
-        )));
-    }
-    Ok(entries.rev().map(|entry| Hash::new_from_array(*entry.first_chunk().expect("an entry has a hash"))).collect())
+    entries.rev().map(|entry| Hash::new_from_array(*entry.first_chunk().expect("an entry has a hash"))).collect()
 }

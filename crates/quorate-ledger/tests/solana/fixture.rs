@@ -20,9 +20,12 @@ use tokio::runtime::Runtime;
 pub const WATCHED: Address = Address::new_from_array([9; 32]);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The chain halts for 5,000 slots after this block.
+pub const LONG_SKIP_HEIGHT: Slot = 10_000;
+
 /// Every third slot is skipped.
 pub fn convert_to_slot(height: Slot) -> Slot {
-    1000 + height * 3 / 2
+    1000 + height * 3 / 2 + if height > LONG_SKIP_HEIGHT { 5_000 } else { 0 }
 }
 
 pub fn wait_until(mut is_reached: impl FnMut() -> bool) {
@@ -57,6 +60,9 @@ pub struct Chain {
     pub fees: Vec<u64>,
     /// What `getHealth` reports.
     pub lag_slots: Slot,
+    pub lacks_health: bool,
+    /// A request that starts with this method gets no response.
+    pub hanging_method: Option<&'static str>,
     /// Every request with this period fails.
     pub failure_period: Option<usize>,
     /// The status of a failed request. `None`: 503.
@@ -105,9 +111,11 @@ impl Chain {
             "getHealth" if self.lag_slots > 0 => {
                 return Err(json!({"code": -32005, "message": "behind", "data": {"numSlotsBehind": self.lag_slots}}));
             }
+            "getHealth" if self.lacks_health => return Err(json!({"code": -32601, "message": "Method not found"})),
             "getHealth" => "ok".into(),
             "getClusterNodes" => json!([{"pubkey": WATCHED.to_string(), "tpuQuic": self.leader_address}]),
             "getSlotLeaders" => vec![WATCHED.to_string(); 512].into(),
+            "simulateTransaction" => add_context(json!({"err": null, "unitsConsumed": 150})),
             "getMaxShredInsertSlot" => 0.into(),
             "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": tip}),
             "getLatestBlockhash" => {
@@ -141,6 +149,9 @@ async fn answer_batch(
     State(chain): State<SharedChain>,
     Json(calls): Json<Vec<Value>>,
 ) -> Result<Json<Value>, StatusCode> {
+    if chain.lock().hanging_method.is_some_and(|method| calls[0]["method"] == method) {
+        std::future::pending::<()>().await;
+    }
     let mut chain = chain.lock();
     chain.request_count += 1;
     if chain.failure_period.is_some_and(|period| chain.request_count.is_multiple_of(period)) {
@@ -193,13 +204,29 @@ impl Fixture {
         Self::start_nodes(2, |settings| settings.shared_rpc_urls = settings.rpc_urls.split_off(1))
     }
 
+    /// The connection sees the chain only after `edit_chain`.
+    pub fn start_with_chain(edit_chain: impl Fn(&mut Chain)) -> Self {
+        Self::start_chains(1, edit_chain, |_| {})
+    }
+
     pub fn start_with(edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {
         Self::start_nodes(1, edit_settings)
     }
 
     fn start_nodes(node_count: usize, edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {
-        let create_chain =
-            |()| Arc::new(Mutex::new(Chain { confirmed_height: 332, finalized_height: 300, ..Chain::default() }));
+        Self::start_chains(node_count, |_| {}, edit_settings)
+    }
+
+    fn start_chains(
+        node_count: usize,
+        edit_chain: impl Fn(&mut Chain),
+        edit_settings: impl FnOnce(&mut SolanaSettings),
+    ) -> Self {
+        let create_chain = |()| {
+            let mut chain = Chain { confirmed_height: 332, finalized_height: 300, ..Chain::default() };
+            edit_chain(&mut chain);
+            Arc::new(Mutex::new(chain))
+        };
         let (chains, runtime) = ([(); 2].map(create_chain), create_runtime());
         let start_node = |chain: &SharedChain| {
             start_server(&runtime, Router::new().fallback(answer_batch).with_state(Arc::clone(chain)))

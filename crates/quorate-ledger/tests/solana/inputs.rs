@@ -1,5 +1,7 @@
 //! The inputs that the ingress pins: lookup tables and the market price.
 
+use std::time::{Duration, Instant};
+
 use quorate_ledger::LedgerConnection;
 use quorate_transaction::programs::LOOKUP_TABLE_PROGRAM;
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
@@ -48,6 +50,72 @@ fn deactivated_table_is_not_pinned_but_serves_earlier_pins() {
     fixture.chain.lock().accounts.clear();
     wait_until(|| load_table(&fixture, 0) == Some(0));
     assert_eq!(cache.find_entries(&TABLE, 3).unwrap().len(), 3);
+}
+
+#[test]
+fn table_that_is_first_read_after_its_deactivation_serves_earlier_pins() {
+    let fixture = Fixture::start();
+    store_table(&fixture, &[WATCHED; 3], 0, 100);
+    let mut chain = fixture.chain.lock();
+    let account = chain.accounts.get_mut(&TABLE.to_string()).unwrap();
+    account.data = [&account.data[..4], &convert_to_slot(290).to_le_bytes(), &account.data[12..]].concat().into();
+    drop(chain);
+    wait_until(|| load_table(&fixture, 0) == Some(0));
+    assert_eq!(fixture.connection.get_table_cache().unwrap().find_entries(&TABLE, 3).unwrap().len(), 3);
+}
+
+#[test]
+fn table_of_another_chain_is_not_stored() {
+    let fixture = Fixture::start();
+    wait_until(|| fixture.poll_link().unwrap().newest_slot.is_some());
+    fixture.chain.lock().fork = 1;
+    store_table(&fixture, &[WATCHED], 0, 100);
+    assert_eq!(load_table(&fixture, 0), None);
+}
+
+#[test]
+fn new_tables_are_read_ahead_of_waiting_blocks_with_one_request_each() {
+    let fixture = Fixture::start_with(|settings| settings.max_requests_per_s = 50);
+    store_table(&fixture, &[WATCHED], 0, 100);
+    let _blocks = fixture.connection.subscribe_blocks(2).unwrap();
+    wait_until(|| !fixture.chain.lock().list_fetched_slots().is_empty());
+    fixture.chain.lock().calls.clear();
+    (0..20).for_each(|_| wait_until(|| load_table(&fixture, 1).is_some()));
+    let calls = &fixture.chain.lock().calls;
+    let is_table_read = |call: &serde_json::Value| call["params"][0][0] == TABLE.to_string();
+    assert!(calls.windows(2).all(|pair| !is_table_read(&pair[0]) || pair[1]["method"] != "getGenesisHash"));
+}
+
+#[test]
+fn balance_of_a_node_that_trails_is_not_used() {
+    let fixture = Fixture::start();
+    assert_eq!(fixture.connection.read_balances(&[WATCHED]).unwrap(), Some(vec![332]));
+    fixture.chain.lock().confirmed_height = 300;
+    assert!(fixture.connection.read_balances(&[WATCHED]).is_err());
+}
+
+#[test]
+fn simulation_ends_at_its_deadline_also_behind_others_that_hang() {
+    let fixture = Fixture::start();
+    let start_simulation = |timeout| {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let handle_result = Box::new(move |result| _ = sender.send(result));
+        fixture.connection.start_simulation(vec![0], Instant::now() + timeout, handle_result);
+        receiver
+    };
+    assert_eq!(start_simulation(TIMEOUT).recv().unwrap().unwrap().compute_units, 150);
+    fixture.chain.lock().hanging_method = Some("simulateTransaction");
+    let earlier = [TIMEOUT; 4].map(start_simulation);
+    assert_eq!(start_simulation(Duration::from_millis(50)).recv().unwrap(), None);
+    assert!(earlier.iter().all(|receiver| receiver.try_recv().is_err()));
+}
+
+#[test]
+fn market_price_is_not_sustained_by_the_clusters_own_transactions() {
+    let fixture = Fixture::start_with_chain(|chain| chain.fees = vec![1_100; 4]);
+    wait_until(|| fixture.connection.get_market_price() == 1_280);
+    fixture.chain.lock().fees = vec![1_280, 1_280, 1_280, 64];
+    wait_until(|| fixture.connection.get_market_price() < 1_280);
 }
 
 #[test]

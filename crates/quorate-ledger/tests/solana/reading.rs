@@ -17,6 +17,46 @@ fn blocks_start_at_any_height_across_skipped_slots_without_reading_an_earlier_on
 }
 
 #[test]
+fn block_before_thousands_of_skipped_slots_is_found() {
+    let tip_height = LONG_SKIP_HEIGHT + 100;
+    let fixture =
+        Fixture::start_with_chain(|chain| (chain.confirmed_height, chain.finalized_height) = (tip_height, tip_height));
+    for height in [LONG_SKIP_HEIGHT - 20, LONG_SKIP_HEIGHT, LONG_SKIP_HEIGHT + 1] {
+        let (heights, error) = fixture.read_heights(height, 1);
+        assert_eq!(heights, [height], "error={error:?}");
+    }
+}
+
+#[test]
+fn start_that_waits_for_get_health_names_the_method() {
+    let fixture = Fixture::start_with_chain(|chain| chain.lacks_health = true);
+    wait_until(|| fixture.connection.find_problem().is_some_and(|problem| problem.contains("getHealth")));
+    fixture.chain.lock().lacks_health = false;
+    wait_until(|| fixture.poll_link().unwrap().newest_slot.is_some() && fixture.connection.find_problem().is_none());
+}
+
+#[test]
+fn polls_yield_to_the_blocks_of_a_recovery() {
+    let fixture = Fixture::start_with(|settings| settings.max_requests_per_s = 50);
+    fixture.connection.set_recovering(true);
+    let _blocks = fixture.connection.subscribe_blocks(100).unwrap();
+    let count_calls = |method: &str| fixture.chain.lock().calls.iter().filter(|call| call["method"] == method).count();
+    wait_until(|| !fixture.chain.lock().list_fetched_slots().is_empty());
+    fixture.chain.lock().calls.clear();
+    wait_until(|| count_calls("getBlock") >= 100);
+    // At their full rate, the polls outnumber the blocks.
+    assert!(count_calls("getMultipleAccounts") < 60, "poll_count={}", count_calls("getMultipleAccounts"));
+}
+
+#[test]
+#[should_panic(expected = "the scan takes a request for every block")]
+fn known_issue_cold_start_takes_longer_with_the_downtime() {
+    let fixture = Fixture::start();
+    assert_eq!(fixture.read_heights(100, 200).0.len(), 200);
+    assert!(fixture.chain.lock().list_fetched_slots().len() < 200, "the scan takes a request for every block");
+}
+
+#[test]
 fn missing_block_is_never_passed_over() {
     let fixture = Fixture::start();
     fixture.chain.lock().missing_heights = vec![102, 103];
@@ -223,6 +263,21 @@ fn finalized_block_of_another_chain_is_never_published() {
     });
     fixture.chain.lock().finalized_height = 301;
     assert_eq!(blocks.next().unwrap().unwrap().slot, 301);
+}
+
+#[test]
+fn one_reply_with_a_wrong_height_is_never_published() {
+    for is_first in [true, false] {
+        let fixture = Fixture::start_with_chain(|chain| {
+            let create_reply = |height: u64| {
+                let value = json!({"blockhash": chain.get_hash(332).to_string(), "lastValidBlockHeight": height + 150});
+                ("getLatestBlockhash", json!({"result": {"context": {"slot": convert_to_slot(332)}, "value": value}}))
+            };
+            chain.scripted_replies = if is_first { [342, 332] } else { [332, 342] }.map(create_reply).into();
+        });
+        let window = fixture.connection.subscribe_state().unwrap().messages.next().unwrap().unwrap();
+        assert_eq!(window.get_newest_slot(), 332, "is_first={is_first}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, Router};
 use parking_lot::Mutex;
-use quorate_ledger::{EndpointSettings, LedgerConnection, SendFailure, Submission};
+use quorate_ledger::{EndpointSettings, LedgerConnection, Route, SendFailure, Submission};
 use quorate_transaction::Address;
 use quorate_types::IntentKey;
 use serde_json::{Value, json};
@@ -147,6 +147,48 @@ fn tipped_transaction_goes_only_to_its_service_also_through_a_table() {
         wait_until(|| offer_copy(&fixture, IntentKey([index; 16]), &bytes, 0).is_none());
         wait_until(|| [&plain, &service].map(|endpoint| endpoint.lock().copies.len()) == expected_counts);
     }
+}
+
+#[test]
+fn endpoint_is_a_route_only_for_the_transactions_that_it_gets() {
+    let runtime = create_runtime();
+    let url = start_server(&runtime, Router::new().fallback(async || StatusCode::SERVICE_UNAVAILABLE));
+    let [dead, live] = [EndpointSettings { url, ..EndpointSettings::default() }, start_endpoint(&runtime).0];
+    let add_tip =
+        |settings: &EndpointSettings| EndpointSettings { tip_accounts: vec![TIP_ACCOUNT], ..settings.clone() };
+    let cases = [
+        (vec![dead.clone(), add_tip(&live)], (false, Route::Default, Route::Tipped, false)),
+        (vec![live.clone(), add_tip(&dead)], (true, Route::Default, Route::Unavailable, true)),
+        (vec![add_tip(&live)], (true, Route::Unavailable, Route::Tipped, false)),
+    ];
+    let fixtures =
+        cases.map(|(endpoints, expected)| (Fixture::start_with(|own| own.send_endpoints = endpoints), expected));
+    for (fixture, expected) in &fixtures {
+        wait_until(|| {
+            let [plain, tipped] = [TABLE, TIP_ACCOUNT].map(|address| fixture.connection.find_route(&[address]));
+            let has_problem = fixture.connection.find_problem().is_some();
+            (fixture.poll_link().unwrap().accepts_submissions, plain, tipped, has_problem) == *expected
+        });
+    }
+}
+
+#[test]
+fn endpoint_that_forbids_get_health_is_up() {
+    let (runtime, probe_count) = (create_runtime(), Arc::<Mutex<usize>>::default());
+    let counter = Arc::clone(&probe_count);
+    let answer_call = async move |Json(call): Json<Value>| {
+        *counter.lock() += usize::from(call["method"] == "sendTransaction");
+        if call["method"] == "getHealth" { StatusCode::FORBIDDEN } else { StatusCode::BAD_REQUEST }
+    };
+    let url = start_server(&runtime, Router::new().fallback(answer_call));
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }]);
+    let started_at = std::time::Instant::now();
+    // An endpoint counts as down after 2 s of failures.
+    wait_until(|| {
+        *probe_count.lock() > 0
+            && started_at.elapsed().as_secs() >= 3
+            && fixture.poll_link().unwrap().accepts_submissions
+    });
 }
 
 #[test]

@@ -64,8 +64,6 @@ pub struct CatchUpReply {
     /// How far the peer has seen the requester's log.
     pub seen_position: LogPosition,
     pub followed_slot: Slot,
-    /// The peer's ledger nodes lack the block after `followed_slot`.
-    pub lacks_next_block: bool,
     pub retention_floor: Slot,
     /// For each executor, a position in its store before which the requester now has every refusal.
     pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
@@ -115,8 +113,6 @@ pub(super) struct Recovery {
     /// The newest slot of the first sources that sufficed for a cold start. A later source does not prolong the wait.
     pub cold_start_slot: Option<Slot>,
     pub is_scanning: bool,
-    /// The newest block that the scanner has found missing.
-    pub missing_slot: Slot,
     /// The log sequence that marks the recovery complete.
     pub completion_sequence: Option<LogSequence>,
 }
@@ -154,7 +150,6 @@ impl Coordinator {
             phase: self.phase,
             seen_position: self.progress.seen_positions[requester],
             followed_slot: self.progress.followed_slot,
-            lacks_next_block: self.recovery.missing_slot == self.progress.followed_slot + 1,
             retention_floor: self.progress.retention_floor,
             refusal_positions,
         }
@@ -397,8 +392,7 @@ impl Coordinator {
         self.effects.push_back(Effect::FetchState { peer, request: self.create_request(position, scope) });
     }
 
-    pub fn create_gap_request(&mut self, peer: ExecutorIndex, missing_slot: Slot) -> CatchUpRequest {
-        self.recovery.missing_slot = missing_slot;
+    pub fn create_gap_request(&self, peer: ExecutorIndex) -> CatchUpRequest {
         self.create_request(self.progress.copy_positions[peer], CatchUpScope::Gap)
     }
 

@@ -61,6 +61,10 @@ pub struct HealthInput {
     pub has_damaged_outcomes: bool,
     pub has_ledger_errors: bool,
     pub is_fee_payer_unfunded: bool,
+    /// Any fee payer, and not only the default one, can pay a fee.
+    pub has_funded_fee_payer: bool,
+    /// `ledger_round_trip_us` is that of reads, and delays no transaction.
+    pub has_separate_send_path: bool,
     pub is_fee_payer_pending: bool,
     pub is_cap_spent: bool,
     /// The path for submissions works, as far as the ledger connection can tell without a transaction.
@@ -122,19 +126,23 @@ impl HealthMonitor {
     ) -> HealthStatus {
         let (own_index, view) = (cluster.get_own_index(), coordinator.get_view());
         let mut members = [MemberHealth::default(); MAX_EXECUTOR_COUNT];
-        let mut ledger_slot = input.ledger_slot;
         for peer in cluster.peers.iter() {
             members[peer] = observe_peer(cluster, coordinator, peer);
-            if !view.inactive.contains(peer) {
-                ledger_slot = ledger_slot.max(coordinator.get_peer_status(peer).heartbeat.newest_slot);
-            }
         }
+        let get_slot = |peer| coordinator.get_peer_status(peer).heartbeat.newest_slot;
+        let peer_slots = (cluster.peers - view.inactive).iter().map(get_slot).collect();
+        let ledger_slot = input.ledger_slot.max(find_credible_slot(peer_slots, cluster.get_quorum_size()));
         let mut report = self.create_report(now_us, cluster, &HealthInput { ledger_slot, ..*input });
         // Without a quorum of peers no clock has a bound, and the clocks are not the cause.
         let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
         coordinator.set_health_report(report);
-        members[own_index] = MemberHealth { report, silent: view.inactive, has_matching_quorum: false };
+        members[own_index] = MemberHealth {
+            report,
+            silent: view.inactive,
+            has_matching_quorum: false,
+            has_funded_fee_payer: input.has_funded_fee_payer,
+        };
         let can_vote =
             |index: usize| members[index].remove_mismatches().report.conditions.get_effect() < Effect::NoVote;
         let voters = cluster.members.filter(can_vote);
@@ -202,7 +210,8 @@ impl HealthMonitor {
         let mut conditions = Conditions::EMPTY;
         conditions.insert_if(!is_reachable, Condition::LedgerUnreachable);
         conditions.insert_if(is_reachable && !input.accepts_submissions, Condition::SubmissionsLost);
-        conditions.insert_if(now_us > self.ledger_timely_us + LEDGER_FAILURE_DELAY_US, Condition::LedgerSlow);
+        let slow_condition = if input.has_separate_send_path { Condition::Slow } else { Condition::LedgerSlow };
+        conditions.insert_if(now_us > self.ledger_timely_us + LEDGER_FAILURE_DELAY_US, slow_condition);
         conditions.insert_if(is_stale, Condition::StaleFeed);
         conditions.insert_if(is_silent && !is_stale, Condition::LedgerStalled);
         conditions.insert_if(lag_slots == MAX_FEED_LAG_SLOTS, Condition::Slow);
@@ -226,6 +235,14 @@ impl HealthMonitor {
     }
 }
 
+/// Returns the newest of the active peers' slots. The highest does not count while a quorum remains without its peer,
+/// because one ledger node that reports a wrong height would make every other feed stale.
+fn find_credible_slot(mut peer_slots: Vec<Slot>, quorum_size: usize) -> Slot {
+    peer_slots.sort_unstable();
+    let ignored_count = usize::from(peer_slots.len() >= quorum_size);
+    peer_slots.into_iter().nth_back(ignored_count).unwrap_or(0)
+}
+
 /// Returns the peer's own report, with the conditions of the link to it. A silent peer's last report is void.
 fn observe_peer(cluster: &Cluster, coordinator: &Coordinator, peer: ExecutorIndex) -> MemberHealth {
     let (own_index, status) = (cluster.get_own_index(), coordinator.get_peer_status(peer));
@@ -243,5 +260,17 @@ fn observe_peer(cluster: &Cluster, coordinator: &Coordinator, peer: ExecutorInde
     report.conditions.insert_if(is_active && silent.contains(own_index), Condition::Unreachable);
     report.conditions.insert_if(is_active && coordinator.get_view().slow.contains(peer), Condition::Slow);
     report.conditions.insert_if(excess_delay_us > MAX_EXCESS_DELAY_US, Condition::Overloaded);
-    MemberHealth { report, silent, has_matching_quorum: false }
+    MemberHealth { report, silent, ..MemberHealth::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_peer_that_is_ahead_makes_no_feed_stale_unless_the_quorum_needs_it() {
+        assert_eq!(find_credible_slot(vec![100, 110, 99, 100], 3), 100);
+        assert_eq!(find_credible_slot(vec![110, 110, 100, 100], 3), 110);
+        assert_eq!(find_credible_slot(vec![110, 100], 3), 110);
+    }
 }

@@ -9,8 +9,10 @@ use crate::{Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 const IGNORED_FOR_READINESS: [Condition; 4] =
     [Condition::Stopped, Condition::Divergent, Condition::NotLanding, Condition::CapSpent];
 
-const LEDGER_FAILURES: [Condition; 4] =
-    [Condition::LedgerUnreachable, Condition::SubmissionsLost, Condition::StaleFeed, Condition::LedgerStalled];
+/// The ledger's failures, apart from those of the path for submissions.
+const READ_FAILURES: [Condition; 3] = [Condition::LedgerUnreachable, Condition::StaleFeed, Condition::LedgerStalled];
+/// These leave no intent a vote. The other conditions depend on its window, fee payer or action.
+const ABSENCES: [Condition; 2] = [Condition::Unreachable, Condition::Recovering];
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MemberHealth {
@@ -19,6 +21,8 @@ pub struct MemberHealth {
     pub silent: ExecutorSet,
     /// Only for the evaluating executor: a recent landing shows that a quorum builds equal bytes.
     pub has_matching_quorum: bool,
+    /// Only for the evaluating executor: some fee payer can pay a fee.
+    pub has_funded_fee_payer: bool,
 }
 
 impl MemberHealth {
@@ -38,6 +42,10 @@ pub struct HealthStatus {
     pub is_serving: bool,
     /// `is_serving`, apart from the emergency stop, a spent cap and differences between the executors' builds.
     pub is_ready: bool,
+    /// The ledger's failures keep every new intent from landing.
+    pub is_ledger_unavailable: bool,
+    /// They do so also for an intent that has a route to the ledger of its own.
+    pub is_ledger_unreadable: bool,
     /// How many more executors may fail. It is negative if no intent would land.
     pub margin: i32,
     /// By executor index.
@@ -45,8 +53,14 @@ pub struct HealthStatus {
 }
 
 impl HealthStatus {
-    pub const HEALTHY: Self =
-        Self { is_serving: true, is_ready: true, margin: 2, conditions: [Conditions::EMPTY; MAX_EXECUTOR_COUNT] };
+    pub const HEALTHY: Self = Self {
+        is_serving: true,
+        is_ready: true,
+        is_ledger_unavailable: false,
+        is_ledger_unreadable: false,
+        margin: 2,
+        conditions: [Conditions::EMPTY; MAX_EXECUTOR_COUNT],
+    };
 
     pub fn to_verdict(&self) -> &'static str {
         match (self.is_serving, self.iter_problems().next()) {
@@ -54,11 +68,6 @@ impl HealthStatus {
             (true, Some(_)) => "degraded",
             (true, None) => "serving",
         }
-    }
-
-    /// Returns whether no new intent would land, and the ledger is among the causes.
-    pub fn is_ledger_unavailable(&self) -> bool {
-        !self.is_ready && self.iter_problems().any(|(condition, _)| LEDGER_FAILURES.contains(&condition))
     }
 
     /// Returns each condition that is present, with the executors that have it.
@@ -107,15 +116,31 @@ pub fn evaluate_health(cluster: &Cluster, members: &Members) -> HealthStatus {
             .insert_if(members[index].report.node_hashes.iter().any(is_shared), Condition::SharedLedgerNode);
     }
 
-    let lenient_members = members.map(|member| {
-        let conditions = member.report.conditions.iter().filter(|condition| !IGNORED_FOR_READINESS.contains(condition));
-        MemberHealth { report: HealthReport { conditions: conditions.collect(), ..HealthReport::default() }, ..member }
-    });
+    let would_land = |is_counted: &dyn Fn(&Condition) -> bool| {
+        let lenient_members = members.map(|member| {
+            let conditions = member.report.conditions.iter().filter(is_counted).collect();
+            MemberHealth { report: HealthReport { conditions, ..HealthReport::default() }, ..member }
+        });
+        find_margin(cluster, &lenient_members).0 >= 0
+    };
     let own_conditions = conditions[cluster.get_own_index()];
     let is_started = !own_conditions.contains(Condition::Recovering);
+    let has_funded_fee_payer = members[cluster.get_own_index()].has_funded_fee_payer;
+    let is_ready = is_started
+        && would_land(&|condition| {
+            !IGNORED_FOR_READINESS.contains(condition)
+                && (*condition != Condition::UnfundedFeePayer || !has_funded_fee_payer)
+        });
+    let is_blocked_by = |failures: &[Condition]| {
+        conditions.iter().any(|each| each.iter().any(|condition| failures.contains(&condition)))
+            && !would_land(&|condition| failures.contains(condition) || ABSENCES.contains(condition))
+    };
     HealthStatus {
         is_serving: is_started && !own_conditions.contains(Condition::Stopped) && margin >= 0,
-        is_ready: is_started && find_margin(cluster, &lenient_members).0 >= 0,
+        is_ready,
+        is_ledger_unavailable: !is_ready
+            && is_blocked_by(&[&READ_FAILURES[..], &[Condition::SubmissionsLost]].concat()),
+        is_ledger_unreadable: !is_ready && is_blocked_by(&READ_FAILURES),
         margin,
         conditions,
     }

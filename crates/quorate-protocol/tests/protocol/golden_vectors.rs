@@ -188,7 +188,6 @@ fn encodings_match_the_golden_vectors() {
         phase: Phase::Recovering,
         seen_position: LOG_POSITION,
         followed_slot: 299,
-        lacks_next_block: true,
         retention_floor: 17,
         refusal_positions: [STORE_POSITION; 7],
     };

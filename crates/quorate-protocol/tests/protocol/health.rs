@@ -54,6 +54,33 @@ fn each_condition_has_its_effect_on_verdict_margin_and_readiness() {
 }
 
 #[test]
+fn ledger_is_unavailable_only_if_its_failures_are_the_cause() {
+    for standing in [LedgerSlow, UnfundedFeePayer, FeePayerPending, Overloaded] {
+        let evaluate_failure = |failure, first_index: usize| {
+            let health = evaluate_members(|members| {
+                set_condition(&mut members[..5], standing);
+                set_condition(&mut members[first_index..5], failure);
+            });
+            (health.is_ledger_unavailable, health.is_ledger_unreadable)
+        };
+        assert_eq!(evaluate_failure(StaleFeed, 3), (false, false), "standing={standing:?}");
+        assert_eq!(evaluate_failure(StaleFeed, 2), (true, true), "standing={standing:?}");
+        assert_eq!(evaluate_failure(SubmissionsLost, 0), (true, false), "standing={standing:?}");
+    }
+}
+
+#[test]
+fn empty_default_fee_payer_leaves_an_executor_ready_while_another_is_funded() {
+    for has_funded_fee_payer in [false, true] {
+        let health = evaluate_members(|members| {
+            set_condition(&mut members[..5], UnfundedFeePayer);
+            members[0].has_funded_fee_payer = has_funded_fee_payer;
+        });
+        assert_eq!((health.is_serving, health.is_ready), (false, has_funded_fee_payer));
+    }
+}
+
+#[test]
 fn ledger_node_that_a_quorum_shares_is_a_problem() {
     let evaluate_nodes = |hashes: [[u32; 2]; 5]| {
         evaluate_members(|members| (0..5).for_each(|index| members[index].report.node_hashes = hashes[index]))
@@ -187,7 +214,7 @@ impl Observer {
 #[test]
 fn ledger_conditions_ignore_short_interruptions_and_end_with_their_cause() {
     type Change = fn(&mut HealthInput);
-    let cases: [(u64, Change, &[Condition]); 12] = [
+    let cases: [(u64, Change, &[Condition]); 13] = [
         (300, |input| input.ledger_round_trip_us = None, &[]),
         (500, |input| input.ledger_round_trip_us = None, &[LedgerUnreachable]),
         (300, |input| input.ledger_round_trip_us = Some(200_000), &[]),
@@ -195,6 +222,7 @@ fn ledger_conditions_ignore_short_interruptions_and_end_with_their_cause() {
         (20, |input| input.accepts_submissions = false, &[SubmissionsLost]),
         (20, |input| input.feed_slot -= 2, &[]),
         (20, |input| input.feed_slot -= 3, &[Slow]),
+        (500, |input| (input.ledger_round_trip_us, input.has_separate_send_path) = (Some(200_000), true), &[Slow]),
         (20, |input| input.feed_slot -= 5, &[StaleFeed]),
         (20, |input| input.followed_slot -= 41, &[]),
         (20, |input| input.followed_slot -= 151, &[BlocksBehind]),

@@ -60,7 +60,6 @@ impl Fixture {
             phase,
             seen_position: LogPosition::default(),
             followed_slot: 0,
-            lacks_next_block: false,
             retention_floor: 0,
             refusal_positions: Default::default(),
         };

@@ -26,6 +26,8 @@ const WRITABLE_FLAG: u8 = 0x40;
 const KEY_INDEX_MASK: u8 = 0x3f;
 /// The Memo program formats its text for the log, so a long memo exceeds the default of an instruction.
 const MEMO_COMPUTE_UNITS_PER_BYTE: u32 = 1_000;
+/// The formatter searches a table for each character from U+0800 on, which took up to 5,242 units per byte on a validator.
+const MEMO_COMPUTE_UNITS_PER_WIDE_BYTE: u32 = 6_000;
 
 /// Passes the bot's own instructions through.
 #[derive(Clone, Copy, Debug)]
@@ -125,6 +127,13 @@ pub fn iter_signers(input: StrategyInput<'_>) -> impl Iterator<Item = &Address> 
     })
 }
 
+fn estimate_memo_units(data: &[u8]) -> u32 {
+    let characters = data.utf8_chunks().flat_map(|chunk| chunk.valid().chars());
+    let wide_bytes: usize = characters.map(char::len_utf8).filter(|&length| length > 2).sum();
+    (data.len() - wide_bytes) as u32 * MEMO_COMPUTE_UNITS_PER_BYTE
+        + wide_bytes as u32 * MEMO_COMPUTE_UNITS_PER_WIDE_BYTE
+}
+
 impl Strategy for InstructionsStrategy {
     fn get_name(&self) -> &str {
         NAME
@@ -136,8 +145,8 @@ impl Strategy for InstructionsStrategy {
 
     fn get_compute_unit_limit(&self, input: StrategyInput<'_>) -> u32 {
         let get_units = |EncodedInstruction { program_id, data, .. }| {
-            let memo_bytes = if *program_id == MEMO_PROGRAM { data.len() as u32 } else { 0 };
-            get_default_compute_units(program_id).max(memo_bytes * MEMO_COMPUTE_UNITS_PER_BYTE)
+            let memo_units = if *program_id == MEMO_PROGRAM { estimate_memo_units(data) } else { 0 };
+            get_default_compute_units(program_id).max(memo_units)
         };
         let instruction_units = InputReader::new(input).into_iter().flatten().map(get_units);
         instruction_units.fold(FRAME_COMPUTE_UNITS, u32::saturating_add).min(MAX_COMPUTE_UNIT_LIMIT)

@@ -43,11 +43,17 @@ pub fn encode_lookup_table(entries: &[Address]) -> Vec<u8> {
 /// Returns `None` unless `account` is an active table. Entries appended in the pinned slot count, because the
 /// transaction lands in a later slot.
 pub fn parse_lookup_table(address: Address, account: &Account) -> Option<LookupTable<'_>> {
+    parse_stored_table(address, account).and_then(|(table, is_active)| is_active.then_some(table))
+}
+
+/// Like [`parse_lookup_table`], but also accepts a deactivated table, and returns whether the table is active.
+pub fn parse_stored_table(address: Address, account: &Account) -> Option<(LookupTable<'_>, bool)> {
     let entries: &[Address] = bytemuck::try_cast_slice(account.data.get(HEADER_BYTES..)?).ok()?;
     let is_valid = account.owner == LOOKUP_TABLE_PROGRAM
-        && account.data.starts_with(&ACTIVE_TABLE_PREFIX)
+        && account.data.starts_with(&ACTIVE_TABLE_PREFIX[..size_of::<u32>()])
         && entries.len() <= MAX_ADDRESS_COUNT;
     let mut header = Reader(&account.data[ACTIVE_TABLE_PREFIX.len()..]);
     let (last_extended_slot, previous_length) = (header.read_u64()?, entries.len().min(header.read_u8()?.into()));
-    is_valid.then_some(LookupTable { address, entries, last_extended_slot, previous_length })
+    let table = LookupTable { address, entries, last_extended_slot, previous_length };
+    is_valid.then_some((table, account.data.starts_with(&ACTIVE_TABLE_PREFIX)))
 }

@@ -7,7 +7,7 @@ mod slot_state;
 mod slot_window;
 
 pub use feed::{Account, SlotUpdate, Snapshot};
-pub use lookup_table::{LookupTable, TableSource, encode_lookup_table, parse_lookup_table};
+pub use lookup_table::{LookupTable, TableSource, encode_lookup_table, parse_lookup_table, parse_stored_table};
 pub use quorate_types::MAX_PIN_AGE_SLOTS;
 pub use slot_state::{BLOCKHASH_HISTORY_SLOTS, SlotGapError, SlotState, WatchedState};
 pub use slot_window::SlotWindow;

@@ -87,6 +87,9 @@ fn written_limit_covers_the_added_instructions() {
     // On a validator, the Memo program needs more than 200,000 compute units for 600 bytes.
     let long_memo = wrap_instructions(vec![create_instruction(MEMO_PROGRAM, &[b'x'; 600])]);
     assert_eq!(list_data(&long_memo, &Default::default())[0][1..], u32::to_le_bytes(600_300));
+    // It needs 265,000 for 20 Korean characters.
+    let korean_memo = wrap_instructions(vec![create_instruction(MEMO_PROGRAM, "한 ".repeat(20).as_bytes())]);
+    assert_eq!(list_data(&korean_memo, &Default::default())[0][1..], u32::to_le_bytes(380_300));
 }
 
 #[test]

@@ -116,6 +116,11 @@ fn temporary_signer_signs_only_for_its_intent_and_its_dry_run() {
     assert_eq!(builder.clone().with_signer_secret(None).build(&request, &window), refusal);
 
     let body = builder.get_validator().adapt_dry_run_body(request.body, INTENT_ID, other_request.key);
-    let built = builder.build(&Request { body, ..other_request }, &window).unwrap();
+    let dry_run = Request { body, ..other_request };
+    let built = builder.build(&dry_run, &window).unwrap();
+    let simulated =
+        builder.build_for_simulation(&dry_run, &window, Some(IntentKey::from_intent_id(INTENT_ID))).unwrap();
+    assert_eq!(simulated[1..129], [0; 128]);
+    assert_eq!(quorate_transaction::parse_transaction(&simulated).unwrap().account_keys[1], get_temporary_signer());
     assert_eq!(Some(verify_signers(&built)[1]), builder.get_validator().derive_temporary_signer(other_request.key));
 }

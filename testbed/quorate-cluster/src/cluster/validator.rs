@@ -72,6 +72,8 @@ impl Supervisor {
         command.args(&self.options.ledger_arguments).stdout(self.ledger.open_log()?);
         // With this variable the validator would report to a metrics server.
         command.env_remove("SOLANA_METRICS_CONFIG").env("RUST_LOG", "error");
+        // Some of its services ignore `--bind-address`.
+        quorate_shim::confine_to_loopback(&mut command, &self.directory.get_shim_directory("validator"))?;
         self.ledger.start(&self.launcher, command, &mut self.timeline)?;
         let deadline = Instant::now() + START_TIMEOUT;
         let (genesis_hash, height) = loop {

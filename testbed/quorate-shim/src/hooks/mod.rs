@@ -25,6 +25,7 @@ macro_rules! define_hook {
 mod clock;
 mod contents;
 mod names;
+mod network;
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};

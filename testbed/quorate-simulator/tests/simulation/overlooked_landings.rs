@@ -111,8 +111,37 @@ fn land_in_missing_block(targets: &[ExecutorIndex]) -> (World, CallId) {
 }
 
 #[test]
-fn three_executors_get_past_a_gap_with_the_landings_of_two_peers() {
+fn two_peers_that_omit_a_landing_take_nobody_past_a_gap_of_three() {
     let (mut world, call) = land_in_missing_block(&[A, B, C]);
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([D, E]));
+    world.run_for(10 * SECOND);
+    assert_eq!((count_landings(&world), world.get_result(call)), (1, None));
+    finish_run(&mut world);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+}
+
+#[test]
+fn gap_of_three_executors_delays_no_answer_for_a_landing() {
+    let (mut world, call) = land_in_missing_block(&[A, B, C]);
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}
+
+/// The executors cannot tell this from the case in which the other two nodes omit a landing.
+#[test]
+#[should_panic(expected = "the lost transaction has no answer")]
+fn known_issue_three_gaps_without_a_fallback_hold_up_refusals() {
+    let (mut world, call) = land_in_missing_block(&[A, B, C]);
+    await_outcome(&mut world, call);
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&Trigger { intent_number: 2, ..create_trigger(A) });
+    world.run_for(20 * SECOND);
+    assert!(world.get_result(call).is_some(), "the lost transaction has no answer");
+}
+
+#[test]
+fn two_executors_get_past_a_gap_with_the_landings_of_three_peers() {
+    let (mut world, call) = land_in_missing_block(&[A, B]);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     // A refusal by expiry needs a quorum that has followed the blocks.
     world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
@@ -122,8 +151,8 @@ fn three_executors_get_past_a_gap_with_the_landings_of_two_peers() {
 }
 
 #[test]
-fn cold_start_gets_past_a_gap_with_the_landings_of_two_peers() {
-    let (mut world, call) = land_in_missing_block(&[A, B, C]);
+fn cold_start_gets_past_a_gap_with_the_landings_of_three_peers() {
+    let (mut world, call) = land_in_missing_block(&[A, B]);
     await_outcome(&mut world, call);
     let kill = world.apply_fault(FaultKind::Kill.with_targets(ALL));
     world.run_for(5 * SECOND);

@@ -1,15 +1,40 @@
-//! Takes the block scanner past blocks that its ledger nodes lack.
+//! Takes the block scanner past blocks that its ledger nodes do not supply.
 //!
-//! An executor's followed slot counts toward refusals, so it skips only the blocks that a quorum of peers has followed,
-//! as in a recovery. One peer less suffices if the nodes of all other peers lack a block too, because no quorum can then
-//! form. A landing is overlooked in that case only if every executor's node omits it or has a gap.
+//! An executor's followed slot counts toward refusals, so it skips only the blocks whose landings it has from a quorum
+//! of different nodes. Those are its peers' nodes, as in a recovery, and at most one fallback.
 
 use std::io;
 
 use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{ExecutorIndex, Phase, Slot};
+use crate::{ExecutorIndex, ExecutorSet, Phase, Slot};
+
+/// The blocks that this executor has read from a node that others may share.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FallbackCoverage {
+    /// The landings of every block after the scanner's, through this one, went to [`Node::record_landings`].
+    pub slot: Slot,
+    /// The peers that are known not to follow that node.
+    pub independent_peers: ExecutorSet,
+}
+
+/// Returns the last slot that `quorum_size` nodes have covered. `followers` are peers with their followed slots.
+fn find_covered_slot(
+    followers: &[(ExecutorIndex, Slot)],
+    fallback: FallbackCoverage,
+    quorum_size: usize,
+) -> Option<Slot> {
+    let find_common_slot = |peers: Option<ExecutorSet>, count: usize| {
+        let followers = followers.iter().filter(|(peer, _)| peers.is_none_or(|peers| peers.contains(*peer)));
+        let mut slots: Vec<_> = followers.map(|&(_, slot)| slot).collect();
+        slots.sort_unstable();
+        slots.into_iter().nth_back(count - 1)
+    };
+    let slot_with_fallback =
+        find_common_slot(Some(fallback.independent_peers), quorum_size - 1).min(Some(fallback.slot));
+    find_common_slot(None, quorum_size).max(slot_with_fallback)
+}
 
 impl<D: Driver> Node<D> {
     /// Copies the peers' landings, in place of the blocks from `next_slot` on. Returns the last slot that they cover,
@@ -17,28 +42,45 @@ impl<D: Driver> Node<D> {
     pub async fn skip_blocks<S: CatchUpStream>(
         &self,
         next_slot: Slot,
+        fallback: FallbackCoverage,
         connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
     ) -> Option<Slot> {
-        let (mut followed_slots, mut candidate_count) = (Vec::new(), self.cluster.peers.len());
+        let mut followers = Vec::new();
         for peer in self.cluster.peers.iter() {
-            let request = self.ask_control(|reply| ControlInput::CreateGapRequest(peer, next_slot, reply)).await;
+            let request = self.ask_control(|reply| ControlInput::CreateGapRequest(peer, reply)).await;
             let copy = async {
                 let mut stream = connect(peer).await?;
                 stream.send_frame(CatchUpFrame::Request(Box::new(request), Vec::new())).await?;
                 self.copy_missing_outcomes(peer, &mut stream).await
             };
-            let Ok((reply, _)) = copy.await else { continue };
-            if reply.phase == Phase::Active && reply.followed_slot >= next_slot {
-                followed_slots.push(reply.followed_slot);
-            } else if reply.lacks_next_block {
-                candidate_count -= 1;
+            if let Ok((reply, _)) = copy.await
+                && reply.phase == Phase::Active
+            {
+                followers.push((peer, reply.followed_slot));
             }
         }
-        let quorum_size = self.cluster.get_quorum_size();
-        followed_slots.sort_unstable();
-        let slot = followed_slots.into_iter().nth_back(candidate_count.clamp(quorum_size - 1, quorum_size) - 1)?;
+        let slot = find_covered_slot(&followers, fallback, self.cluster.get_quorum_size())
+            .filter(|&slot| slot >= next_slot)?;
         self.driver.sync_log().await;
         self.broadcast_input(|| ShardInput::Block { slot });
         Some(slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fallback_replaces_one_follower_whose_node_differs_from_the_others() {
+        let followers = [(1, 50), (2, 40), (3, 10)];
+        let find_slot = |slot, peers| {
+            find_covered_slot(&followers, FallbackCoverage { slot, independent_peers: ExecutorSet(peers) }, 3)
+        };
+        assert_eq!(find_slot(0, 0b1110), Some(10));
+        assert_eq!(find_slot(30, 0b1110), Some(30));
+        assert_eq!(find_slot(60, 0b1110), Some(40));
+        assert_eq!(find_slot(60, 0b1010), Some(10));
+        assert_eq!(find_covered_slot(&followers[..2], FallbackCoverage::default(), 3), None);
     }
 }

@@ -11,6 +11,7 @@ mod server;
 use std::io;
 
 pub use client::CopyCounts;
+pub use gaps::FallbackCoverage;
 
 use crate::wire::CatchUpFrame;
 

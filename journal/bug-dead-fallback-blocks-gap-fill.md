@@ -1,0 +1,20 @@
+# dead_fallback_blocks_gap_fill, and a false refusal after three gaps (row 6)
+
+**Found by** an independent tester (a model), and row 6 by reading. With an unreachable fallback, three executors stayed at their gaps and a
+refusal never came. With gaps at three nodes and omissions at the other two, a landed intent was refused.
+
+**Cause.** Only the last node's error decided whether the gap fill ran. It then accepted two followers if the other two reported gaps too,
+and two nodes may omit a landing.
+
+**Fix.** The gap fill runs after any error of the block reader that lasts 2 s. It always needs three different nodes: three peers, or two peers and a
+shared fallback whose blocks this executor has read and which is the own node of neither. `lacks_next_block` is gone.
+
+**Cost.** Three own nodes with the same gap, and no fallback that has the block, now hold up refusals of signed bytes and cold starts until the operator
+adds one. Landings are still answered. Nothing else can tell that case from the one with two omissions.
+
+**Not built.** Skipping on two followers if no intent from before the gap's end is unfinished. A close names only its latest expiry, so
+every shard would need the earliest slot of each intent, across restarts.
+
+**Tests.** `two_peers_that_omit_a_landing_take_nobody_past_a_gap_of_three`, `fallback_replaces_one_follower_whose_node_differs_from_the_others` and
+`test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback`. They replace the tests that demanded the unsafe skip, of which one remains as
+`known_issue_three_gaps_without_a_fallback_hold_up_refusals`.

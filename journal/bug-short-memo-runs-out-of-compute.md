@@ -1,0 +1,14 @@
+# short_memo_runs_out_of_compute (and row 55)
+
+**Found by** an independent tester (a model). A payment with a memo of 20 Korean characters landed and failed.
+
+**Cause.** The Memo program formats its text for the log, and searches a table for each character. The default allowed 1,000 units per byte.
+
+**Fix.** 6,000 units per byte of a character from U+0800 on. About 490 sampled code points, 20 of each, cost at most these units per byte on agave 4.2.2,
+including the program's fixed 1,532: 1,078 for one byte (975 in a memo of 900), 841 for two, 5,242 for three and 4,974 for four.
+
+**Cost.** Such transactions have other bytes and a higher priority fee. Executors of peer protocol 3 and 4 do not connect, so no quorum mixes the two defaults.
+
+**Limit.** A transaction has at most 1,400,000 units. 90 Korean characters took 1,192,169, and 110 failed with that limit. A dry run shows it.
+
+**Test.** The Korean memo in `tests/transaction/layout.rs` of `quorate-transaction`.
