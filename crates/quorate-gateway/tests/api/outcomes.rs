@@ -8,7 +8,7 @@ use quorate_protocol::{Execution, ExecutionError, FeePayerId, IntentKey, Outcome
 use quorate_transaction::FeePayer;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, create_intent, get_error};
+use crate::fixture::{Fixture, create_intent, get_error, wait_until};
 use crate::scripted_engine::create_outcome;
 
 fn list_values(page: &Value, key: &str) -> Vec<Value> {
@@ -93,4 +93,20 @@ async fn outcomes_are_filtered_and_keep_the_name_of_a_revoked_token() {
         assert_eq!(json!(list_values(&found, key)), values, "key={key}");
         assert!(index < 3 || answer[key] == values[0], "key={key}, answer={answer}");
     }
+}
+
+#[tokio::test]
+async fn status_covers_the_time_of_a_dropped_outcome() {
+    const TIME_MS: u64 = 1_800_000_000_000;
+    let fixture = Fixture::start();
+    let details = OutcomeDetails { time_ms: TIME_MS.try_into().ok(), ..OutcomeDetails::default() };
+    let create_bound_outcome = |index: u32| Outcome {
+        is_slot_bound: true,
+        details,
+        ..create_outcome(IntentKey::from_intent_id(&format!("@1000:{index}")))
+    };
+    fixture.engine.add_outcomes((0..5_000).map(create_bound_outcome));
+    assert!(fixture.get("/v1/status").await.1["retained_since_ms"].is_null());
+    fixture.engine.store.set_retention_floor(1_001);
+    wait_until(async || fixture.get("/v1/status").await.1["retained_since_ms"] == TIME_MS + 1).await;
 }
