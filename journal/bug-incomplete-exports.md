@@ -14,6 +14,10 @@ a gap only if no quorum remains. The retention is checked after the last page, a
 newest segment that it has dropped from. With `--token`, a refusal without a token is a gap; a settlement and a close now carry theirs. `--ids` drops repeats, byte order marks
 and blank lines, fails on an id that is known only without its white space, and its look-ups have a timeout.
 
+Outcomes store only hashes of names, and each disk kept the names that it had seen. Once all disks were replaced, a retired fee payer
+or a revoked token was therefore a gap for good. Executors now also read `revoked_names` and `retired-fee-payers.txt`
+(`new_disk_names_a_revoked_token_and_a_retired_fee_payer`). A bound in microseconds is rejected.
+
 **Cost.** An export reads five streams instead of three. Under load and with an executor down, it usually exits with 3 for the
 outcomes within milliseconds of a bound. A `--token` export over refusals that were stored without a token exits with 3 for good.
 

@@ -188,6 +188,11 @@ impl ExecutorConfig {
         self.base_directory.join(&self.tokens_file)
     }
 
+    /// The file has one address per line, by which outcomes can name a fee payer after its retirement. It may not exist.
+    pub fn get_retired_fee_payers_path(&self) -> PathBuf {
+        self.base_directory.join("retired-fee-payers.txt")
+    }
+
     pub fn load_tokens(&self) -> Result<TokenSet, ConfigError> {
         TokenSet::load(&self.get_tokens_path())
     }

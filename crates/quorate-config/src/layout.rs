@@ -1,5 +1,6 @@
 //! The paths in the output directory of `quorate init`.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use crate::error::{ConfigError, WithPath, check_value};
@@ -48,6 +49,13 @@ impl ClusterLayout {
 
     pub fn get_retired_key_path(&self, role: &str, address: PublicKey) -> PathBuf {
         self.root.join(AUTHORITY).join(format!("retired-{role}-{address}.json"))
+    }
+
+    pub(crate) fn list_retired_addresses(&self, role: &str) -> BTreeSet<String> {
+        let prefix = format!("retired-{role}-");
+        let parse_name = |name: &str| Some(name.strip_prefix(&prefix)?.strip_suffix(".json")?.to_owned());
+        let entries = self.root.join(AUTHORITY).read_dir().into_iter().flatten().flatten();
+        entries.filter_map(|entry| parse_name(entry.file_name().to_str()?)).collect()
     }
 
     pub(crate) fn check_unused(&self) -> Result<(), ConfigError> {

@@ -92,6 +92,7 @@ fn the_default_fee_payer_rotates_and_the_old_key_is_kept() {
     for config in ClusterDirectory::open(directory.path()).unwrap().get_configs() {
         let builder = config.create_transaction_builder(StrategyRegistry::default()).unwrap();
         assert_eq!(builder.get_fee_payer_addresses(), [new.0.into()]);
+        assert_eq!(fs::read_to_string(config.get_retired_fee_payers_path()).unwrap(), format!("{old}\n"));
         assert!(!config.base_directory.join(&initialized.configs[0].fee_payers[0].key_file).exists());
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
+use quorate_config::{TokenSet, read_text};
 use quorate_protocol::{IntentKey, OutcomeStatus};
 use quorate_transaction::{RefusalReason, ValidationError};
 use tokio::sync::{Semaphore, watch};
@@ -67,12 +68,23 @@ impl Service {
         let mut interval = tokio::time::interval(RECORD_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         interval.reset();
-        while self.run_blocking(|service| Ok(service.update_names())).await.is_ok() {
+        while self.run_blocking(|service| Ok(service.add_retired_names())).await.is_ok() {
             if let Ok(status) = self.get_status().await {
                 self.history.record_sample(status);
             }
             interval.tick().await;
         }
+    }
+
+    /// Blocking. As [`Self::update_names`], with the revoked tokens and the retired fee payers, which a new disk lacks.
+    fn add_retired_names(&self) -> Arc<Names> {
+        let tokens = Vec::from_iter(TokenSet::load(&self.settings.tokens_path).unwrap_or_default().revoked_names);
+        let text = read_text(&self.settings.retired_fee_payers_path).unwrap_or_default();
+        let fee_payers: Vec<_> = text.lines().filter_map(|line| line.parse().ok()).collect();
+        let mut names = self.names.lock();
+        *names = names.add_names(&tokens, &fee_payers, self.engine.get_outcome_store());
+        drop(names);
+        self.update_names()
     }
 
     /// Blocking. Stores the names in force if any is new, and returns all.

@@ -14,6 +14,7 @@ pub struct GatewaySettings {
     pub tls_identity: Option<TlsIdentity>,
     /// Read again on SIGHUP and once a second.
     pub tokens_path: PathBuf,
+    pub retired_fee_payers_path: PathBuf,
     pub executor_names: Vec<String>,
     pub executor_index: ExecutorIndex,
     pub region: String,
@@ -28,6 +29,7 @@ impl GatewaySettings {
             listen_address: config.listen.api,
             tls_identity: config.load_api_identity()?,
             tokens_path: config.get_tokens_path(),
+            retired_fee_payers_path: config.get_retired_fee_payers_path(),
             executor_names: config.topology.get_executor_names().to_vec(),
             executor_index,
             region: config.get_region_name(executor_index).to_owned(),

@@ -119,9 +119,18 @@ impl ClusterDirectory {
                 }
             }
         }
+        self.save_retired_fee_payers()?;
         self.save_configs(configs)?;
         let mut paths = obsolete_paths.iter().filter(|path| path.exists());
         paths.try_for_each(|path| std::fs::remove_file(path).with_path(path))
+    }
+
+    /// Gives every executor the addresses of the retired fee payers, which a new disk cannot learn otherwise.
+    pub(super) fn save_retired_fee_payers(&self) -> Result<(), ConfigError> {
+        let addresses = self.layout.list_retired_addresses(FeePayerEntry::ROLE);
+        let text: String = addresses.into_iter().map(|address| address + "\n").collect();
+        let mut configs = self.configs.iter().filter(|_| !text.is_empty());
+        configs.try_for_each(|config| write_text(&config.get_retired_fee_payers_path(), &text))
     }
 
     /// Removes `address` from every executor. Returns the path at which its key is kept.

@@ -71,6 +71,7 @@ impl ClusterDirectory {
         if api_url != previous.executors[index].api_url {
             self.update_client_configs(name, &api_url)?;
         }
+        self.save_retired_fee_payers()?;
         let save_config = |config: &ExecutorConfig| config.save(&self.layout.get_executor_config_path(&config.name));
         configs.iter().filter(|config| config.name != name).try_for_each(save_config)?;
         secrets.save(&configs[index], &self.layout.get_ca_certificate_path())?;

@@ -88,6 +88,7 @@ impl Fixture {
             listen_address: self.address,
             tls_identity,
             tokens_path: self.get_tokens_path(),
+            retired_fee_payers_path: self.get_tokens_path().with_file_name("retired-fee-payers.txt"),
             executor_names: ["us-east-1", "us-east-2", "eu-central-1"].map(String::from).into(),
             executor_index: 0,
             region: "us-east".into(),

@@ -110,3 +110,20 @@ async fn status_covers_the_time_of_a_dropped_outcome() {
     fixture.engine.store.set_retention_floor(1_001);
     wait_until(async || fixture.get("/v1/status").await.1["retained_since_ms"] == TIME_MS + 1).await;
 }
+
+#[tokio::test]
+async fn new_disk_names_a_revoked_token_and_a_retired_fee_payer() {
+    let mut fixture = Fixture::start();
+    let address = FeePayer::from_seed([8; 32]).get_address();
+    let (token, fee_payer) = (Some(TokenId::from_name("revoked")), Some(FeePayerId::from_address(address.as_array())));
+    let details = OutcomeDetails { token, fee_payer, ..OutcomeDetails::default() };
+    fixture.engine.add_outcomes([Outcome { details, ..create_outcome(IntentKey([1; 16])) }]);
+    fixture.tokens.revoked_names.insert("revoked".into());
+    fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
+    std::fs::write(fixture.get_tokens_path().with_file_name("retired-fee-payers.txt"), format!("{address}\n")).unwrap();
+    wait_until(async || {
+        let row = fixture.get("/v1/outcomes").await.1["outcomes"][0].take();
+        row["token"] == "revoked" && row["fee_payer"] == address.to_string()
+    })
+    .await;
+}

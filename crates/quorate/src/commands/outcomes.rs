@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
-use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
+use quorate_api::limits::{MAX_OUTCOME_PAGE_LENGTH, MIN_TRIGGERED_AT_MS};
 use quorate_api::parse_intent_id;
 use quorate_api::proto::StreamOutcomesRequest;
 use quorate_types::IntentKey;
@@ -44,10 +44,9 @@ pub struct Arguments {
 
 fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
     if let Ok(time_ms) = text.parse() {
-        ensure!(
-            time_ms == 0 || time_ms >= quorate_api::limits::MIN_TRIGGERED_AT_MS,
-            "expected Unix time in milliseconds"
-        );
+        // Seconds are a thousand times smaller than the present, and microseconds a thousand times larger.
+        let is_plausible = (MIN_TRIGGERED_AT_MS..MIN_TRIGGERED_AT_MS * 100).contains(&time_ms);
+        ensure!(time_ms == 0 || is_plausible, "expected Unix time in milliseconds");
         return Ok(time_ms);
     }
     let time: Timestamp = if text.contains(':') { text.parse()? } else { format!("{text}T00:00Z").parse()? };
@@ -176,7 +175,7 @@ mod tests {
         for text in ["2027-01-08", "2027-01-07T19:00:00-05:00", "2027-01-08T00:00Z", "1799366400000"] {
             assert_eq!(parse_time_ms(text).unwrap(), 1_799_366_400_000, "text={text}");
         }
-        for text in ["2027-01-08T09:30:00", "1799366400", "20270108", "yesterday"] {
+        for text in ["2027-01-08T09:30:00", "1799366400", "1799366400000000", "20270108", "yesterday"] {
             assert!(parse_time_ms(text).is_err(), "text={text}");
         }
     }
