@@ -44,7 +44,8 @@ pub fn pin_request(
 
 /// A body that has no room for the pins stays as it is. No transaction of that size exists, so the build refuses it.
 fn apply_pins(driver: &ProcessDriver, request: &Request, tables: &TableEntries) -> Request {
-    let body = pin_body(&request.body, driver.ledger.get_connection().get_market_price(), tables);
+    let max_fee_lamports = driver.builder.load().get_message_builder().get_max_fee_lamports(request.token);
+    let body = pin_body(&request.body, driver.ledger.get_connection().get_market_price(), max_fee_lamports, tables);
     Request { body: body.unwrap_or_else(|_| request.body.clone()), ..*request }
 }
 

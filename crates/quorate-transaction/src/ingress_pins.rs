@@ -33,7 +33,12 @@ pub fn list_instruction_keys(body: &[u8]) -> &[Address] {
 /// Returns `body` with its pins. `tables` has the finalized entries of each of [`list_lookup_tables`].
 ///
 /// A pin that cannot affect the bytes is left out, so that two ingresses usually make the same request.
-pub fn pin_body(body: &[u8], market_price: u64, tables: &[Arc<[Address]>]) -> Result<Bytes, ValidationError> {
+pub fn pin_body(
+    body: &[u8],
+    market_price: u64,
+    max_fee_lamports: u64,
+    tables: &[Arc<[Address]>],
+) -> Result<Bytes, ValidationError> {
     let body = BodyView::parse(body)?;
     let (_, keys) = split_addresses(&body);
     let compute_used_length = |entries: &Arc<[Address]>| {
@@ -42,8 +47,9 @@ pub fn pin_body(body: &[u8], market_price: u64, tables: &[Arc<[Address]>]) -> Re
     };
     let table_lengths: Vec<_> = tables.iter().map(compute_used_length).collect();
     let has_own_price = body.options.compute_unit_price.is_some() || keys.contains(&COMPUTE_BUDGET_PROGRAM);
-    let pins =
-        IngressPins { market_price: if has_own_price { 0 } else { market_price }, table_lengths: &table_lengths };
+    let (market_price, max_fee_lamports) =
+        if has_own_price || market_price == 0 { (0, 0) } else { (market_price, max_fee_lamports) };
+    let pins = IngressPins { market_price, max_fee_lamports, table_lengths: &table_lengths };
     BodyView { pins, ..body }.encode()
 }
 

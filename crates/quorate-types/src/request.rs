@@ -28,6 +28,9 @@ pub struct RequestFlags {
     pub is_dry_run: bool,
 }
 
+/// The time from a trigger to its deadline, unless the intent sets another.
+pub const DEFAULT_WINDOW_MS: u32 = 300;
+
 /// One version of an intent. The transaction bytes depend on `key`, `pinned_slot` and `body` alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {

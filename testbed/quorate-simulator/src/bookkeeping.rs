@@ -79,14 +79,12 @@ pub(crate) fn check_cap_is_kept(history: &History) -> Result<(), String> {
     Ok(())
 }
 
-/// Once every intent has its outcome, nothing is reserved, and no executor counts more than it may. A log that loses the
-/// record of a landing but keeps a later counter counts that landing twice.
+/// Once every intent has its outcome, nothing is reserved, and no executor counts more than it may.
 pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
     let Some(cap) = history.cap else { return Ok(()) };
-    let is_exact = history.stop_events.iter().all(|&(_, _, event)| event != StopEvent::DiskLost);
     for (executor, usage) in history.final_usage.iter().enumerate() {
         let max_spent = history.intents.keys().map(|&key| compute_max_charge(history, key, executor, cap.token)).sum();
-        if usage.reserved > 0 || is_exact && usage.spent > max_spent {
+        if usage.reserved > 0 || usage.spent > max_spent {
             return Err(format!("executor={executor} has {usage:?}; max_spent={max_spent}"));
         }
     }
@@ -94,7 +92,7 @@ pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
 }
 
 /// Returns what the intent has transferred for `token`. A voter that lacked the outcome at the end of the retention cannot
-/// prove a refund, and may count any of the token's requests instead. A restart adopts that count from a peer.
+/// prove a refund, and may count any of the token's requests instead.
 fn compute_max_charge(history: &History, key: IntentKey, executor: ExecutorIndex, token: TokenId) -> u64 {
     let intent = &history.intents[&key];
     let is_spent = |landing: &&LandedTransaction| {
@@ -104,8 +102,7 @@ fn compute_max_charge(history: &History, key: IntentKey, executor: ExecutorIndex
         history.iter_landings(key).filter(is_spent).map(|landing| landing.transaction.get_transfer_amount());
     let voters: ExecutorSet = intent.votes.iter().map(|vote| vote.voter).collect();
     let late_voters = voters - intent.timely_holders;
-    let is_unresolved = history.retention_slots.is_some()
-        && (late_voters.contains(executor) || history.restarted.contains(executor) && !late_voters.is_empty());
+    let is_unresolved = history.retention_slots.is_some() && late_voters.contains(executor);
     let requests = intent.calls.iter().filter(|call| !call.is_query).map(|call| &call.request);
     let reserved =
         requests.filter(|request| is_unresolved && request.flags.is_slot_bound && request.token == Some(token));

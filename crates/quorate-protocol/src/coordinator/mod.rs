@@ -469,7 +469,7 @@ impl Coordinator {
             }) > settings.suspicion_timeout_us,
             link_excess_us: peers.each_ref().map(|peer| peer.link_excess_us / 1000 * 1000),
             suspect_delays_us: std::array::from_fn(|peer| {
-                if (suspected - inactive).contains(peer) { peers[peer].vote_delay_us / 1000 * 1000 } else { 0 }
+                if (find_slow(0) - inactive).contains(peer) { peers[peer].vote_delay_us / 1000 * 1000 } else { 0 }
             }),
             retention_floor: self.progress.retention_floor,
             clock_offset_us,
@@ -489,12 +489,23 @@ impl Coordinator {
         incomplete_slots[self.cluster.get_own_index()] = self.local.incomplete_slots;
         let has_old_heartbeat =
             |index: ExecutorIndex| self.peers[index].has_old_heartbeat(self.cluster.settings.suspicion_timeout_us);
+        let outdated = self.cluster.peers.filter(has_old_heartbeat);
         view::choose_pin_slot(
             &self.cluster,
-            self.view.inactive | self.cluster.peers.filter(has_old_heartbeat),
+            self.view.inactive | outdated,
+            (self.cluster.peers - self.silent - outdated).filter(|peer| !self.peers[peer].is_active()),
             &newest_slots,
             &incomplete_slots,
         )
+    }
+
+    /// Returns the newest slot that two active peers have, so that one wrong feed cannot make every pin stale.
+    pub fn find_peer_slot(&self) -> Slot {
+        let active = self.cluster.peers - self.view.inactive;
+        let mut slots: SmallVec<[Slot; MAX_EXECUTOR_COUNT]> =
+            active.iter().map(|peer| self.peers[peer].heartbeat.newest_slot).collect();
+        slots.sort_unstable();
+        slots.into_iter().nth_back(1).unwrap_or(0)
     }
 
     pub fn get_peer_status(&self, index: ExecutorIndex) -> PeerStatus {

@@ -39,7 +39,7 @@ pub struct View {
     pub is_quorum_distant: bool,
     /// By how much the mean round trip to each peer exceeds the topology's, in whole milliseconds.
     pub link_excess_us: [u64; MAX_EXECUTOR_COUNT],
-    /// How long a request takes from here to the synced vote of each peer that is suspected and active, in whole
+    /// How long a request takes from here to the synced vote of each peer that is slow and active, in whole
     /// milliseconds. It is zero for the others.
     pub suspect_delays_us: [u64; MAX_EXECUTOR_COUNT],
     /// Outcomes of slot-bound ids below this slot may have been dropped.
@@ -160,18 +160,21 @@ pub(super) fn is_suspicion_confirmed(
 }
 
 /// Returns the newest slot that every executor of the nearest quorum's radius holds, so that no vote waits for a feed.
-/// If no quorum has the accounts of that slot, an earlier one is better. The peers in `ignored` do not count.
+/// If no quorum has the accounts of that slot, an earlier one is better. The peers in `ignored` do not count, except that
+/// the `recovering` ones help to hold a slot: a quorum that needs them must not find the pin stale when they return.
 pub(super) fn choose_pin_slot(
     cluster: &Cluster,
     ignored: ExecutorSet,
+    recovering: ExecutorSet,
     newest_slots: &[Slot; MAX_EXECUTOR_COUNT],
     incomplete_slots: &[u8; MAX_EXECUTOR_COUNT],
 ) -> Slot {
     let own_index = cluster.get_own_index();
     let Some(radius_us) = cluster.find_quorum_delay_us(ignored) else { return newest_slots[own_index] };
     let active = cluster.members - ignored;
-    let is_held_by_quorum =
-        |&slot: &Slot| active.filter(|index| newest_slots[index] >= slot).len() >= cluster.get_quorum_size();
+    let is_held_by_quorum = |&slot: &Slot| {
+        (active | recovering).filter(|index| newest_slots[index] >= slot).len() >= cluster.get_quorum_size()
+    };
     let quorum_slot = active.iter().map(|index| newest_slots[index]).filter(is_held_by_quorum).max().unwrap_or(0);
     // A slot that is too far behind any executor's newest is a stale pin there.
     let newest_slot = active.iter().map(|index| newest_slots[index]).max().unwrap_or(0);

@@ -1,4 +1,5 @@
-//! Decides until when new intents may get the default pin. An executor that has stalled knows only an old slot.
+//! Decides until when new intents may get the default pin. An executor that has stalled, or has lost its network,
+//! knows only an old slot.
 
 use super::MAX_FEED_LAG_SLOTS;
 use crate::Slot;
@@ -21,12 +22,16 @@ impl PinExpiry {
         Self { slot_us: slot_us.max(MIN_SLOT_US), last_update: None, presumed_slot: 0, presumed_until_us: 0 }
     }
 
-    /// Returns the time from which `pin_slot` is too old for a new intent, unless a later call says otherwise.
-    pub fn update_expiry(&mut self, now_us: u64, pin_slot: Slot, ledger_slot: Slot) -> u64 {
+    /// Returns the time from which `pin_slot` is too old for a new intent, unless a later call says otherwise. With
+    /// `is_isolated`, neither the ledger nor a quorum replies.
+    pub fn update_expiry(&mut self, now_us: u64, pin_slot: Slot, ledger_slot: Slot, is_isolated: bool) -> u64 {
         // The peers supply the pin while this executor's ledger connection is down.
         let known_slot = ledger_slot.max(pin_slot);
-        let (updated_us, previous_slot) =
-            self.last_update.replace((now_us, known_slot)).unwrap_or((now_us, known_slot));
+        let (updated_us, previous_slot) = *self.last_update.get_or_insert((now_us, known_slot));
+        // An isolated executor learns no more than a stalled one.
+        if !is_isolated || known_slot > previous_slot {
+            self.last_update = Some((now_us, known_slot));
+        }
         if now_us >= updated_us + self.slot_us {
             // A stall that follows another keeps its estimate. Adding to it would outrun a ledger that skips slots.
             let earlier_slot = if updated_us < self.presumed_until_us { self.presumed_slot } else { 0 };
@@ -51,8 +56,20 @@ mod tests {
         for steps in [advancing, stalled, repeated] {
             let mut expiry = PinExpiry::new(100_000);
             for (now_ms, slot, expected_ms) in steps {
-                assert_eq!(expiry.update_expiry(now_ms * 1000, slot, slot), expected_ms * 1000, "now_ms={now_ms}");
+                assert_eq!(
+                    expiry.update_expiry(now_ms * 1000, slot, slot, false),
+                    expected_ms * 1000,
+                    "now_ms={now_ms}"
+                );
             }
+        }
+    }
+
+    #[test]
+    fn pin_of_an_isolated_executor_expires_with_time() {
+        let mut expiry = PinExpiry::new(100_000);
+        for now_us in (0..1_000_000).step_by(20_000) {
+            assert_eq!(expiry.update_expiry(now_us, 10, 10, true) <= now_us, now_us >= 400_000, "now_us={now_us}");
         }
     }
 }

@@ -41,3 +41,17 @@ fn pin_is_the_newest_recent_slot_whose_accounts_a_quorum_has() {
         assert_eq!(coordinator.choose_pin_slot(), expected_slot, "own_mask={own_mask:b}, peer_mask={peer_mask:b}");
     }
 }
+
+#[test]
+fn feed_of_a_recovering_peer_completes_a_quorum_for_the_pin_but_does_not_count_as_the_ledger() {
+    let mut coordinator = create_coordinator(5);
+    let peers = [(1, Phase::Active, 100), (2, Phase::Active, 50), (3, Phase::Active, 50), (4, Phase::Recovering, 900)];
+    for (peer, phase, newest_slot) in peers {
+        assert!(coordinator.handle_packet(1_000, peer, &Incarnations::default()));
+        let mut heartbeat = Heartbeat { phase, newest_slot, ..Heartbeat::default() };
+        heartbeat.clock.sent_us = 1_000;
+        coordinator.handle_heartbeat(1_000, peer, &heartbeat);
+    }
+    coordinator.take_steps(1_000, &LocalStatus { newest_slot: Some(100), ..LocalStatus::default() });
+    assert_eq!((coordinator.choose_pin_slot(), coordinator.find_peer_slot()), (100, 50));
+}

@@ -39,6 +39,7 @@ struct ResolvedBody<'a> {
     strategy: &'a dyn Strategy,
     options: TransactionOptions,
     market_price: u64,
+    pinned_max_fee_lamports: u64,
     fee_payer: Address,
     /// The limit to write if the executor adds the compute budget.
     compute_unit_limit: u32,
@@ -88,6 +89,10 @@ impl MessageBuilder {
 
     pub fn get_fee_payer_addresses(&self) -> &[Address] {
         &self.signers.fee_payers
+    }
+
+    pub fn get_max_fee_lamports(&self, token: Option<TokenId>) -> u64 {
+        self.policies.get_policy(token).get_max_fee_lamports()
     }
 
     pub fn get_period_caps(&self) -> &PeriodCaps {
@@ -221,6 +226,7 @@ impl MessageBuilder {
             strategy,
             options: body.options,
             market_price: body.pins.market_price,
+            pinned_max_fee_lamports: body.pins.max_fee_lamports,
             fee_payer: named_fee_payer.unwrap_or_else(|| self.signers.get_default_fee_payer(pinned_slot)),
             compute_unit_limit: cover_frame_cost(compute_unit_limit),
             policy: self.policies.get_policy(token),
@@ -262,7 +268,7 @@ impl MessageBuilder {
                 (Some(price), _) => price,
                 (None, 0) => read_fee_estimate(),
                 (None, market_price) => market_price
-                    .min(budget.compute_max_price(compiler.count_signers(), resolved.policy.get_max_fee_lamports())),
+                    .min(budget.compute_max_price(compiler.count_signers(), resolved.pinned_max_fee_lamports)),
             };
             compiler.add_compute_budget(budget)?;
         }

@@ -15,7 +15,10 @@ const STRANGER: Address = Address::new_from_array([0xc1; 32]);
 fn pin_request(action: &Action, options: &TransactionOptions, market_price: u64, entries: &[Address]) -> Request {
     let request = create_request(action, options);
     let tables = vec![Arc::from(entries); list_lookup_tables(&request.body).len()];
-    Request { body: pin_body(&request.body, market_price, &tables).unwrap(), ..request }
+    Request {
+        body: pin_body(&request.body, market_price, Limits::default().max_fee_lamports, &tables).unwrap(),
+        ..request
+    }
 }
 
 fn build_request(request: &Request, entries: &[Address]) -> Result<BuiltTransaction, BuildError> {
@@ -67,4 +70,19 @@ fn market_price_applies_without_an_own_price_and_up_to_the_fee_limit() {
     assert_eq!(compute_fee_lamports(None, 20_000), 7_000);
     assert_eq!(compute_fee_lamports(Some(10), 20_000), 5_001);
     assert_eq!(compute_fee_lamports(None, u64::MAX), Limits::default().max_fee_lamports);
+}
+
+#[test]
+fn requests_of_tokens_with_different_fee_limits_differ_and_each_has_the_same_bytes_under_both_limits() {
+    let request = create_request(&create_transfers(get_fee_payer_address(0), &[]), &TransactionOptions::default());
+    let [low, high] = [50_000, 60_000].map(|max_fee_lamports| Request {
+        body: pin_body(&request.body, u64::MAX, max_fee_lamports, &[]).unwrap(),
+        ..request.clone()
+    });
+    assert_ne!(low.compute_hashes().0, high.compute_hashes().0);
+    let window = create_watched_window(&create_snapshot(&[]), Some(1), &[]);
+    let [first, second] = [50_000, 60_000].map(|max_fee_lamports| {
+        create_builder(Limits { max_fee_lamports, ..Limits::default() }).build(&low, &window).unwrap().bytes
+    });
+    assert_eq!(first, second);
 }

@@ -6,7 +6,7 @@ use quorate_protocol::{BuildError, BuildId, MAX_BUILD_BATCH_COUNT, Request, Shar
 
 use crate::fixture::{D, E, create_settings};
 use crate::load::run_timeline;
-use crate::lost_skip::{EmptyNode, build_transaction, create_request};
+use crate::lost_skip::{StubNode, build_transaction, create_request};
 
 /// Every slot begins with a burst above the capacity.
 const BURSTS: &str = "[[phase]]\nrate = 50000\nslot_burst_fraction = 0.6\nslot_burst_ms = 80\n";
@@ -44,7 +44,7 @@ fn failure_while_backups_are_deferred_costs_no_trigger() {
     }
 }
 
-fn take_builds(shard: &mut Shard<(), EmptyNode>) -> Vec<(BuildId, Request)> {
+fn take_builds(shard: &mut Shard<(), StubNode>) -> Vec<(BuildId, Request)> {
     let mut builds = Vec::new();
     shard.take_steps();
     shard.take_builds(MAX_BUILD_BATCH_COUNT, |id, request| builds.push((id, request.clone())));
@@ -52,7 +52,7 @@ fn take_builds(shard: &mut Shard<(), EmptyNode>) -> Vec<(BuildId, Request)> {
 }
 
 /// Returns a shard whose only request is being built.
-fn start_build() -> (Shard<(), EmptyNode>, BuildId, Request) {
+fn start_build() -> (Shard<(), StubNode>, BuildId, Request) {
     let mut shard = Shard::new(Arc::new(create_settings().create_cluster(D)), Arc::default());
     shard.activate();
     shard.handle_message(E, create_request(b"\0x").0);

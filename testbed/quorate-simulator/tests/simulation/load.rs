@@ -6,7 +6,8 @@ use quorate_bench::load::workload::Workload;
 use quorate_simulator::MS;
 use quorate_simulator::load::{Figures, LoadReport, LoadSettings, run_workload};
 
-const SETTINGS: LoadSettings = LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3, ledger_link_rate: None };
+pub const SETTINGS: LoadSettings =
+    LoadSettings { scale: 0.25, cost_factor: 1.0, shard_count: 3, ledger_link_rate: None };
 
 pub fn run_timeline(topology: &str, duration_s: u64, timeline: &str) -> LoadReport {
     run_scaled_timeline(SETTINGS.scale, topology, duration_s, timeline)
@@ -16,7 +17,7 @@ fn run_scaled_timeline(scale: f64, topology: &str, duration_s: u64, timeline: &s
     run_seeded_timeline(41, LoadSettings { scale, ..SETTINGS }, topology, duration_s, timeline)
 }
 
-fn run_seeded_timeline(
+pub fn run_seeded_timeline(
     seed: u64,
     settings: LoadSettings,
     topology: &str,

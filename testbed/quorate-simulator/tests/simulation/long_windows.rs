@@ -67,3 +67,15 @@ fn intents_of_a_minority_are_refused_promptly_after_the_partition() {
     world.undo_all_faults();
     assert_refused_within(&mut world, &calls, 2 * SECOND, RefusalReason::QuorumTimeout);
 }
+
+#[test]
+fn intent_whose_only_voter_has_restarted_is_refused_after_the_expiry_of_that_vote() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+    let calls = fire_triggers(&mut world, 1);
+    world.run_for(100 * MS);
+    world.apply_fault(FaultKind::Kill.with_targets([A]));
+    world.undo_all_faults();
+    let timeout_us = get_lifetime_us(&world) + 3 * SECOND;
+    assert_refused_within(&mut world, &calls, timeout_us, RefusalReason::QuorumTimeout);
+}

@@ -44,8 +44,7 @@ impl<W> HeldBackups<W> {
             self.next_reset_us = now_us + RESET_INTERVAL_US;
             self.short_hold_client_ids.clear();
         }
-        let slack_us = backup.deadline_ms.saturating_sub(time_ms).saturating_mul(1000).checked_sub(self.path_us);
-        if slack_us.is_some_and(|slack_us| slack_us < LONG_HOLD_US) {
+        if compute_slack_us(&backup, time_ms, self.path_us).is_some_and(|slack_us| slack_us < LONG_HOLD_US) {
             self.recent.push_front((now_us.saturating_sub(SHORT_HOLD_US), backup));
         } else {
             self.recent.push_back((now_us, backup));
@@ -85,13 +84,18 @@ impl<W> HeldBackups<W> {
         }
         loop {
             let (arrived_us, backup) = pop_held_for(recent, SHORT_HOLD_US, client_ids)?;
-            let slack_us = ((backup.deadline_ms - time_ms) * 1000).saturating_sub(*path_us);
+            let slack_us = compute_slack_us(&backup, time_ms, *path_us).unwrap_or(0);
             if client_ids.contains(&backup.client_id) || slack_us < 2 * LONG_HOLD_US {
                 return Some(backup);
             }
             overdue.push_back((arrived_us, backup));
         }
     }
+}
+
+/// Returns the time that the window of `backup` has to spare at `time_ms`, if a path of `path_us` fits it.
+fn compute_slack_us<W>(backup: &Backup<W>, time_ms: u64, path_us: u64) -> Option<u64> {
+    backup.deadline_ms.saturating_sub(time_ms).saturating_mul(1000).checked_sub(path_us)
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! The steps that an intent takes after its input, and the answers to its clients.
 
+use std::ops::BitAnd;
+
 use super::{Client, Intent, Stage};
 use crate::shard::context::Context;
 use crate::shard::retry_budget::Urgency;
@@ -24,6 +26,13 @@ impl<W> Intent<W> {
         }
         self.expire_clients(context, answers);
         is_retained |= !self.clients.is_empty();
+        if let Stage::Finished(finished) = &self.stage
+            && !is_retained
+            && self.has_missed_answer
+            && is_answer_durable(self.synced_peers, &context.shared.cluster.quorums)
+        {
+            context.shared.confirmed.insert(finished.outcome);
+        }
         if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
             voting.release_resources(context);
         }
@@ -63,7 +72,11 @@ impl<W> Intent<W> {
         if kind == IntentKind::DryRun {
             // A dry run never lands, so its refusal needs neither a proof nor a disk.
             let is_over = is_refused || !context.is_open();
-            let create_answer = || Answer::Final { outcome: create_refusal(context, voting), is_conflict: false };
+            let has_quorum = context.get_reachable_peers().len() + 1 >= context.shared.cluster.get_quorum_size();
+            let create_answer = || match is_refused || has_quorum {
+                true => Answer::Final { outcome: create_refusal(context, voting), is_conflict: false },
+                false => Answer::Pending(PendingReason::NoQuorum),
+            };
             if let Some(answer) = voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)) {
                 self.answer_clients(&answer, answers);
             }
@@ -85,8 +98,8 @@ impl<W> Intent<W> {
             let message = Message::NoRecord { key, query_id: voting.get_query_id(peer), retention_floor };
             context.send_message(ExecutorSet::from_index(peer), message);
         }
-        if !self.clients.is_empty() {
-            let receivers = context.get_reachable_peers() - self.peers_without_record;
+        if let Some(denying_peers) = self.clients.iter().map(|client| client.denying_peers).reduce(BitAnd::bitand) {
+            let receivers = context.get_reachable_peers() - denying_peers;
             let is_retry_due = context.poll_retry() && context.try_take_tokens(receivers.len(), Urgency::Low);
             if !std::mem::replace(&mut self.is_announced, true) {
                 context.broadcast_message(voting.create_query(context, true));
@@ -94,8 +107,11 @@ impl<W> Intent<W> {
                 context.send_message(receivers, voting.create_query(context, true));
             }
         }
-        if is_intent_unknown(self.peers_without_record, &context.shared.cluster.quorums) {
-            self.answer_clients(&Answer::Unknown, answers);
+        let quorums = &context.shared.cluster.quorums;
+        for index in (0..self.clients.len()).rev() {
+            if is_intent_unknown(self.clients[index].denying_peers, quorums) {
+                answers.push((self.clients.swap_remove(index).waiter, Answer::Unknown));
+            }
         }
     }
 
@@ -125,11 +141,13 @@ impl<W> Intent<W> {
         }
         let shared = &context.shared;
         let is_outside_retention = shared.coverage.is_outside_retention(context.header.kind);
+        if let Some(&outcome) = shared.confirmed.find_outcome(context.header.key) {
+            return Some(Answer::Final { outcome, is_conflict: false });
+        }
         let is_durable = is_answer_durable(self.synced_peers, &shared.cluster.quorums);
         // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
-        let awaits_action = finished.outcome.get_signature().is_some()
-            && finished.outcome.action_hash.is_none()
-            && !(shared.cluster.peers - shared.view.inactive - self.synced_peers).is_empty();
+        let awaits_action =
+            finished.lacks_action() && !(shared.cluster.peers - shared.view.inactive - self.reporting_peers).is_empty();
         let is_overdue = (!is_durable || awaits_action) && context.poll_retry();
         if is_durable && (!awaits_action || is_overdue) {
             context.header.restart_backoff();
@@ -139,9 +157,10 @@ impl<W> Intent<W> {
         if is_outside_retention && is_overdue {
             return Some(Answer::OutsideRetention);
         }
-        let receivers = context.get_reachable_peers() - self.synced_peers;
+        let complete_peers = if awaits_action { self.synced_peers & self.reporting_peers } else { self.synced_peers };
+        let receivers = context.get_reachable_peers() - complete_peers;
         let is_first = !receivers.is_empty() && !std::mem::replace(&mut self.is_announced, true);
-        if is_first && finished.outcome.get_signature().is_some() && !finished.outcome.voters.is_empty() {
+        if is_first && finished.outcome.action_hash.is_some() && !finished.outcome.voters.is_empty() {
             context.send_message(receivers, Message::AcknowledgementRequest { key: context.header.key });
         } else if is_first || is_overdue && context.try_take_tokens(receivers.len(), Urgency::Low) {
             context.send_message(receivers, finished.to_message(context, true));
@@ -164,6 +183,7 @@ impl<W> Intent<W> {
         for index in (0..self.clients.len()).rev() {
             if self.clients[index].expiry_us <= context.now_us {
                 let answer = Answer::Pending(self.get_pending_reason(context));
+                self.has_missed_answer |= self.get_voting().is_none();
                 answers.push((self.clients.swap_remove(index).waiter, answer));
             }
         }

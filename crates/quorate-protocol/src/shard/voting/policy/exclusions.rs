@@ -7,27 +7,30 @@
 
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
-use crate::{Cluster, ExecutorIndex, ExecutorSet, Tally, Version, View};
+use crate::{Cluster, DEFAULT_WINDOW_MS, ExecutorIndex, ExecutorSet, Tally, Version, View};
 
 /// How often an executor that waits for the preferred set reads the failure detector.
 const SUSPICION_POLL_US: u64 = 5_000;
 /// What two syncs, a build and the margin of a first copy add to the delays between a vote and a landing.
 const LANDING_MARGIN_US: u64 = 10_000;
-/// The API's default window. A request has only a deadline, so its age is estimated from this.
-const USUAL_WINDOW_US: u64 = 300_000;
+const DEFAULT_WINDOW_US: u64 = DEFAULT_WINDOW_MS as u64 * 1000;
+/// With this much time left, a later round makes up for a needless exclusion, whereas a tie that waits for a stalled
+/// peer can outlast the bytes.
+const AMPLE_TIME_US: u64 = 2 * DEFAULT_WINDOW_US;
 
 /// Returns the suspects that cannot break a tie in time. Any other completes a certificate with this executor's vote, and
 /// sends the bytes itself.
 fn find_late_suspects(cluster: &Cluster, view: &View, remaining_us: u64) -> ExecutorSet {
     let is_late =
         |peer: ExecutorIndex| view.suspect_delays_us[peer] + cluster.settings.ledger_delays_us[peer] > remaining_us;
-    view.confirmed_suspects.filter(|peer| view.unable_to_submit.contains(peer) || is_late(peer))
+    view.confirmed_suspects
+        .filter(|peer| remaining_us >= AMPLE_TIME_US || view.unable_to_submit.contains(peer) || is_late(peer))
 }
 
 /// Returns the suspects whose delay the request is old enough to have had. It may come from a bot beside such a peer,
-/// whose vote is then about to arrive.
+/// whose vote is then about to arrive. A request has only a deadline, so its age is estimated from the default window.
 fn find_possible_origins(view: &View, remaining_us: u64) -> ExecutorSet {
-    (view.suspected - view.inactive).filter(|peer| remaining_us + view.suspect_delays_us[peer] < USUAL_WINDOW_US)
+    (view.suspected - view.inactive).filter(|peer| remaining_us + view.suspect_delays_us[peer] < DEFAULT_WINDOW_US)
 }
 
 /// Returns the executors that show any sign of a fault, here or at a peer that shows none.
@@ -38,8 +41,19 @@ fn find_impaired_executors(context: &Context, faulty: ExecutorSet) -> ExecutorSe
     if faulty.is_empty() && context.shared.build_queue.is_deferring(context.now_us) {
         return suspects;
     }
-    let observed = suspects | view.slow | view.unable_to_submit;
+    let observed = suspects | view.slow | view.unable_to_submit | context.find_isolated_peers();
     (cluster.peers - observed).iter().fold(observed, |union, peer| union | view.suspected_at[peer])
+}
+
+/// Returns the executors whose votes in two rounds are not expected within `remaining_us`. A peer that is only as slow as
+/// the fastest quorum counts with its measured delay.
+fn find_unavailable_executors(context: &Context, impaired: ExecutorSet, remaining_us: u64) -> ExecutorSet {
+    let view = &context.shared.view;
+    if remaining_us >= AMPLE_TIME_US {
+        return view.inactive;
+    }
+    let slow = view.slow - view.suspected - view.lagging - view.unable_to_submit - context.get_divergent_peers();
+    impaired - slow.filter(|peer| 2 * view.suspect_delays_us[peer] <= remaining_us)
 }
 
 /// Returns the executors that a vote in round 0 excludes: the failed ones, or else the spare one.
@@ -47,14 +61,15 @@ pub fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismat
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let remaining_us = context.get_deadline_us().saturating_sub(context.now_us + LANDING_MARGIN_US);
     // A slow ingress's vote arrives with its request. The votes for a rival request exclude it, which breaks a tie.
-    let faulty = (find_late_suspects(cluster, view, remaining_us) - ExecutorSet::from_index(ingress)) | mismatched;
+    let failed = find_late_suspects(cluster, view, remaining_us) | context.find_isolated_peers();
+    let faulty = (failed - ExecutorSet::from_index(ingress)) | mismatched;
     // A certificate without a lagging or divergent executor, or without two impaired ones, may need the spare one.
     let (spare, impaired) = (cluster.get_spare_executors(ingress), find_impaired_executors(context, faulty));
     let unreliable = view.lagging | context.get_divergent_peers();
     let can_spare = (faulty | (unreliable - spare)).is_empty() && impaired.len() <= 1;
     let excluded = (if can_spare { spare } else { faulty }) - find_possible_origins(view, remaining_us);
     // An exclusion serves only a later round, and without a healthy quorum or the time for one any vote is welcome.
-    let delay_us = cluster.find_quorum_delay_us(impaired | excluded);
+    let delay_us = cluster.find_quorum_delay_us(find_unavailable_executors(context, impaired, remaining_us) | excluded);
     let two_rounds_us = delay_us.map(|delay_us| 2 * (delay_us + view.quorum_excess_us));
     let has_time = two_rounds_us.is_some_and(|time_us| context.now_us + time_us <= context.get_deadline_us());
     if has_time { excluded } else { ExecutorSet::EMPTY }
@@ -68,7 +83,7 @@ pub fn choose_contested_exclusions(
     version: &Version,
     mismatched: ExecutorSet,
 ) -> Option<ExecutorSet> {
-    let mut suspected = context.shared.view.suspected | mismatched;
+    let mut suspected = context.shared.view.suspected | context.find_isolated_peers() | mismatched;
     let cluster = &context.shared.cluster;
     // If only a quorum is left, its members have all seen the same ballots, and choose the same version.
     let has_slack = (cluster.members - suspected).len() != cluster.get_quorum_size();

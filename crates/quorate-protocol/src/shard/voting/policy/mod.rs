@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 
 use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
 use super::candidates::{Candidate, Candidates};
+use super::exchange::Exchange;
 use super::records::Records;
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
@@ -24,6 +25,7 @@ impl Policy {
         context: &mut Context,
         candidates: &Candidates,
         records: &Records,
+        exchange: &Exchange,
     ) -> Option<(usize, Option<Vote>)> {
         if candidates.as_slice().is_empty() || candidates.has_missing_build() {
             return None;
@@ -41,12 +43,15 @@ impl Policy {
             (
                 !has_won(version),
                 Reverse(tally.find_voters(round, version).len()),
+                // The peers cannot prefer a request that they lack.
+                !candidate.is_shared,
                 candidate.request.pinned_slot,
                 version.request_hash,
             )
         });
         let Some((candidate, version)) = chosen else {
-            // A skip tells the others at once that a lagging executor will not break their tie.
+            // A skip tells the others at once that a lagging executor will not break their tie. Any other skip
+            // would only use up a round, and all of them if a quorum lacks the slot.
             let is_permitted = |candidate: &Candidate| match viability {
                 Viability::None => true,
                 Viability::One(viable) => viable.request_hash == candidate.request_hash,
@@ -54,7 +59,9 @@ impl Policy {
             };
             let lacks_slot =
                 candidates.as_slice().iter().any(|candidate| candidate.is_awaiting_slot() && is_permitted(candidate));
-            return (lacks_slot && candidates.is_contested()).then_some((round, None));
+            let open_rounds = tally.get_round_count(cluster.get_own_index())..(round + 1).min(MAX_ROUND_COUNT - 1);
+            let split_round = open_rounds.rev().find(|&round| lacks_slot && exchange.is_round_split(records, round));
+            return split_round.filter(|_| candidates.is_contested()).map(|round| (round, None));
         };
         let voters = tally.find_voters(round, &version);
         // A rival that leads this round lacks only its request here, or the ballots that permit it. A vote before they
@@ -111,7 +118,7 @@ impl Policy {
             return Some(round);
         }
         // The timeout is for the votes of unsuspected peers, and only if those can complete a certificate.
-        let awaited = cluster.members - context.shared.view.suspected;
+        let awaited = cluster.members - context.shared.view.suspected - context.find_isolated_peers();
         let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
             == Viability::None
             && awaited.len() >= cluster.get_quorum_size();

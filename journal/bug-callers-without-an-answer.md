@@ -1,0 +1,16 @@
+# short_wait_stays_pending, overlapping_reads_stay_pending, long_window_pending_after_restart, accepted_intent_not_recorded, conflict_null_without_fault
+
+**Found by** an independent tester (a model), all on a healthy cluster or with one restart. The tests are in the simulator's `reads.rs` and `long_windows.rs`.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Polls with a wait below one round trip got `pending` for good. | The acknowledgements were forgotten before the next poll. | A shard keeps the last 65,536 outcomes that a quorum acknowledged after a `pending`. Store positions were no option, because they differ per executor. | `second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged_it` |
+| Frequent reads of one unknown id never got 404. | Each read discarded the denials of all earlier queries. | A denial counts for every read that preceded its query. | `denial_answers_the_reads_before_its_query_and_no_later_one` |
+| After its only voter restarted, an intent stayed `pending` for a 60 s window. | Only a known version shortened the deadline, and a recovery's close has none. | Any expiry in a record does. | `intent_whose_only_voter_has_restarted_is_refused_after_the_expiry_of_that_vote` |
+| An accepted intent got 404 after its ingress crashed. | Nobody had built it, and an executor without a record did not take over. | Every holder of a request takes over. | `intent_that_nobody_could_build_is_refused_although_its_ingress_has_crashed` |
+| A collision's loser got `conflict: null`. | A bare acknowledgement counted as a peer's word on the action. | Only a full outcome does. | `landing_without_an_action_is_answered_once_a_peer_names_it_although_all_have_acknowledged` |
+
+**Cost.** The kept outcomes take up to about 25 MB per shard, and only with such polls.
+
+**What remains.** A read of an unknown id still needs a round trip, because only a denial from after the call counts. A request that had expired on arrival is
+not forwarded, so it is unrecorded if its ingress crashes before the close is synced.

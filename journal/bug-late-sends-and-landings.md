@@ -1,0 +1,15 @@
+# Sends and landings after the deadline (open)
+
+**Found by** the benchmarks' history checker and by reading. In each case the executor has the same input as in a run in which it must send.
+
+| Case | Why no check can see it | Worst effect |
+| --- | --- | --- |
+| A link's queue grows after the send ([ledger-link.md](ledger-link.md)) | The newest measurement is one round trip old. A margin for every possible growth is the whole window. | Up to 1.2% of an overload's landings were late. |
+| The thread or its vCPU stalls inside the send call ([stalled-threads.md](stalled-threads.md)) | Every check precedes the send. | 43 sends were up to 252 ms late under injected stalls. |
+| Two of three reachable executors have the same wrong clock | The mirror image is one wrong clock, which must be outvoted. | Late by the clocks' error. |
+| A slew, or a request without `triggered_at_ms` that waited for a paused executor | The slew shows only with the next heartbeat. A request without a time has no age that any receiver could know: it may have waited in the network too. | 10 ms, or the length of the pause. |
+
+Only the ledger can end these, and its one limit is the blockhash's age, which counts whole slots. `lifetime_slots` therefore bounds how late bytes can land after their pin.
+No new attempt was made.
+
+**Tests.** `known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late` and `known_issue_two_wrong_clocks_among_three_executors_extend_a_deadline`.

@@ -1,0 +1,174 @@
+//! Schedules in which a promise does not hold. Each test is expected to fail, and names the journal's file on its cause.
+
+use std::collections::BTreeSet;
+
+use quorate_protocol::{RequestFlags, TokenId};
+use quorate_simulator::load::LoadSettings;
+use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
+use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+
+use crate::collisions::{create_rival, start_global_world};
+use crate::fixture::*;
+use crate::load::{SETTINGS, run_seeded_timeline, run_timeline};
+
+const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
+
+fn start_capped_world(maximum: u64, retention_slots: Option<u64>) -> (World, Trigger) {
+    let token = TokenId::from_name("capped");
+    let cap = Some(CapSettings { token, maximum, period_s: 86_400 });
+    let world = start_world(Settings { cap, retention_slots, ..create_settings() });
+    (world, Trigger { token: Some(token), ..create_trigger(A) })
+}
+
+/// See `bug-cap-under-concurrency.md`.
+#[test]
+#[should_panic(expected = "more than the cap landed")]
+fn known_issue_changing_quorums_exceed_a_cap() {
+    let (mut world, trigger) = start_capped_world(30, None);
+    let sum_transfers = |world: &World| -> u64 {
+        world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
+    };
+    for first in ALL {
+        let partition = world.apply_fault(PARTITION.with_targets([(first + 3) % 5, (first + 4) % 5]));
+        world.run_for(100 * MS);
+        let earlier_sum = sum_transfers(&world);
+        for intent_number in (10 * first as u64..).take(7) {
+            if sum_transfers(&world) < earlier_sum + 7 {
+                let executors = Some(to_set(&[first]));
+                world.fire_trigger(&Trigger { intent_number, executors, region_index: first, ..trigger });
+                world.run_for(30 * MS);
+            }
+        }
+        world.undo_fault(partition);
+    }
+    assert!(sum_transfers(&world) <= 30, "more than the cap landed: sum={}", sum_transfers(&world));
+}
+
+/// See `bug-cap-counts-too-much.md`.
+#[test]
+#[should_panic(expected = "a refusal counts as spent")]
+fn known_issue_voter_that_is_cut_off_for_the_whole_retention_counts_a_refusal() {
+    let (mut world, trigger) = start_capped_world(100, Some(10));
+    world.apply_fault(PARTITION.with_targets([A]));
+    world.fire_trigger(&Trigger { flags: RequestFlags { is_slot_bound: true, is_dry_run: false }, ..trigger });
+    world.run_for(10 * SECOND);
+    finish_run(&mut world);
+    assert_eq!(count_landings(&world), 0);
+    assert_eq!(world.list_cap_usage()[A].spent, 0, "a refusal counts as spent");
+}
+
+/// See `bug-late-sends-and-landings.md`.
+#[test]
+#[should_panic(expected = "sent after the deadline")]
+fn known_issue_two_wrong_clocks_among_three_executors_extend_a_deadline() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.apply_fault(FaultKind::ClockSkew { offset_us: -1_000_000 }.with_targets([A, B]));
+    world.run_for(15 * SECOND);
+    let call = world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(A) });
+    await_outcome(&mut world, call);
+    assert!(get_intent(&world).sends.is_empty(), "sent after the deadline");
+}
+
+/// See `bug-late-sends-and-landings.md`. A thread that stalls inside the send call has the same effect.
+#[test]
+#[should_panic(expected = "landed after the deadline")]
+fn known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late() {
+    let mut world = start_world(create_settings());
+    let deadline_us = world.get_time_us() + 300 * MS;
+    let call = world.fire_trigger(&create_trigger(A));
+    world.apply_fault(FaultKind::LedgerRoute { delay_us: 500 * MS }.with_targets(ALL));
+    await_outcome(&mut world, call);
+    let mut landings = world.get_history().iter_landings(get_key());
+    assert!(landings.all(|landing| landing.arrived_us <= deadline_us), "landed after the deadline");
+}
+
+/// See `bug-refusal-reasons-differ.md`.
+#[test]
+#[should_panic(expected = "the reasons differ")]
+fn known_issue_two_provers_give_one_refusal_different_reasons() {
+    let mut world = start_world(create_settings());
+    drop_messages(&mut world, &[A, B], &[C, D, E]);
+    for index in [A, B, C] {
+        world.fire_trigger(&Trigger {
+            settles: index != C,
+            window_ms: 0,
+            region_index: index,
+            ..create_trigger(index)
+        });
+    }
+    world.run_for(100 * MS);
+    finish_run(&mut world);
+    assert_eq!(count_landings(&world), 0);
+    assert_eq!(world.list_outcomes(A)[0].status, world.list_outcomes(C)[0].status, "the reasons differ");
+}
+
+/// See `bug-second-version-is-signed.md`.
+#[test]
+#[should_panic(expected = "two versions are signed")]
+fn known_issue_executor_signs_a_version_while_another_can_land() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(PARTITION.with_targets([E]));
+    world.fire_trigger(&create_trigger(A));
+    world.fire_trigger(&Trigger { action: ActionKind::Instructions, region_index: E, ..create_trigger(E) });
+    world.run_for(100 * MS);
+    finish_run(&mut world);
+    assert_eq!(count_landings(&world), 1);
+    let digests: BTreeSet<_> = get_intent(&world).votes.iter().map(|vote| vote.digest.0).collect();
+    assert_eq!(digests.len(), 1, "two versions are signed");
+}
+
+/// See `bug-misses-with-a-live-quorum.md`, as for all tests below.
+fn assert_no_avoidable_miss(seeds: &[u64], max_rate: f64) {
+    let report = run_sweep(&SweepSettings { seeds: seeds.to_vec(), max_rate, ..SweepSettings::default() });
+    assert!(report.is_success(), "avoidable misses:\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "avoidable misses")]
+fn known_issue_request_that_is_lost_between_distant_regions_misses() {
+    assert_no_avoidable_miss(&[40037, 80391], 2_000.0);
+}
+
+#[test]
+#[should_panic(expected = "avoidable misses")]
+fn known_issue_exclusion_that_meets_a_second_fault_misses() {
+    assert_no_avoidable_miss(&[100867], 2_000.0);
+}
+
+#[test]
+#[should_panic(expected = "avoidable misses")]
+fn known_issue_failure_of_both_executors_with_the_request_misses() {
+    assert_no_avoidable_miss(&[806076, 807690, 847280], 300.0);
+}
+
+#[test]
+#[should_panic(expected = "a tie was refused")]
+fn known_issue_tie_directly_after_a_crash_is_refused() {
+    let mut world = start_global_world();
+    let call = world.fire_trigger(&Trigger { window_ms: 3_000, ..create_rival(0, E, 1) });
+    world.run_for(70 * MS);
+    world.apply_fault(FaultKind::Kill.with_targets([B]));
+    world.fire_trigger(&Trigger { window_ms: 3_000, ..create_rival(0, C, 2) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some(), "a tie was refused");
+}
+
+#[test]
+#[should_panic(expected = "missed without a rejection")]
+fn known_issue_capped_uplinks_with_deep_buffers_use_up_ids() {
+    let fault = "[[fault]]\nat_s = 0.2\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 12";
+    let settings = LoadSettings { scale: 0.1, ..SETTINGS };
+    // With an even seed a link buffers 500 ms.
+    let report = run_seeded_timeline(42, settings, "global", 3, &format!("[[phase]]\nrate = 40000\n{fault}"));
+    let figures = report.sum_figures();
+    assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "missed without a rejection:\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "too many signers")]
+fn known_issue_backups_do_not_stay_deferred_in_an_overload() {
+    let report = run_timeline("global", 3, "[[phase]]\nrate = 150000");
+    let figures = report.sum_figures();
+    let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
+    assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
+}

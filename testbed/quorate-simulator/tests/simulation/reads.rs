@@ -1,0 +1,159 @@
+//! Every caller of a healthy quorum gets its answer, and no other caller gets a final one.
+
+use std::sync::Arc;
+
+use quorate_protocol::wire::Message;
+use quorate_protocol::{
+    ActionHash, Answer, ExecutorSet, Lookup, Outcome, OutcomeStatus, PendingReason, RefusalReason, Request,
+    RequestFlags, Shard, Signature,
+};
+use quorate_simulator::{FaultKind, MS, Pin, SECOND, Trigger};
+
+use crate::fixture::*;
+use crate::lost_skip::StubNode;
+
+const DRY_RUN: RequestFlags = RequestFlags { is_slot_bound: false, is_dry_run: true };
+const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
+
+fn create_landing(action_hash: Option<ActionHash>) -> Outcome {
+    Outcome {
+        key: get_key(),
+        status: OutcomeStatus::Submitted { signature: Signature([1; 64]), slot: 1 },
+        pinned_slot: None,
+        action_hash,
+        voters: action_hash.map_or(ExecutorSet::EMPTY, |_| to_set(&[B, C, D])),
+        is_slot_bound: false,
+        details: Default::default(),
+    }
+}
+
+/// Returns the active shard of A, whose store has `stored`. A waiter is a number.
+fn create_shard(stored: Option<Outcome>) -> Shard<u64, StubNode> {
+    let node = StubNode { lookup: stored.map(Lookup::Found), ..StubNode::default() };
+    let mut shard = Shard::new(Arc::new(create_settings().create_cluster(A)), Arc::new(node));
+    shard.activate();
+    shard
+}
+
+fn acknowledge_outcome(shard: &mut Shard<u64, StubNode>) {
+    for peer in [B, C, D, E] {
+        shard.handle_message(peer, Message::OutcomeAcknowledgement { head: get_key().into() });
+    }
+    shard.take_steps();
+}
+
+#[test]
+fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged_it() {
+    let (outcome, pending) = (create_landing(Some(ActionHash(1))), Answer::Pending(PendingReason::InProgress));
+    for (is_acknowledged, expected) in [(true, Answer::Final { outcome, is_conflict: false }), (false, pending)] {
+        let mut shard = create_shard(Some(outcome));
+        shard.handle_client_query(get_key(), None, 0, 0);
+        shard.take_steps();
+        if is_acknowledged {
+            acknowledge_outcome(&mut shard);
+        }
+        shard.set_time(SECOND);
+        shard.take_steps();
+        assert!(!shard.has_intent(get_key()));
+        shard.handle_client_query(get_key(), None, 1, 0);
+        shard.take_steps();
+        assert_eq!(shard.answers, [(0, pending), (1, expected)]);
+    }
+}
+
+#[test]
+fn denial_answers_the_reads_before_its_query_and_no_later_one() {
+    let mut shard = create_shard(None);
+    // The ids of the queries wrap around.
+    let times_us = [(1 << 32) - 10, (1 << 32) + 10, (1 << 32) + 20];
+    for (waiter, now_us) in (0..).zip(times_us) {
+        shard.set_time(now_us);
+        shard.handle_client_query(get_key(), None, waiter, SECOND);
+        shard.take_steps();
+    }
+    for (peer, query_id) in [(B, 10), (C, 20), (D, 30)] {
+        shard.handle_message(peer, Message::NoRecord { key: get_key(), query_id, retention_floor: 0 });
+    }
+    shard.take_steps();
+    shard.answers.sort_by_key(|answer| answer.0);
+    assert_eq!(shard.answers, [(0, Answer::Unknown), (1, Answer::Unknown)]);
+}
+
+#[test]
+fn landing_without_an_action_is_answered_once_a_peer_names_it_although_all_have_acknowledged() {
+    let mut shard = create_shard(Some(create_landing(None)));
+    shard.handle_client_query(get_key(), None, 0, SECOND);
+    acknowledge_outcome(&mut shard);
+    assert_eq!(shard.answers, []);
+    assert!(matches!(shard.effects.messages[..], [(_, Message::Outcome { is_ingress: true, .. }, _)]));
+    let outcome = create_landing(Some(ActionHash(1)));
+    shard.handle_message(B, Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false });
+    shard.take_steps();
+    assert_eq!(shard.answers, [(0, Answer::Final { outcome, is_conflict: false })]);
+}
+
+#[test]
+fn intent_that_nobody_could_build_is_refused_although_its_ingress_has_crashed() {
+    let mut world = start_world(create_settings());
+    world.fire_trigger(&Trigger { pin: Pin::Default(3), is_abandoned: true, ..create_trigger(A) });
+    world.run_for(100 * MS);
+    restart_executor(&mut world, A, FaultKind::Kill);
+    assert!(world.wait_until(TIMEOUT_US, |world| ALL.iter().all(|&index| !world.list_outcomes(index).is_empty())));
+    assert_eq!(world.list_outcomes(A)[0].status, OutcomeStatus::Refused { reason: RefusalReason::PinUnavailable });
+    finish_run(&mut world);
+}
+
+#[test]
+fn dry_run_is_certified_at_an_ingress_whose_feed_lags() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::FeedLag { delay_us: 3 * SECOND }.with_targets([A]));
+    world.run_for(2 * SECOND);
+    let call = world.fire_trigger(&Trigger { flags: DRY_RUN, ..create_trigger(A) });
+    world.run_for(400 * MS);
+    assert!(matches!(world.get_result(call), Some(Answer::DryRunCertified { .. })), "{:?}", world.get_result(call));
+}
+
+#[test]
+fn dry_run_at_a_minority_stays_pending() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(PARTITION.with_targets([A]));
+    let call = world.fire_trigger(&Trigger { flags: DRY_RUN, ..create_trigger(A) });
+    world.run_for(2 * SECOND);
+    assert_eq!(world.get_result(call), None);
+    finish_run(&mut world);
+}
+
+#[test]
+fn ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin() {
+    for fault in [PARTITION.with_targets([A]), FaultKind::Kill.with_targets([D, E])] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(FaultKind::LedgerPartition.with_targets([A]));
+        world.apply_fault(fault);
+        world.run_for(5 * SECOND);
+        world.fire_trigger(&Trigger { window_ms: 3_000, is_abandoned: true, ..create_trigger(A) });
+        world.run_for(100 * MS);
+        finish_run(&mut world);
+        world.run_for(SECOND);
+        let call = world.fire_trigger(&create_trigger(A));
+        assert!(await_outcome(&mut world, call).get_signature().is_some(), "fault={fault:?}");
+    }
+}
+
+/// The outcome has the hash of a whole body, as before format version 3. See `bug-conflict-with-old-outcomes.md`.
+#[test]
+#[should_panic(expected = "equal actions conflict")]
+fn known_issue_equal_action_conflicts_with_an_old_outcome_at_another_price() {
+    let create_request = |price: u8| {
+        let (pinned_slot, deadline_ms, flags, token) = Default::default();
+        Request { key: get_key(), pinned_slot, deadline_ms, flags, token, body: vec![0, price].into() }
+    };
+    let outcome = create_landing(Some(create_request(1).compute_hashes().1));
+    let node =
+        StubNode { lookup: Some(Lookup::Found(outcome)), action_hash: Some(ActionHash(1)), ..StubNode::default() };
+    let mut shard = Shard::new(Arc::new(create_settings().create_cluster(A)), Arc::new(node));
+    shard.activate();
+    shard.handle_client_request(create_request(2), 0, SECOND);
+    acknowledge_outcome(&mut shard);
+    assert!(matches!(shard.answers[..], [(0, Answer::Final { .. })]));
+    assert_eq!(shard.answers, [(0, Answer::Final { outcome, is_conflict: false })], "equal actions conflict");
+}
