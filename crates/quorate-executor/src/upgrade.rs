@@ -11,7 +11,7 @@ const SPENDING_FILE_VERSION: u8 = 2;
 /// Fails if only release 0.1.0 has written to the log, and has left an intent unfinished. Its record does not say
 /// whether the id is slot-bound. With a retention, the peers may have dropped its landing, and would then refuse it.
 pub fn check_version_1_log(batch: &RecordBatch, records: &[LogRecord], has_retention: bool) -> anyhow::Result<()> {
-    if !has_retention || batch.iter().any(|bytes| bytes.first() != Some(&1)) {
+    if !has_retention || batch.iter().any(|bytes| bytes.first() > Some(&1)) {
         return Ok(());
     }
     let unfinished_count = replay_log(records.to_vec(), true, 0).unfinished.len();

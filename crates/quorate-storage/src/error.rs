@@ -55,6 +55,8 @@ pub enum DecodeError {
     Unreadable,
     #[error("damaged records have lost their key hashes too: record_count={record_count}")]
     UnknownKeys { record_count: u64 },
+    #[error("the index and the segments are from different histories, as after a partial restore: sequence={sequence}")]
+    MixedHistories { sequence: u64 },
 }
 
 impl DecodeError {

@@ -18,8 +18,8 @@ pub use error::{DecodeError, StorageError};
 pub use log::{Log, LogListener, LogOptions, MAX_RECORD_BYTES, RecordBatch, SalvagedLog, Ticket, salvage_log};
 pub use store::page::compute_index_hash;
 pub use store::{
-    DISK_BYTES_PER_OUTCOME, OutcomeFilter, OutcomeStore, Probe, ScanPage, StoreOptions, StoreStatistics,
-    VERSION_1_EPOCH,
+    DISK_BYTES_PER_OUTCOME, OutcomeFilter, OutcomeStore, Probe, ScanPage, StoreFingerprint, StoreOptions,
+    StoreStatistics, VERSION_1_EPOCH,
 };
 #[cfg(feature = "preload")]
 pub use store::{create_preloaded_outcome, preload, to_preloaded_intent_id};

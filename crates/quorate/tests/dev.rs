@@ -229,6 +229,31 @@ fn heal_restarts_an_executor_after_each_fault_of_its_process_or_disk() {
 }
 
 #[test]
+fn outcome_store_of_another_history_beside_the_log_is_refilled() {
+    let directory = create_directory();
+    let cluster = DevCluster::create(directory.path());
+    let signature = cluster.land_transfer(2, "landed");
+    let executor = &cluster.get_description().executors[2];
+    let segment_path = executor.data_dir.join("outcomes/0000000000.segment");
+    wait_until("a checkpoint follows the outcome's sync", || {
+        let record = std::fs::read(&segment_path).ok()?.get(12..28)?.to_vec();
+        let hash = quorate_storage::compute_index_hash(quorate_types::IntentKey(record.try_into().ok()?));
+        let log = std::fs::read(executor.data_dir.join("log/000000000001.segment")).ok()?;
+        log.windows(8).any(|bytes| bytes == hash.to_le_bytes()).then_some(())
+    });
+    cluster.run_command("fault kill west");
+    let mut bytes = std::fs::read(&segment_path).unwrap();
+    let mut outcome = quorate_storage::format::decode_record(&bytes[12..], 0).unwrap();
+    outcome.key.0[0] ^= 1;
+    bytes[12..].copy_from_slice(&quorate_storage::format::encode_record(&outcome.to_bytes(), 0));
+    std::fs::write(&segment_path, bytes).unwrap();
+    cluster.run_command("heal");
+    cluster.wait_until_ready();
+    assert!(std::fs::read_to_string(&executor.log).unwrap().contains("from different histories"));
+    assert_eq!(cluster.read_signature(2, "landed"), signature);
+}
+
+#[test]
 fn executor_that_is_killed_from_outside_stays_down_until_heal_starts_the_new_binary() {
     let directory = create_directory();
     let cluster = DevCluster::create(directory.path());

@@ -97,8 +97,8 @@ pub(super) fn replay_log(files: &SegmentFiles) -> Result<Replay> {
             };
             proven_position = proven_position.max(header.synced_position);
             // The frames before the truncation need not be adjacent.
-            let is_in_chain =
-                header.start_position == replay.end_position || header.start_position <= files.start_position;
+            let is_in_chain = header.start_position == replay.end_position
+                || header.start_position.max(replay.end_position) <= files.start_position;
             match header.decode_payload(frame) {
                 Ok(payload) if is_in_chain => {
                     replay.append_frame(&header, payload, location, files);

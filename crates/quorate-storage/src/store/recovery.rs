@@ -1,5 +1,5 @@
 //! Restores the store's files to a consistent state after a crash. The work does not grow with the number of
-//! outcomes, apart from one `stat` per segment, unless an index run must be rebuilt.
+//! outcomes, apart from a few reads per segment, unless an index run must be rebuilt.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
@@ -12,11 +12,12 @@ use super::key_hashes::KeyHashFile;
 use super::output::Pace;
 use super::run::Run;
 use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
+use super::samples::verify_run_history;
 use super::segment::{
     Layout, RECORD_BYTES, Record, SegmentReader, list_damaged_sequences, salvage_segment, salvage_stored_records,
     verify_full_segment, write_segment,
 };
-use crate::error::{DecodeError, Result};
+use crate::error::{DecodeError, Result, StorageError};
 use crate::file::{self, StorageFile};
 
 pub(super) struct RecoveredSegments {
@@ -108,7 +109,13 @@ pub(super) fn recover_runs(layout: &Layout, segment_count: u64, drops_unknown_re
     let (mut runs, mut gaps, mut covered_count) = (Vec::new(), Vec::new(), 0);
     for range in ranges {
         if range.start >= covered_count {
-            match Run::open(layout, &range) {
+            match Run::open(layout, &range).and_then(|run| verify_run_history(layout, &run).map(|()| run)) {
+                // The segments may be mixed too, so the caller must record a loss before the evidence is removed.
+                Err(error @ StorageError::Corrupt { cause: DecodeError::MixedHistories { .. }, .. })
+                    if !drops_unknown_records =>
+                {
+                    return Err(error);
+                }
                 Ok(run) => {
                     runs.push(run);
                     gaps.push(covered_count..range.start);

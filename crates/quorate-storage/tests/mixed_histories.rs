@@ -1,0 +1,75 @@
+//! Files of two stores that hold the same outcomes in another order, as a backup and a refill do.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+
+use common::*;
+use quorate_storage::format::SEGMENT_HEADER_BYTES;
+use quorate_storage::{OutcomeStore, StoreFingerprint, StoreOptions};
+use quorate_types::Outcome;
+
+const COUNT: u64 = 1100;
+
+/// Creates a closed store with one run, whose outcomes from `shared_count` on are rotated by one.
+fn create_history(root: &Path, shared_count: usize, is_slot_bound: bool) -> StoreFingerprint {
+    let store = open_store(root).unwrap();
+    let mut outcomes: Vec<_> = (0..=COUNT).map(|index| Outcome { is_slot_bound, ..create_outcome(index) }).collect();
+    outcomes[shared_count..].rotate_left(1);
+    store.import(&outcomes).unwrap();
+    store.sync().unwrap();
+    wait_until(|| store.get_statistics().index_entry_count == 1024 && store.get_statistics().run_count == 1);
+    let mut bytes = Vec::new();
+    store.create_fingerprint().unwrap().encode(&mut bytes);
+    StoreFingerprint::decode(&bytes)
+}
+
+#[test]
+fn any_segment_or_run_of_another_history_is_detected() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let fingerprint = create_history(own.path(), COUNT as usize, false);
+    create_history(other.path(), 250, false);
+    assert!(open_store(own.path()).unwrap().matches_fingerprint(&fingerprint, 0).unwrap());
+    for path in ["segment", "index"].map(|extension| list_files(&other.path().join("outcomes"), extension)).concat() {
+        let root = tempfile::tempdir().unwrap();
+        copy_directory(own.path(), root.path(), 0);
+        fs::copy(&path, root.path().join("outcomes").join(path.file_name().unwrap())).unwrap();
+        for _ in 0..2 {
+            match open_store(root.path()) {
+                Ok(store) => assert!(!store.matches_fingerprint(&fingerprint, 0).unwrap(), "path={path:?}"),
+                Err(error) => assert!(error.is_corrupt(), "error={error}"),
+            }
+        }
+        let options = StoreOptions { drops_unknown_records: true, ..create_store_options() };
+        let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+        for (_, outcome) in store.scan(0, usize::MAX).unwrap().outcomes {
+            assert_eq!(store.read(outcome.key).unwrap(), Some(outcome), "path={path:?}");
+        }
+    }
+    assert!(!open_store(other.path()).unwrap().matches_fingerprint(&fingerprint, u64::MAX).unwrap());
+}
+
+#[test]
+fn damage_and_growth_keep_a_fingerprint_valid() {
+    let root = tempfile::tempdir().unwrap();
+    let fingerprint = create_history(root.path(), COUNT as usize, false);
+    let paths = list_files(&root.path().join("outcomes"), "segment");
+    fs::remove_file(&paths[1]).unwrap();
+    modify_file(&paths[4], |bytes| bytes[SEGMENT_HEADER_BYTES..].fill(0));
+    for start in [5000, 6000] {
+        let store = open_store(root.path()).unwrap();
+        assert!(store.matches_fingerprint(&fingerprint, 0).unwrap());
+        store.import(&Vec::from_iter((start..start + 1000).map(create_outcome))).unwrap();
+    }
+}
+
+#[test]
+fn dropped_outcomes_match_only_below_the_retention_floor() {
+    let root = tempfile::tempdir().unwrap();
+    let fingerprint = create_history(root.path(), COUNT as usize, true);
+    let store = open_store(root.path()).unwrap();
+    store.set_retention_floor(1024);
+    wait_until(|| store.get_statistics().index_entry_count == 0);
+    assert_eq!([1000, 1024].map(|floor| store.matches_fingerprint(&fingerprint, floor).unwrap()), [false, true]);
+}

@@ -1,0 +1,21 @@
+# A restore that combined the files of two histories landed ids twice
+
+Covers `restore_keeps_foreign_index` and `restored_store_keeps_newer_log`. An independent tester (a model) found both, also on 2571404.
+
+**How it showed.** After backups were copied into refilled directories, or only `outcomes/` was restored, the executors were active without some landings. With the other two down,
+20 of 20 resent ids landed again.
+
+**Cause.** A refill gives the same sequence numbers to other outcomes, and every checksum still holds. Nothing tied an index run to its segments, and only a count tied the log to the store.
+
+**Fix.** Each start looks up about 256 records per run, and at least two per segment, in that run. Each checkpoint logs up to 64 records' sequence numbers and key hashes, which the next
+start looks up in the index, so damaged records count too. A dropped one matches only below the log's retention floor. Any difference is a loss that the disk cannot name: it keeps every
+record, rebuilds the run, and copies all outcomes from three active peers. So is a log of an earlier release that was restored over newer files.
+
+**Cost.** A start reads four blocks per segment. A mixed directory counts as lost until it is refilled, even if only a run was foreign, because the segments may be mixed too.
+
+**Rejected.** A store id misses two histories that continue one backup. An epoch id in the log would make one flipped bit in `epochs` a lost disk. A digest in each segment's header
+does nothing for existing segments.
+
+**Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `outcome_store_of_another_history_beside_the_log_is_refilled`.
+
+**Limits.** These are samples: two histories that differ only between two of them pass. A log and a store that were mixed under an earlier release are not detected.
