@@ -66,7 +66,8 @@ def test_cluster_description_has_the_documented_keys(audit: Audit) -> None:
     for executor in description["executors"]:
         assert executor["name"].startswith(executor["region"]) and Path(f"/proc/{executor['pid']}").exists()
         assert Path(executor["data_dir"]).is_absolute()
-        assert {path.name for path in Path(executor["data_dir"]).iterdir()} == {"identity", "ledger", "log", "outcomes"}
+        file_names = {path.name for path in Path(executor["data_dir"]).iterdir()}
+        assert file_names == {"identity", "ledger", "location", "log", "outcomes"}
 
 
 def test_only_health_and_metrics_need_no_token(audit: Audit) -> None:

@@ -3,7 +3,7 @@
 //! Limits, keys and the emergency stop change. The gateway therefore reads the id from a quorum before it gives the
 //! error, and a known id gets its answer instead.
 
-use quorate_api::{ApiError, IntentStatus};
+use quorate_api::{ApiError, ErrorCode, IntentStatus};
 use quorate_protocol::{ActionHash, Answer, PendingReason};
 use quorate_transaction::compute_action_hash;
 
@@ -32,6 +32,9 @@ impl RejectedIntent {
             Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) | Reply::Rejected(_)
                 if self.error.is_transient() =>
             {
+                Some(Err(self.error.clone()))
+            }
+            Reply::Answer(Answer::OutsideRetention) if self.error.has_code(ErrorCode::OutsideRetention) => {
                 Some(Err(self.error.clone()))
             }
             Reply::Answer(Answer::Final { outcome, .. }) => {
