@@ -69,7 +69,7 @@ define_error_codes! {
     Overloaded = 503, "overloaded", "The executor could not have met the deadline.";
     Recovering = 503, "recovering", "The executor has not completed its recovery.";
     Damaged = 503, "damaged", "This executor's copy of the outcome is damaged, and awaits its repair. Ask another executor.";
-    StaleFeed = 503, "stale_feed", "The executors' state feeds are more than 3 slots behind the ledger, or this executor has just stalled that long.";
+    StaleFeed = 503, "stale_feed", "The executors' state feeds are more than 3 slots behind the ledger, or this executor has been stalled or without any network for that long.";
     LedgerUnavailable = 503, "ledger_unavailable", "On Solana: too few executors can read the ledger, or none can send to it.";
     LookupTableUnavailable = 503, "lookup_table_unavailable", "On Solana: a lookup table cannot be read, or the transaction is too large with the entries that are final so far.";
     Stopped = 503, "stopped", "An operator has applied the emergency stop.";

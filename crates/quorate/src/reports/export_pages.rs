@@ -62,6 +62,9 @@ struct Listings {
     /// The indexes of the streams that have listed the outcome.
     indexes: ExecutorSet,
     times_ms: Vec<u64>,
+    /// The first token that a stream has listed.
+    token: Option<String>,
+    has_other_token: bool,
     is_returned: bool,
 }
 
@@ -103,15 +106,16 @@ impl ComparedPages {
                 continue;
             };
             listings.is_returned = true;
+            let has_other_token = listings.has_other_token;
             let (times_ms, is_listed_by_all) =
                 (std::mem::take(&mut listings.times_ms), (source.get_answering() - listings.indexes).is_empty());
             if is_listed_by_all {
                 self.listings.remove(&outcome.intent_key);
             }
-            if !is_listed_by_all || list_unknown_fields(&outcome).next().is_some() {
+            if !is_listed_by_all || has_other_token || list_unknown_fields(&outcome).next().is_some() {
                 incomplete_keys.push(outcome.intent_key.clone());
             }
-            merged.push(MergedOutcome { outcome, times_ms });
+            merged.push(MergedOutcome::from_times(outcome, times_ms));
         }
         let mut completed = source.find_outcomes_by_key(&incomplete_keys).await;
         Some(merged.into_iter().map(|listed| completed.remove(&listed.outcome.intent_key).unwrap_or(listed)).collect())
@@ -130,6 +134,9 @@ impl ComparedPages {
             if !listings.indexes.contains(index) {
                 listings.indexes.insert(index);
                 listings.times_ms.extend(outcome.time_ms);
+                if let Some(token) = &outcome.token {
+                    listings.has_other_token |= listings.token.get_or_insert_with(|| token.clone()) != token;
+                }
             }
             if listings.is_returned && (source.get_answering() - listings.indexes).is_empty() {
                 self.listings.remove(&outcome.intent_key);
