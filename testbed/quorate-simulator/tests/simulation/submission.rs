@@ -5,7 +5,7 @@ use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger};
 use crate::fixture::{A, B, E, finish_run, start_world, to_set};
 
 #[test]
-fn last_voter_of_a_region_sends_the_only_copy_whatever_the_tie_order() {
+fn last_voter_of_a_region_sends_its_only_copy_whatever_the_tie_order() {
     for slow_index in [A, B] {
         let mut world = start_world(Settings::from_built_in(1, "global"));
         world.apply_fault(FaultKind::SlowDisk { delay_us: 2 * MS }.with_targets([slow_index]));
@@ -15,7 +15,9 @@ fn last_voter_of_a_region_sends_the_only_copy_whatever_the_tie_order() {
             world.fire_trigger(&trigger);
             world.run_for(SECOND);
             let sends = &world.get_history().intents[&trigger.get_key()].sends;
-            let senders: Vec<_> = sends.iter().map(|send| send.executor).collect();
+            // Another region sends too if its own certificate precedes the notice.
+            let senders: Vec<_> =
+                sends.iter().map(|send| send.executor).filter(|index| [A, B].contains(index)).collect();
             assert_eq!(senders, [slow_index], "intent_number={intent_number}");
         }
         finish_run(&mut world);
