@@ -18,3 +18,8 @@ only one executor has it; such a node belongs in `own_fallback_rpc_url`. `init` 
 
 **Tests.** `tests/solana/fallbacks.rs` in `quorate-ledger`, `own_solana_node_of_a_quorum_is_rejected` and
 `ledger_node_that_a_quorum_shares_is_a_problem`.
+
+**Regressions.** Another independent tester (a model) found two in the first version. A fallback with a delay of 800 ms seemed four blocks ahead and took every call
+(`slow_fallback_demotes_own_nodes`), and one with a wrong height did too and froze the finalized block (`fallback_ahead_stops_answers`). A lag now discounts
+the time between the two replies, and must show in both the slot and the height. Every node's probe can advance the finalized block. The scanner
+follows no block that has another height in the confirmed chain. The last three tests of `fallbacks.rs` show these.

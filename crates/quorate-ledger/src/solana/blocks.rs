@@ -18,7 +18,7 @@ use super::pool::{NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
-use super::tip::{Position, TipPoller};
+use super::tip::{Bank, Position, TipPoller};
 use crate::{Block, FeePayerFilter, LedgerError};
 
 /// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
@@ -105,6 +105,15 @@ impl BlockReader {
             return Err((&mut self.task).await.expect_err("the task ends by an error while this reader exists"));
         };
         let (BlockSource { pool, tips, fee_payer_filter, .. }, height) = (&*self.source, block.position.height);
+        // Expiries are in the heights of the confirmed chain, which a fallback may have supplied at the start.
+        let is_misnumbered = |bank: Arc<Bank>| {
+            bank.blockhashes.contains(&block.blockhash) && bank.find_blockhash(height) != Some(block.blockhash)
+        };
+        if tips.get_tip().confirmed.is_some_and(is_misnumbered) {
+            return Err(create_error(format!(
+                "the block of height {height} has another height in the confirmed chain; correct the node and restart the executor"
+            )));
+        }
         if !is_final {
             let (finalized, finalized_hash) = tips.wait_for_finalized(|position| position.height >= height).await;
             let bank = tips.wait_for_bank(|position| position.height >= finalized.height).await;

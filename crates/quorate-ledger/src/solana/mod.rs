@@ -152,7 +152,7 @@ impl SolanaConnection {
         let urls = urls.collect::<io::Result<Vec<_>>>()?;
         let name = format!("the Solana ledger (rpc_url={})", describe_url(&urls[0]));
         let nodes = urls.into_iter().map(|url| Node::new(url, settings.genesis_hash, settings.max_requests_per_s));
-        let pool = NodePool::start(nodes.collect::<io::Result<_>>()?, settings.rpc_urls.len());
+        let pool = NodePool::start(nodes.collect::<io::Result<_>>()?, settings.rpc_urls.len(), settings.slot_duration);
         let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_intervals());
         let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips), settings.compute_table_rate());
 

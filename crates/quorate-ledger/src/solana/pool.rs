@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use quorate_transaction::{Account, Address};
+use quorate_transaction::{Account, Address, Hash};
 use quorate_types::Slot;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -57,12 +57,30 @@ pub(super) struct NodeSlots {
 struct Probe {
     processed: Position,
     confirmed: Option<Position>,
-    finalized: Option<Position>,
+    finalized: Option<(Position, Hash)>,
+    sent_at: Instant,
+    received_at: Instant,
     is_healthy: bool,
     /// The node receives shreds also while its replay trails.
     shred_slot: Slot,
     /// How far the node knows itself to be behind the cluster.
     lag_slots: Slot,
+}
+
+impl Probe {
+    /// Returns whether this node trails `other` by more than the slots that passed between the two replies. A slow node
+    /// reads its bank later, and would otherwise seem ahead.
+    fn is_behind(&self, other: &Self, slot_duration: Duration) -> bool {
+        let passed_count =
+            other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot;
+        let has_lag = |own: Slot, other: Slot, max_lag: Slot| other.saturating_sub(own) > max_lag + passed_count;
+        // Skipped slots widen the first difference, and a wrong height the second.
+        let has_confirmed_lag = self.confirmed.zip(other.confirmed).is_some_and(|(own, other)| {
+            has_lag(own.solana_slot, other.solana_slot, MAX_CONFIRMED_LAG_BLOCKS)
+                && has_lag(own.height, other.height, MAX_CONFIRMED_LAG_BLOCKS)
+        });
+        has_confirmed_lag || has_lag(self.processed.solana_slot, other.processed.solana_slot, MAX_LAG_SLOTS)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -101,6 +119,7 @@ pub(super) struct NodePool {
     nodes: Vec<Node>,
     /// The first of `nodes` have [`NodeRole::Own`].
     own_count: usize,
+    slot_duration: Duration,
     status: Mutex<PoolStatus>,
     slots: watch::Sender<Vec<NodeSlots>>,
     is_recovering: AtomicBool,
@@ -108,12 +127,13 @@ pub(super) struct NodePool {
 
 impl NodePool {
     /// Starts probing on the current runtime. Earlier `nodes` are preferred.
-    pub fn start(nodes: Vec<Node>, own_count: usize) -> Arc<Self> {
+    pub fn start(nodes: Vec<Node>, own_count: usize, slot_duration: Duration) -> Arc<Self> {
         let status = PoolStatus { nodes: vec![NodeStatus::default(); nodes.len()], ..PoolStatus::default() };
         let slots = watch::Sender::new(vec![NodeSlots::default(); nodes.len()]);
         let pool = Arc::new(Self {
             nodes,
             own_count,
+            slot_duration,
             status: Mutex::new(status),
             slots,
             is_recovering: AtomicBool::new(false),
@@ -156,6 +176,11 @@ impl NodePool {
 
     pub fn get_role(&self, index: usize) -> NodeRole {
         if index < self.own_count { NodeRole::Own } else { NodeRole::Shared }
+    }
+
+    /// Returns the finalized block of each node's last probe, which has checked the genesis hash.
+    pub fn list_finalized_blocks(&self) -> Vec<(Position, Hash)> {
+        self.status.lock().nodes.iter().filter_map(|node| node.probe?.finalized).collect()
     }
 
     pub fn get_node_slots(&self, index: usize) -> NodeSlots {
@@ -282,7 +307,7 @@ impl NodePool {
             create_latest_block_call("confirmed"),
             create_latest_block_call("finalized"),
         ];
-        let parse_replies = |[epoch, health, shred_slot, confirmed, finalized]: [Reply; 5], _| {
+        let parse_replies = |[epoch, health, shred_slot, confirmed, finalized]: [Reply; 5], round_trip| {
             let health = health.parse_result::<String>();
             if let Err(error) = &health {
                 let (cause, url) = (error.to_string(), self.nodes[index].get_url());
@@ -296,11 +321,13 @@ impl NodePool {
             };
             // Not every provider offers the method.
             let shred_slot = shred_slot.parse_result().unwrap_or(0);
-            let [confirmed, finalized] = [confirmed, finalized].map(|reply| Some(parse_latest_block(&reply).ok()?.0));
+            let received_at = Instant::now();
             Ok(Probe {
                 processed: epoch.parse_result()?,
-                confirmed,
-                finalized,
+                confirmed: parse_latest_block(&confirmed).ok().map(|(position, _)| position),
+                finalized: parse_latest_block(&finalized).ok(),
+                sent_at: received_at - round_trip,
+                received_at,
                 is_healthy: health.is_ok(),
                 shred_slot,
                 lag_slots,
@@ -315,14 +342,13 @@ impl NodePool {
         };
         self.update_node_slots(index, |slots| {
             merge_slot(&mut slots.confirmed, previous.confirmed, probe.confirmed);
-            merge_slot(&mut slots.finalized, previous.finalized, probe.finalized);
+            merge_slot(&mut slots.finalized, previous.finalized, probe.finalized.map(|(position, _)| position));
         });
         Some(probe)
     }
 
     fn record_probes(&self, probes: &[Option<Probe>], probed_at: Instant) {
         let Some(newest_slot) = probes.iter().flatten().map(|probe| probe.processed.solana_slot).max() else { return };
-        let confirmed_height = probes.iter().flatten().filter_map(|probe| Some(probe.confirmed?.height)).max();
         let status = &mut *self.status.lock();
         for (node, probe) in status.nodes.iter_mut().zip(probes) {
             let Some(mut probe) = *probe else { continue };
@@ -332,8 +358,7 @@ impl NodePool {
             }
             node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
             node.mismatch = None;
-            let max_height = probe.confirmed.map(|confirmed| confirmed.height + MAX_CONFIRMED_LAG_BLOCKS);
-            if probe.processed.solana_slot + MAX_LAG_SLOTS < newest_slot || max_height < confirmed_height {
+            if probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration)) {
                 node.demoted_until = Some(probed_at + DEMOTION_DURATION);
             }
         }

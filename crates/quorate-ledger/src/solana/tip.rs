@@ -188,11 +188,22 @@ impl TipPoller {
         let mut check = ClusterCheck::Genesis;
         loop {
             let reply = self.read_latest_block("finalized", check).await.ok();
-            let is_published = reply.is_some_and(|reply| self.publish_finalized(reply, check));
+            let publish_reply = |(block, node_index): ((Position, Hash), usize)| {
+                let is_on_chain = self.publish_finalized(block, check);
+                if is_on_chain {
+                    self.pool.update_node_slots(node_index, |slots| slots.finalized = block.0.solana_slot);
+                }
+                is_on_chain
+            };
+            let is_published = reply.is_some_and(publish_reply);
+            // The node that gets the polls may report a wrong block, or one that no longer advances.
+            for block in self.pool.list_finalized_blocks() {
+                self.publish_finalized(block, ClusterCheck::Genesis);
+            }
             let next_bank = tokio::time::timeout(MAX_INTERVAL, self.wait_for_bank(|next| next != position)).await;
             position = next_bank.map_or(position, |bank| bank.position);
             // Under Alpenglow a block can be final before the poll has read its bank.
-            let is_linked = (is_published || reply.is_some_and(|reply| self.publish_finalized(reply, check)))
+            let is_linked = (is_published || reply.is_some_and(publish_reply))
                 && reply.is_some_and(|((position, _), _)| self.find_confirmed_hash(position.height).is_some());
             check = if is_linked { ClusterCheck::Blockhash } else { ClusterCheck::Genesis };
         }
@@ -204,18 +215,13 @@ impl TipPoller {
 
     /// Accepts a block only if the confirmed chain contains it. One that is older than the retained blockhashes needs a
     /// check of the genesis hash instead. Returns whether it has accepted the block.
-    fn publish_finalized(
-        &self,
-        ((position, hash), node_index): ((Position, Hash), usize),
-        check: ClusterCheck,
-    ) -> bool {
+    fn publish_finalized(&self, (position, hash): (Position, Hash), check: ClusterCheck) -> bool {
         let is_on_chain = self.get_tip().confirmed.is_some_and(|bank| {
             position.height <= bank.position.height
                 && position.solana_slot <= bank.position.solana_slot
                 && bank.find_blockhash(position.height).map_or(check == ClusterCheck::Genesis, |known| known == hash)
         });
         if is_on_chain {
-            self.pool.update_node_slots(node_index, |slots| slots.finalized = position.solana_slot);
             self.tip.send_modify(|tip| {
                 let later = tip.finalized.filter(|(known, _)| known.height > position.height);
                 tip.finalized = later.or(Some((position, hash)));

@@ -1,5 +1,7 @@
 //! What a fallback may decide, and what its faults may cost.
 
+use std::time::Duration;
+
 use axum::http::StatusCode;
 use quorate_ledger::{LedgerConnection, LedgerError};
 use quorate_types::IntentKey;
@@ -65,4 +67,49 @@ fn throttled_fallback_delays_no_block() {
     let blocks = fixture.connection.subscribe_blocks(100).unwrap().messages;
     std::thread::spawn(move || sender.send(blocks.take(20).map(|block| block.unwrap().slot).collect::<Vec<_>>()));
     assert_eq!(receiver.recv_timeout(TIMEOUT).unwrap(), Vec::from_iter(100..120));
+}
+
+/// Waits until the results of two probes of the fallback have been applied.
+fn wait_for_probes(fixture: &Fixture) {
+    fixture.fallback_chain.lock().calls.clear();
+    let count_probes =
+        || fixture.fallback_chain.lock().calls.iter().filter(|call| call["method"] == "getHealth").count();
+    wait_until(|| count_probes() >= 3);
+}
+
+#[test]
+fn fallback_that_is_slow_or_has_a_wrong_height_takes_no_poll() {
+    // The chain advances by four blocks during the slow node's delay.
+    let faults: [fn(&mut Chain); 2] = [
+        |chain| (chain.delay, chain.confirmed_height) = (Duration::from_millis(800), 336),
+        |chain| chain.height_error = 10,
+    ];
+    for apply_fault in faults {
+        let fixture = Fixture::start_with_shared_fallback();
+        wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+        apply_fault(&mut fixture.fallback_chain.lock());
+        wait_for_probes(&fixture);
+        // A demotion lasts 10 s, and the next probe would renew it.
+        fixture.chain.lock().calls.clear();
+        wait_until(|| fixture.chain.lock().calls.iter().any(|call| call["method"] == "getMultipleAccounts"));
+    }
+}
+
+#[test]
+fn finalized_block_advances_although_the_first_node_reports_an_old_or_wrong_one() {
+    for height_error in [0, 10] {
+        let fixture = Fixture::start_with_shared_fallback();
+        wait_until(|| fixture.poll_link().unwrap().final_slot == 300);
+        fixture.chain.lock().height_error = height_error;
+        fixture.fallback_chain.lock().finalized_height = 305;
+        wait_until(|| fixture.poll_link().unwrap().final_slot == 305);
+    }
+}
+
+#[test]
+fn block_is_not_followed_while_the_confirmed_chain_has_other_heights() {
+    let fixture = Fixture::start_with_chain(|chain| chain.height_error = 10);
+    wait_until(|| fixture.poll_link().unwrap().final_slot == 310);
+    let (heights, error) = fixture.read_heights(250, 1);
+    assert!(heights.is_empty() && error.is_some(), "heights={heights:?}");
 }

@@ -61,6 +61,10 @@ pub struct Chain {
     /// What `getHealth` reports.
     pub lag_slots: Slot,
     pub lacks_health: bool,
+    /// `getLatestBlockhash` adds this to the height.
+    pub height_error: Slot,
+    /// Each request waits this long.
+    pub delay: Duration,
     /// A request that starts with this method gets no response.
     pub hanging_method: Option<&'static str>,
     /// Every request with this period fails.
@@ -118,9 +122,9 @@ impl Chain {
             "simulateTransaction" => add_context(json!({"err": null, "unitsConsumed": 150})),
             "getMaxShredInsertSlot" => 0.into(),
             "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": tip}),
-            "getLatestBlockhash" => {
-                add_context(json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": tip + 150}))
-            }
+            "getLatestBlockhash" => add_context(
+                json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": tip + 150 + self.height_error}),
+            ),
             "getRecentPrioritizationFees" => self.fees.iter().map(|fee| json!({"prioritizationFee": fee})).collect(),
             "getMultipleAccounts" => {
                 let addresses = parameters[0].as_array().unwrap().iter();
@@ -151,6 +155,10 @@ async fn answer_batch(
 ) -> Result<Json<Value>, StatusCode> {
     if chain.lock().hanging_method.is_some_and(|method| calls[0]["method"] == method) {
         std::future::pending::<()>().await;
+    }
+    let delay = chain.lock().delay;
+    if !delay.is_zero() {
+        tokio::time::sleep(delay).await;
     }
     let mut chain = chain.lock();
     chain.request_count += 1;
