@@ -26,10 +26,11 @@ outcomes within milliseconds of a bound. A `--token` export over refusals that w
 **Found in the first fix** by another tester (a model). export_token_depends_on_executor: executors store the token of the first equal
 request, and the merge kept the first copy's, so two tokens' exports both held a landing. The row now has the token of most copies, and
 a missing copy that could change it is a gap. export_period_moves_after_replaced_disk: two late copies and a disk that copied one of
-them moved the median by the length of the outage. Copies that trail the second earliest by over 1 s no longer count.
+them moved the median by the length of the outage. Copies that trail the second earliest by over 1 s no longer count, and a
+recovery that completes a landing from its peers takes their earliest time (`copy_takes_the_earliest_time`).
 
 **Open.** A replaced disk copies one peer's time and token. That can move the median by the milliseconds between the executors'
-receipts, change the token of most copies, or, once only one timely copy is left, make the row late. Only values that the executors
+receipts, change the token of most copies, or, if the peer was paused and only one timely copy is left, make the row late. Only values that the executors
 agree on would end that. Export adjacent periods before or after a replacement, or skip known keys.
 
 **Tests.** `landing_keeps_its_period_at_an_executor_that_was_paused` and `outcomes_are_exported_by_period_token_and_id` in

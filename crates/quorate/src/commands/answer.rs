@@ -24,7 +24,7 @@ pub fn print_answer(
         Err(error) => return Err(error.into()),
     };
     let names = client.get_executor_names();
-    arguments.print_result(&describe_status(&status, names), &status.to_json(intent_id, names))?;
+    arguments.print_effect(&describe_status(&status, names), &status.to_json(intent_id, names));
     Ok(choose_exit_code(&status).into())
 }
 

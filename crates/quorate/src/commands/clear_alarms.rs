@@ -8,6 +8,6 @@ use crate::reports::ClearReport;
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: ClientArguments) -> anyhow::Result<ExitCode> {
     let report = ClearReport::apply(&arguments.list_executors()?).await;
-    arguments.print_result(&report, &report)?;
+    arguments.print_effect(&report, &report);
     Ok(if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -1,6 +1,7 @@
 //! The arguments and the output of the commands that call executors.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -46,6 +47,14 @@ impl ClientArguments {
 
     pub fn list_executors(&self) -> anyhow::Result<Vec<ExecutorClient>> {
         Ok(ExecutorClient::list_from_options(&self.load_options()?)?)
+    }
+
+    /// Prints the result of a call that has had an effect. A write error must not change the exit code, which reports
+    /// that effect, so the result then goes to standard error.
+    pub fn print_effect(&self, text: &impl Display, json: &impl serde::Serialize) {
+        if let Err(error) = self.print_result(text, json) {
+            _ = writeln!(std::io::stderr(), "error: {error:#}\n{text}");
+        }
     }
 
     pub fn print_result(&self, text: &impl Display, json: &impl serde::Serialize) -> anyhow::Result<()> {

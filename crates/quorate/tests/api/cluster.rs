@@ -1,7 +1,7 @@
 //! A local cluster on the `global` topology, and its clients.
 
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
@@ -140,8 +140,13 @@ impl TestCluster {
 
     /// Runs `quorate ARGUMENTS --data-dir DIR`. Returns the exit code, and standard output followed by standard error.
     pub fn run_command(&self, arguments: &[&str]) -> (i32, String) {
+        self.run_command_into(arguments, Stdio::piped())
+    }
+
+    pub fn run_command_into(&self, arguments: &[&str], stdout: impl Into<Stdio>) -> (i32, String) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
-        let output = command.args(arguments).arg("--data-dir").arg(self.directory.path()).output().unwrap();
+        let output =
+            command.args(arguments).arg("--data-dir").arg(self.directory.path()).stdout(stdout).output().unwrap();
         (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 

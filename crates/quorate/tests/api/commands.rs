@@ -72,6 +72,13 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
     assert_eq!(ClusterStatus::collect(three_executors).await.failures.len(), 2);
     assert_eq!(cluster.run_command(&["resume"]).0, 0);
     assert_eq!(submit_example(&cluster, "a", "liquidation").1["status"], "submitted");
+
+    // An output that cannot be written does not hide the effect.
+    for (arguments, expected) in [(&["settle", "a"][..], "signature: "), (&["stop"], "stopped: confirmed")] {
+        let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let (exit_code, text) = cluster.run_command_into(arguments, full_device);
+        assert!(exit_code == 0 && text.contains(expected), "{text}");
+    }
 }
 
 #[tokio::test]

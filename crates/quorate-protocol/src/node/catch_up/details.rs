@@ -29,6 +29,8 @@ fn merge_details(outcome: &mut Outcome, other: &Outcome) {
     outcome.action_hash = outcome.action_hash.or(other.action_hash);
     outcome.is_slot_bound |= other.is_slot_bound;
     outcome.details.merge(&other.details);
+    // An executor that was cut off reads the block, and so records the landing, only when it returns.
+    outcome.details.time_ms = outcome.details.time_ms.into_iter().chain(other.details.time_ms).min();
     if outcome.voters.is_empty() {
         outcome.voters = other.voters;
     }
@@ -153,5 +155,27 @@ impl<D: Driver> Node<D> {
             .filter(|intent| sorted_keys.binary_search(&intent.terms.key).is_ok())
             .flat_map(|intent| intent.requests.into_iter().map(move |request| (intent.terms.key, request)))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{OutcomeDetails, OutcomeStatus, Signature};
+
+    #[test]
+    fn copy_takes_the_earliest_time() {
+        let create_landing = |time_ms: u64| Outcome {
+            key: IntentKey([1; 16]),
+            status: OutcomeStatus::Submitted { signature: Signature([2; 64]), slot: 3 },
+            pinned_slot: None,
+            action_hash: None,
+            voters: ExecutorSet::EMPTY,
+            is_slot_bound: false,
+            details: OutcomeDetails { time_ms: time_ms.try_into().ok(), ..OutcomeDetails::default() },
+        };
+        let mut outcome = create_landing(9_000);
+        [100, 0, 8_000].into_iter().for_each(|time_ms| merge_details(&mut outcome, &create_landing(time_ms)));
+        assert_eq!(outcome, create_landing(100));
     }
 }
