@@ -15,3 +15,6 @@ when the store has any outcome with it, and two keys share one with a chance of 
 
 **The simulator** now combines damaged outcomes with two lost disks, as long as one copy is intact. It keeps three copies only of ids that can expire. Its
 check of the block scan counts an inherited hash as it counts a damaged record.
+
+**A damaged record whose outcome was still in the log** was left to the peers, and the log was then truncated. A tester (a model) found that by reading. The repair now
+takes the replayed outcomes first. **Test:** `damaged_outcome_is_repaired_from_the_log_without_any_peer`.

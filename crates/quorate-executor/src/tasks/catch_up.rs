@@ -15,6 +15,7 @@ use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
 
 use super::Tasks;
+use crate::failure::exit_with_error;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The requester reads no faster than its disk writes.
@@ -141,7 +142,10 @@ impl Tasks {
             CatchUpFrame::AnnotationRequest => self.serve_annotations(&mut stream)?,
             frame => {
                 stream.peeked_frame = Some(frame);
-                block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream))?;
+                match block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream)) {
+                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => exit_with_error(error.into()),
+                    result => result?,
+                }
             }
         }
         Ok(stream.stream.close()?)

@@ -12,8 +12,10 @@ use crate::{
 const FETCH_RETRY_US: u64 = 100_000;
 /// How long heartbeats are awaited before recovery concludes that too few peers are active.
 const DISCOVERY_MARGIN_US: u64 = 100_000;
-/// The other copies stop waiting for the bulk once it has added no outcome for this long.
+/// The other copies stop waiting for the bulk once it has added no outcome for this long. Each expiry doubles the timeout,
+/// because a narrow link or a slow disk at this executor would make every source look stalled.
 const BULK_TIMEOUT_US: u64 = 500_000;
+const MAX_BULK_DOUBLING_COUNT: u32 = 5;
 /// A cold start begins if the normal rule depends on a source whose copies have failed for this long.
 const SOURCE_TIMEOUT_US: u64 = 3_000_000;
 /// TCP, TLS and the request take one round trip each.
@@ -75,7 +77,7 @@ pub(super) struct Source {
     /// The peer's newest slot when the copy began.
     newest_slot: Slot,
     retry_us: u64,
-    /// When the first copy since the last reply began.
+    /// When the first copy since the last reply or the last progress began.
     first_attempt_us: Option<u64>,
     /// The last copy has failed.
     has_failed: bool,
@@ -106,6 +108,7 @@ pub(super) struct Recovery {
     pub incarnation_record: Option<(LogSequence, u64)>,
     pub sources: [Source; MAX_EXECUTOR_COUNT],
     pub bulk: Option<Bulk>,
+    pub expired_bulk_count: u32,
     /// The store's length at the previous step.
     pub stored_count: u64,
     /// Too few peers were active for the normal rule at some time, so the rule of a cold start applies as well.
@@ -118,6 +121,10 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
+    fn get_bulk_timeout_us(&self) -> u64 {
+        BULK_TIMEOUT_US << self.expired_bulk_count.min(MAX_BULK_DOUBLING_COUNT)
+    }
+
     pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
         self.ledger_ids[sender] = Some(heartbeat.ledger_id);
         self.incomplete_peers.remove(sender);
@@ -183,21 +190,31 @@ impl Coordinator {
     /// `position`. The next copy starts there, also after a restart.
     pub fn handle_copy_position(&mut self, peer: ExecutorIndex, position: StorePosition, outcome_count: u64) {
         self.raise_outcome_count(outcome_count);
-        self.progress.copy_positions[peer] = position.max(self.progress.copy_positions[peer]);
+        if position > self.progress.copy_positions[peer] {
+            self.progress.copy_positions[peer] = position;
+            self.recovery.sources[peer].first_attempt_us = None;
+        }
     }
 
     /// Returns whether a peer that is neither silent nor stalled is sending every outcome.
     pub fn is_copying_bulk(&self) -> bool {
-        self.recovery.bulk.is_some_and(|bulk| !self.silent.contains(bulk.source))
+        self.get_bulk_source().is_some()
     }
 
-    /// Forgets the bulk if the store has stopped growing. Its copy goes on, and the next one to start replaces it.
+    pub fn get_bulk_source(&self) -> Option<ExecutorIndex> {
+        self.recovery.bulk.map(|bulk| bulk.source).filter(|&source| !self.silent.contains(source))
+    }
+
+    /// Forgets the bulk if the store has stopped growing. Its copy goes on until the next one replaces it.
     fn expire_bulk(&mut self, now_us: u64) {
         let previous_count = std::mem::replace(&mut self.recovery.stored_count, self.local.stored_count);
+        let timeout_us = self.recovery.get_bulk_timeout_us();
         if let Some(bulk) = self.recovery.bulk.as_mut().filter(|_| previous_count < self.local.stored_count) {
-            bulk.expiry_us = bulk.expiry_us.max(now_us + BULK_TIMEOUT_US);
+            bulk.expiry_us = bulk.expiry_us.max(now_us + timeout_us);
         }
-        self.recovery.bulk.take_if(|bulk| bulk.expiry_us <= now_us);
+        if self.recovery.bulk.take_if(|bulk| bulk.expiry_us <= now_us).is_some() {
+            self.recovery.expired_bulk_count += 1;
+        }
     }
 
     /// Reports that the data directory was copied or moved since its last recovery. It may be an old backup, or the
@@ -379,7 +396,7 @@ impl Coordinator {
                 source.first_attempt_us.get_or_insert(now_us);
                 source.newest_slot = self.peers[peer].heartbeat.newest_slot;
                 let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
-                let expiry_us = now_us + SETUP_ROUND_TRIP_COUNT * round_trip_us + BULK_TIMEOUT_US;
+                let expiry_us = now_us + SETUP_ROUND_TRIP_COUNT * round_trip_us + self.recovery.get_bulk_timeout_us();
                 if scope == CatchUpScope::Outcomes {
                     self.recovery.bulk = Some(Bulk { source: peer, expiry_us });
                 }

@@ -139,3 +139,19 @@ fn lasting_backlog_does_not_stop_the_comparison_of_refusals() {
         assert_eq!(scopes.next(), Some(CatchUpScope::Refusals), "disk_backlog_us={disk_backlog_us}");
     }
 }
+
+#[test]
+fn bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times() {
+    let (mut fixture, mut bulk_count) =
+        (Fixture { coordinator: create_coordinator(5), now_us: 0, peer_ledger_id: 0 }, 0);
+    for stored_count in 0..20 {
+        let scopes =
+            fixture.list_copies_of_one_second(Phase::Active, LocalStatus { stored_count, ..LocalStatus::default() });
+        bulk_count += scopes.iter().filter(|&&scope| scope == CatchUpScope::Outcomes).count();
+        // The lists of keys fail without a bulk.
+        if !fixture.coordinator.is_copying_bulk() {
+            (1..5).for_each(|peer| fixture.coordinator.handle_catch_up_result(fixture.now_us, peer, None));
+        }
+    }
+    assert!(bulk_count <= 3, "bulk_count={bulk_count}");
+}

@@ -96,7 +96,13 @@ impl Process {
             let peer = to_executor_index(socket.get_peer_machine());
             let mut stream = SimulatedStream(socket, node.get_driver().clone());
             // The client sees an error as the end of the stream.
-            let _ = node.serve_catch_up(peer, &mut stream).await;
+            if node
+                .serve_catch_up(peer, &mut stream)
+                .await
+                .is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy)
+            {
+                node.get_driver().push_output(Output::Exit);
+            }
             stream.close();
         });
     }

@@ -210,3 +210,13 @@ fn backup_from_before_a_new_fee_payer_signs_with_it_while_a_peer_is_down() {
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     finish_run(&mut world);
 }
+
+#[test]
+fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
+    let (mut world, outcome) = start_world_with_landing();
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 600 * SECOND }.with_targets([A]));
+    kill_executors(&mut world, &[E]);
+    restart_executor(&mut world, C, FaultKind::Kill);
+    assert!(world.wait_until(40 * SECOND, |world| world.find_coordinator(A).is_none()));
+    check_service(&mut world, &[B, C, D], outcome);
+}

@@ -243,3 +243,18 @@ fn repair_continues_after_the_records_that_it_cannot_resolve() {
     assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).len() == 1));
     finish_run(&mut world);
 }
+
+#[test]
+fn damaged_outcome_is_repaired_from_the_log_without_any_peer() {
+    let mut world = start_world(create_settings());
+    let call = world.fire_trigger(&create_trigger(A));
+    let outcome = await_outcome(&mut world, call);
+    while world.count_damaged_outcomes() == 0 {
+        world.run_for(10 * MS);
+        world.damage_outcome(A, outcome.key);
+    }
+    world.apply_fault(FaultKind::Kill.with_targets([B, C, D, E]));
+    restart_executor(&mut world, A, FaultKind::Kill);
+    assert!(world.wait_until(SECOND, |world| world.list_outcomes(A).len() == 1));
+    finish_run(&mut world);
+}

@@ -109,8 +109,13 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
         loop {
             match stream.receive_frame().await? {
                 CatchUpFrame::OutcomePage(outcomes, position) => {
+                    let is_large = outcomes.len() > CatchUpFrame::MAX_ITEM_COUNT / 4;
                     self.import_outcomes(outcomes).await?;
                     self.position = Some(position);
+                    // A long copy would share this executor's link with its replacement. It resumes as a list of keys.
+                    if is_large && self.node.bulk_source.load().is_some_and(|source| source != self.peer) {
+                        return Err(io::Error::other("another peer now sends the outcomes"));
+                    }
                 }
                 CatchUpFrame::KeyPage(keys, position) => {
                     self.unknown_keys.push_back((self.node.driver.list_unknown_keys(keys).await, position));
@@ -173,7 +178,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
             if unknown_count <= max_count {
                 return Ok(());
             }
-            if self.node.is_copying_bulk.load(Ordering::Relaxed) {
+            if self.node.bulk_source.load().is_some() {
                 end_us = driver.get_monotonic_us() + grace_us + BULK_POLL_INTERVAL_US;
             } else if driver.get_monotonic_us() > end_us && unknown_count <= CatchUpFrame::MAX_KEY_COUNT {
                 return Ok(());

@@ -17,6 +17,8 @@ use crate::wire::CatchUpFrame;
 use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 
 const REPAIR_INTERVAL_US: u64 = 100_000;
+/// The replay reads the store's record of each logged outcome. The store quarantines a damaged one well within this time.
+const LOGGED_OUTCOME_LIFETIME_US: u64 = 10_000_000;
 
 /// What one peer has of the requested hashes.
 struct PeerCopies {
@@ -49,8 +51,18 @@ impl<D: Driver> Node<D> {
     /// Runs for the life of the executor, also during its recovery. `connect` opens a stream to a peer.
     pub async fn run_repairs<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) -> ! {
         let mut first_index = 0;
+        let mut logged_outcomes = std::mem::take(&mut *self.logged_outcomes.lock());
+        let logged_end_us = self.driver.get_monotonic_us() + LOGGED_OUTCOME_LIFETIME_US;
         loop {
             self.driver.sleep(REPAIR_INTERVAL_US).await;
+            let logged =
+                Vec::from_iter(logged_outcomes.extract_if(.., |outcome| self.driver.is_quarantined(outcome.key)));
+            if !logged.is_empty() {
+                self.driver.repair_outcomes(&logged, &[]).await;
+            }
+            if self.driver.get_monotonic_us() > logged_end_us {
+                logged_outcomes = Vec::new();
+            }
             self.resolve_inherited_damage(&[]).await;
             // Each round continues after the records that the previous one could not resolve.
             let mut hashes = self.driver.list_damaged_hashes(first_index + self.settings.repair_batch_size);

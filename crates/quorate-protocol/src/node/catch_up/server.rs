@@ -12,13 +12,16 @@ const FOLLOW_INTERVAL_US: u64 = 10_000;
 const MAX_FOLLOW_TIME_US: u64 = 5_000_000;
 /// The requester times out before a log with this backlog has synced, and each of its attempts would hold a connection.
 const MAX_LOG_BACKLOG_US: u64 = 5_000_000;
+/// An executor whose log has stalled for this long exits if a recovery asks for it. It cannot vote, and for as long as it
+/// looks active, that recovery needs one more source.
+const FATAL_LOG_BACKLOG_US: u64 = 30_000_000;
 
 fn create_source_error() -> io::Error {
     io::Error::other("this executor's disk is no source")
 }
 
 impl<D: Driver> Node<D> {
-    /// Serves a stream that `peer` has opened.
+    /// Serves a stream that `peer` has opened. After [`io::ErrorKind::ResourceBusy`] the driver ends the process.
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
         let (request, reserved_keys) = match stream.receive_frame().await? {
             CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
@@ -36,7 +39,9 @@ impl<D: Driver> Node<D> {
         }
         let backlog_us = self.driver.get_log_backlog_us();
         if backlog_us > MAX_LOG_BACKLOG_US {
-            return Err(io::Error::other(format!("this executor's log has stalled: backlog_us={backlog_us}")));
+            let kind =
+                if backlog_us > FATAL_LOG_BACKLOG_US { io::ErrorKind::ResourceBusy } else { io::ErrorKind::Other };
+            return Err(io::Error::new(kind, format!("this executor's log has stalled: backlog_us={backlog_us}")));
         }
         self.driver.sync_log().await;
         // An outcome that resolves one of these later is among the pages, or is found by the requester's repair.
