@@ -7,4 +7,6 @@
 **Fix:** each expiry doubles the timeout, and a replaced bulk ends after its next large page. Counting bytes as progress was rejected, because a
 source with a capped uplink would then never be replaced.
 
+One run of the script then took 31 s and sent 2.0 times the history, so a part of the regression remains.
+
 **Test:** `bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times`. Only the tester's script covers the end of the replaced bulk.

@@ -5,6 +5,7 @@ mod catch_up;
 mod landing_audit;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::executor::block_on;
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ use self::landing_audit::UnknownLandings;
 use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
+
+const LOCATION_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Tasks {
     node: Arc<ProcessNode>,
@@ -94,7 +97,7 @@ impl Tasks {
                 tasks.node.get_driver().disk.directory.record_location()?;
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
-                Ok(())
+                tasks.keep_location_current()
             }),
             Task::ReportWait(wait) => {
                 tracing::warn!(
@@ -113,6 +116,20 @@ impl Tasks {
     ) {
         let tasks = Arc::clone(self);
         spawn_thread(name, placement, move || task(&tasks));
+    }
+
+    /// A `chown` or a hard link changes what the location is computed from. While this process holds the directory, that
+    /// is no sign of a restore.
+    fn keep_location_current(&self) -> ! {
+        let directory = &self.node.get_driver().disk.directory;
+        loop {
+            std::thread::sleep(LOCATION_INTERVAL);
+            if directory.has_moved().unwrap_or(false)
+                && let Err(error) = directory.record_location()
+            {
+                tracing::warn!("cannot record the data directory's location: {error}");
+            }
+        }
     }
 
     fn pass_receipts(&self) -> anyhow::Result<()> {

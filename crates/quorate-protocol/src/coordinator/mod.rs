@@ -150,7 +150,7 @@ impl Coordinator {
         // This disk was once complete, and was then declared old. Every peer's reply is safe for such a disk too, and a
         // peer that has seen more of its log says so again.
         if !progress.is_complete && progress.log_position != LogPosition::default() {
-            (progress.is_complete, progress.has_unknown_landing) = (true, true);
+            (progress.is_complete, progress.is_possibly_old) = (true, true);
         }
         Self {
             silent: cluster.peers,

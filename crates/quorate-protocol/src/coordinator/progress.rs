@@ -43,8 +43,8 @@ pub struct Checkpoint {
 pub struct Progress {
     /// The disk has completed `init` or a recovery, and no peer has proven it old.
     pub is_complete: bool,
-    /// The disk may be stale: recovery met a landing that the replying peers did not know either, the log has a gap,
-    /// or a peer knows a later start. A cold start then needs every peer's reply.
+    /// The disk may be stale: recovery met a landing that the replying peers did not know either, or the log has a
+    /// gap. A cold start then needs every peer's reply.
     pub has_unknown_landing: bool,
     pub incarnations: Incarnations,
     /// The position of this record, or of the last one written after a recovery.
@@ -67,6 +67,9 @@ pub struct Progress {
     /// An operator has stopped this executor since its last recovery ended, so the stop is not from an old copy.
     pub has_new_stop: bool,
     pub inherited_damage: InheritedDamage,
+    /// Another disk has run as this executor since this one's last recovery, or may have. A cold start then needs every
+    /// peer's reply, and at least a quorum of them.
+    pub is_possibly_old: bool,
 }
 
 impl Progress {

@@ -322,10 +322,15 @@ impl Coordinator {
             let start_slot = incarnation.slot.max(*self.recovery.cold_start_slot.get_or_insert(source_slot));
             let end_slot = start_slot + self.cluster.settings.lifetime_slots;
             // An unknown landing calls for every reply that can be had. A rebuilding peer has none to give.
-            let awaited = missing - (reachable & self.recovery.incomplete_peers);
+            // A copy needs a quorum of replies even so. Two such peers may be the other holders of a refusal that it lacks.
+            let is_possibly_old = self.progress.is_possibly_old || self.recovery.has_disk_moved;
+            let awaited = match is_possibly_old && replied.len() < quorum_size {
+                true => missing,
+                false => missing - (reachable & self.recovery.incomplete_peers),
+            };
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
             let has_replies = active.len() < quorum_size || replied.len() >= quorum_size;
-            if (self.progress.has_unknown_landing || self.recovery.has_disk_moved) && !awaited.is_empty() {
+            if (self.progress.has_unknown_landing || is_possibly_old) && !awaited.is_empty() {
                 self.recovery.wait = Some(RecoveryWait::EveryPeer { missing: awaited });
             } else if self.local.followed_slot < end_slot {
                 let followed_slot = self.local.followed_slot;
@@ -342,7 +347,7 @@ impl Coordinator {
         // An incarnation is synced before it is announced, so a later one than this disk's last start ran on another disk.
         // That process may have voted, even if no peer that is heard has seen it active.
         if known > self.progress.starts.last().map_or_else(Incarnation::default, |start| start.incarnation) {
-            self.progress.has_unknown_landing = true;
+            self.progress.is_possibly_old = true;
         }
         let Some(newest_slot) = self.local.newest_slot else {
             return self.recovery.wait = Some(RecoveryWait::Ledger);
@@ -431,7 +436,8 @@ impl Coordinator {
         if !std::mem::replace(&mut self.progress.is_complete, true) {
             self.remove_unheard_reporters();
         }
-        (self.progress.has_unknown_landing, self.progress.has_new_stop) = (false, false);
+        (self.progress.has_unknown_landing, self.progress.is_possibly_old) = (false, false);
+        self.progress.has_new_stop = false;
         self.progress.log_position = LogPosition { incarnation, sequence: self.appended_sequence + 1 };
         self.recovery.completion_sequence = Some(self.append_progress());
     }

@@ -52,7 +52,7 @@ impl LogRecord {
     fn decode_version_3(mut input: &[u8]) -> Result<Self, DecodeError> {
         let [2, ..] = input else { return decode_value(&mut input) };
         let mut bytes = input.to_vec();
-        encode_value(&(None::<Checkpoint>, false, InheritedDamage::new()), &mut bytes);
+        encode_value(&(None::<Checkpoint>, false, InheritedDamage::new(), false), &mut bytes);
         decode_value(&mut &bytes[..])
     }
 

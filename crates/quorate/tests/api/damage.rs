@@ -105,3 +105,13 @@ async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_log
     assert_eq!(cluster.submit(1, &create_intent("old", 0)).await["signature"], answer["signature"]);
     assert_eq!(cluster.submit(0, &create_intent("new", 1)).await["status"], "submitted");
 }
+
+#[tokio::test]
+async fn active_executor_records_its_location_again_after_a_chmod() {
+    let cluster = TestCluster::start().await;
+    let data_dir = &cluster.description.executors[0].data_dir;
+    let read_location = || fs::read(data_dir.join("location")).unwrap();
+    let (location, identity_path) = (read_location(), data_dir.join("identity"));
+    fs::set_permissions(&identity_path, fs::metadata(&identity_path).unwrap().permissions()).unwrap();
+    wait_until(async || read_location() != location).await;
+}

@@ -220,3 +220,30 @@ fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
     assert!(world.wait_until(40 * SECOND, |world| world.find_coordinator(A).is_none()));
     check_service(&mut world, &[B, C, D], outcome);
 }
+
+#[test]
+fn moved_disk_does_not_start_beside_two_empty_ones() {
+    let (mut world, outcome) = start_world_with_landing();
+    let outage = kill_executors(&mut world, &ALL);
+    world.move_disk(A);
+    let disks = [B, C].map(|index| world.unmount_disk(index));
+    world.undo_fault(outage);
+    world.run_for(10 * SECOND);
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::EveryPeer { missing: to_set(&[B, C]) }));
+    let outage = kill_executors(&mut world, &[B, C]);
+    disks.into_iter().for_each(|disk| world.mount_disk(disk));
+    world.undo_fault(outage);
+    check_service(&mut world, &ALL, outcome);
+}
+
+/// A `chown` of a stopped executor's directory looks like a restore in place.
+#[test]
+#[should_panic(expected = "active=")]
+fn known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine() {
+    let (mut world, outcome) = start_world_with_landing();
+    kill_executors(&mut world, &[E]);
+    let outage = kill_executors(&mut world, &[A, B, C, D]);
+    [A, B].into_iter().for_each(|index| world.move_disk(index));
+    world.undo_fault(outage);
+    check_service(&mut world, &[A, B, C, D], outcome);
+}
