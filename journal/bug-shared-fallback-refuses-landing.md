@@ -23,3 +23,6 @@ only one executor has it; such a node belongs in `own_fallback_rpc_url`. `init` 
 (`slow_fallback_demotes_own_nodes`), and one with a wrong height did too and froze the finalized block (`fallback_ahead_stops_answers`). A lag now discounts
 the time between the two replies, and must show in both the slot and the height. Every node's probe can advance the finalized block. The scanner
 follows no block that has another height in the confirmed chain. The last three tests of `fallbacks.rs` show these.
+
+A loaded run of `missing_block_is_never_passed_over` showed a race: an old block that was fetched before any finalized slot was known could not be shown
+to be final. A fetch now waits for that slot (`old_block_is_read_before_the_first_probe_has_ended`).

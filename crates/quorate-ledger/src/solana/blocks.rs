@@ -262,6 +262,8 @@ impl BlockSource {
     /// other has one.
     async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
         self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
+        // An old block must be fetched as final, because the confirmed bank no longer has its hash.
+        let (finalized, _) = self.tips.wait_for_finalized(|_| true).await;
         let (details, check) = match purpose {
             Purpose::Search => ("none", ClusterCheck::Genesis),
             Purpose::NextSlot | Purpose::Parent => ("accounts", ClusterCheck::Blockhash),
@@ -287,7 +289,8 @@ impl BlockSource {
                 }
                 // The polls may have gone to another node, so their slots say nothing about this one.
                 let node_slots = self.pool.get_node_slots(node_index);
-                let is_final = node_slots.finalized >= slot;
+                let is_probed = node_slots.finalized > 0;
+                let is_final = slot <= if is_probed { node_slots.finalized } else { finalized.solana_slot };
                 let calls = [("getBlock", json!([slot, create_options(is_final)]))];
                 let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, slot, purpose);
                 match self.pool.call_node(node_index, &calls, (Priority::Bulk, check), parse_replies).await {

@@ -57,6 +57,20 @@ fn known_issue_cold_start_takes_longer_with_the_downtime() {
 }
 
 #[test]
+fn old_block_is_read_before_the_first_probe_has_ended() {
+    let fixture = Fixture::start_with_chain(|chain| {
+        chain.hanging_method = Some("getEpochInfo");
+        let value = json!({"blockhash": chain.get_hash(332).to_string(), "lastValidBlockHeight": 332 + 150});
+        let anchor = json!({"result": {"context": {"slot": convert_to_slot(332)}, "value": value}});
+        let failure = json!({"error": {"code": -32603, "message": ""}});
+        // The confirmed bank is known at once, and the finalized block only after three retries.
+        let replies = [&anchor, &anchor, &failure, &failure, &failure];
+        chain.scripted_replies = replies.map(|reply| ("getLatestBlockhash", reply.clone())).into();
+    });
+    assert_eq!(fixture.read_heights(100, 2).0, [100, 101]);
+}
+
+#[test]
 fn missing_block_is_never_passed_over() {
     let fixture = Fixture::start();
     fixture.chain.lock().missing_heights = vec![102, 103];
