@@ -17,4 +17,5 @@ the other signers.
 **Tests.** `landing_is_foreign_only_if_a_quorum_holds_it_and_no_peer_knows_its_action`, `foreign_transactions_during_a_downtime_raise_alarms`,
 `blocks_that_overtake_their_requests_raise_no_alarm`.
 
-**Limit.** The queue is in memory. If every executor that read the block restarts before its verdict, no alarm is raised.
+**The first fix kept the queue only in memory.** A tester (a model) restarted the two executors that had read a theft's block while the other three were down, and got no alarm
+(`alarm_lost_without_quorum`). The first 16,384 entries are now stored within about 50 ms: `landings_without_a_verdict_survive_a_restart`. A crash of every reader within that time still loses one.

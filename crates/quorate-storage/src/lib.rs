@@ -11,6 +11,7 @@ mod location;
 mod log;
 mod spending;
 mod store;
+mod unknown_landings;
 
 pub use alarms::AlarmRecord;
 pub use directory::{DataDirectory, DirectoryState};

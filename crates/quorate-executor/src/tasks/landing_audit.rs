@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::executor::block_on;
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use quorate_protocol::node::CatchUpStream;
 use quorate_protocol::wire::CatchUpFrame;
 use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
-use quorate_storage::compute_index_hash;
+use quorate_storage::{DataDirectory, StorageError, compute_index_hash};
 
 use super::Tasks;
 use crate::alarms::AlarmCause;
@@ -22,6 +23,9 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ROUND_LANDING_COUNT: usize = 8192;
 /// Only an executor that missed many requests has this many, and its peers then audit the same blocks.
 const MAX_LANDING_COUNT: usize = 1 << 20;
+const MAX_STORED_COUNT: usize = 16_384;
+const STORE_INTERVAL: Duration = Duration::from_millis(50);
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A voter's disk may have lost the hash, so a verdict waits this long for every active peer beyond the quorum.
 const PEER_TIMEOUT_US: u64 = 30_000_000;
 
@@ -33,16 +37,56 @@ struct UnknownLanding {
     suspected_us: Option<u64>,
 }
 
-/// The landings that await a verdict, the next to be asked about first.
-#[derive(Default)]
-pub struct UnknownLandings(Mutex<VecDeque<UnknownLanding>>);
+/// The landings that await a verdict. They are stored, because no block is scanned again after a restart.
+pub struct UnknownLandings {
+    /// The next to be asked about are first. They stay during their round.
+    queue: Mutex<VecDeque<UnknownLanding>>,
+    has_changed: AtomicBool,
+    directory: DataDirectory,
+}
 
 impl UnknownLandings {
+    pub fn open(directory: DataDirectory) -> Result<Self, StorageError> {
+        let landings = directory.read_unknown_landings()?.into_iter();
+        let queue = Mutex::new(landings.map(|(key, slot)| UnknownLanding { key, slot, suspected_us: None }).collect());
+        Ok(Self { queue, has_changed: false.into(), directory })
+    }
+
     pub fn add_landing(&self, key: IntentKey, slot: Slot) {
-        let mut landings = self.0.lock();
-        if landings.len() < MAX_LANDING_COUNT {
-            landings.push_back(UnknownLanding { key, slot, suspected_us: None });
+        let mut queue = self.queue.lock();
+        if queue.len() < MAX_LANDING_COUNT {
+            queue.push_back(UnknownLanding { key, slot, suspected_us: None });
+            self.has_changed.fetch_or(queue.len() <= MAX_STORED_COUNT, Ordering::Relaxed);
         }
+    }
+
+    /// Ends the round of the first `count` landings, of which `undecided` remain.
+    fn finish_round(&self, count: usize, undecided: Vec<UnknownLanding>) {
+        let mut queue = self.queue.lock();
+        self.has_changed.fetch_or(undecided.len() < count, Ordering::Relaxed);
+        queue.drain(..count);
+        queue.extend(undecided);
+    }
+
+    /// Runs on a thread of its own, so that a slow peer delays no write.
+    pub fn store_continuously(&self) -> ! {
+        loop {
+            std::thread::sleep(STORE_INTERVAL);
+            if let Err(error) = self.store_changes() {
+                tracing::error!(%error, "cannot store the landings that await a verdict");
+                self.has_changed.store(true, Ordering::Relaxed);
+                std::thread::sleep(STORE_RETRY_DELAY);
+            }
+        }
+    }
+
+    fn store_changes(&self) -> Result<(), StorageError> {
+        if !self.has_changed.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let landings: Vec<_> =
+            self.queue.lock().iter().take(MAX_STORED_COUNT).map(|landing| (landing.key, landing.slot)).collect();
+        self.directory.write_unknown_landings(&landings)
     }
 }
 
@@ -94,14 +138,14 @@ impl UnknownLanding {
 
 impl Tasks {
     pub(super) fn run_landing_audit(&self) -> ! {
-        let queue = &self.unknown_landings.0;
         loop {
             std::thread::sleep(ROUND_INTERVAL);
-            let count = if self.node.is_ready() { queue.lock().len().min(MAX_ROUND_LANDING_COUNT) } else { 0 };
-            if count > 0 {
-                let mut landings: Vec<_> = queue.lock().drain(..count).collect();
+            let queue = &self.unknown_landings.queue;
+            let mut landings: Vec<_> = queue.lock().iter().take(MAX_ROUND_LANDING_COUNT).copied().collect();
+            let count = landings.len();
+            if count > 0 && self.node.is_ready() {
                 self.audit_landings(&mut landings);
-                queue.lock().extend(landings);
+                self.unknown_landings.finish_round(count, landings);
             }
         }
     }
@@ -175,6 +219,20 @@ mod tests {
             outcomes: "vb".contains(kind).then_some((KEY, outcome)).into_iter().collect(),
             complete_hashes: (kind != 's').then(|| compute_index_hash(KEY)).into_iter().collect(),
             retention_floor: if kind == 'd' { 101 } else { 100 },
+        }
+    }
+
+    #[test]
+    fn landings_without_a_verdict_survive_a_restart() {
+        let root = tempfile::tempdir().unwrap();
+        let landings = UnknownLandings::open(DataDirectory::open(root.path(), [1; 16], 0).unwrap()).unwrap();
+        [5, 6].into_iter().for_each(|slot| landings.add_landing(KEY, slot));
+        for (count, expected) in [(0, vec![5, 6]), (1, vec![6])] {
+            landings.finish_round(count, Vec::new());
+            landings.store_changes().unwrap();
+            let reopened = UnknownLandings::open(landings.directory.clone()).unwrap().queue.into_inner();
+            assert!(reopened.iter().all(|landing| landing.key == KEY));
+            assert_eq!(Vec::from_iter(reopened.iter().map(|landing| landing.slot)), expected);
         }
     }
 

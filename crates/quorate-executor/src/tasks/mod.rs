@@ -41,9 +41,9 @@ impl Tasks {
         streams: StreamEndpoint,
     ) -> anyhow::Result<Arc<Self>> {
         let listener = streams.listen()?;
+        let unknown_landings = UnknownLandings::open(node.get_driver().disk.directory.clone())?;
         let early_connections = Mutex::new(start_early_connections(&streams, node.get_cluster().peers));
-        let tasks =
-            Arc::new(Self { node, config, streams, early_connections, unknown_landings: UnknownLandings::default() });
+        let tasks = Arc::new(Self { node, config, streams, early_connections, unknown_landings });
         tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
@@ -75,6 +75,7 @@ impl Tasks {
             tasks.copy_annotations();
             Ok(())
         });
+        tasks.spawn("landing-store", Placement::Any, |tasks| tasks.unknown_landings.store_continuously());
         tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_landing_audit());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)
