@@ -9,13 +9,16 @@ Covers `restore_keeps_foreign_index` and `restored_store_keeps_newer_log`. An in
 
 **Fix.** Each start looks up about 256 records per run, and at least two per segment, in that run. Each checkpoint logs up to 64 records' sequence numbers and key hashes, which the next
 start looks up in the index, so damaged records count too. A dropped one matches only below the log's retention floor. Any difference is a loss that the disk cannot name: it keeps every
-record, rebuilds the run, and copies all outcomes from three active peers. So is a log of an earlier release that was restored over newer files.
+record, rebuilds the run, and copies all outcomes from three active peers.
 
 **Cost.** A start reads four blocks per segment. A mixed directory counts as lost until it is refilled, even if only a run was foreign, because the segments may be mixed too.
 
 **Rejected.** A store id misses two histories that continue one backup. An epoch id in the log would make one flipped bit in `epochs` a lost disk. A digest in each segment's header
 does nothing for existing segments.
 
+**Undone.** A log without samples beside a `location` that does not match first counted as a loss too. A tester (a model) rolled an upgrade back with `cp -aT` and repeated it, and all five
+disks became incomplete (`second_upgrade_ends_cluster`).
+
 **Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `outcome_store_of_another_history_beside_the_log_is_refilled`.
 
-**Limits.** These are samples: two histories that differ only between two of them pass. A log and a store that were mixed under an earlier release are not detected.
+**Limits.** These are samples: two histories that differ only between two of them pass. A log of an earlier release beside another history's store is detected only if that store is shorter.

@@ -486,6 +486,11 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
         std::fs::write(path, kept_lines.collect::<String>()).unwrap();
     }
 
+    // An upgrade that was rolled back by a copy over its files has left this one.
+    for entry in std::fs::read_dir(directory.path().join("cluster/data")).unwrap().filter(|_| commit == "2571404") {
+        std::fs::write(entry.unwrap().path().join("location"), [0; 8192]).unwrap();
+    }
+
     // The second start reads what the first has written beside the old files.
     for start_index in 0..2 {
         let cluster = DevCluster::start(directory.path(), "dev");
