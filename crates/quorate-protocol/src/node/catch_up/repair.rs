@@ -17,8 +17,6 @@ use crate::wire::CatchUpFrame;
 use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 
 const REPAIR_INTERVAL_US: u64 = 100_000;
-/// The replay reads the store's record of each logged outcome. The store quarantines a damaged one well within this time.
-const LOGGED_OUTCOME_LIFETIME_US: u64 = 10_000_000;
 
 /// What one peer has of the requested hashes.
 struct PeerCopies {
@@ -51,17 +49,13 @@ impl<D: Driver> Node<D> {
     /// Runs for the life of the executor, also during its recovery. `connect` opens a stream to a peer.
     pub async fn run_repairs<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) -> ! {
         let mut first_index = 0;
-        let mut logged_outcomes = std::mem::take(&mut *self.logged_outcomes.lock());
-        let logged_end_us = self.driver.get_monotonic_us() + LOGGED_OUTCOME_LIFETIME_US;
+        let mut logged_outcomes = self.list_damaged_logged_outcomes().await;
         loop {
             self.driver.sleep(REPAIR_INTERVAL_US).await;
             let logged =
                 Vec::from_iter(logged_outcomes.extract_if(.., |outcome| self.driver.is_quarantined(outcome.key)));
             if !logged.is_empty() {
                 self.driver.repair_outcomes(&logged, &[]).await;
-            }
-            if self.driver.get_monotonic_us() > logged_end_us {
-                logged_outcomes = Vec::new();
             }
             self.resolve_inherited_damage(&[]).await;
             // Each round continues after the records that the previous one could not resolve.
@@ -82,6 +76,17 @@ impl<D: Driver> Node<D> {
                 );
             }
         }
+    }
+
+    /// Returns the replayed outcomes whose records in the store are damaged. The store quarantines those shortly.
+    async fn list_damaged_logged_outcomes(&self) -> Vec<Outcome> {
+        let (logged_outcomes, mut damaged) = (std::mem::take(&mut *self.logged_outcomes.lock()), Vec::new());
+        for outcome in logged_outcomes {
+            if self.driver.read_outcome(outcome.key).await.is_err() {
+                damaged.push(outcome);
+            }
+        }
+        damaged
     }
 
     /// Returns how many of `hashes` remain damaged.
