@@ -7,10 +7,11 @@
 **Fix:** before it stores a landing without its token or action hash, the copy asks the other peers, nearest first, and merges their outcomes and
 unfinished requests. The audit demands exit code 0 of the final export again.
 
-**Cost:** a round trip per affected page and peer. A peer that fails is left out for 10 s, so the details can still be lost if the only peers that have them
-fail during the copy.
+**Cost:** a round trip per affected page and peer. An incomplete disk stores such a landing only after three active peers were asked. The first
+fix skipped a paused peer, which a tester (a model) showed as `paused_source_loses_details`. A repair or a complete disk does not wait.
 
-**Tests:** `replacing_every_voter_keeps_the_details_of_a_landing`, `repair_keeps_the_details_of_a_landing`.
+**Tests:** `replacing_every_voter_keeps_the_details_of_a_landing`, `repair_keeps_the_details_of_a_landing`,
+`refill_waits_for_the_details_that_only_a_paused_source_has`.
 
 ## Still open: what a running executor stores (rows 23, 53 and 66)
 

@@ -13,3 +13,6 @@ beyond the verified chain. That bound has no test of its own.
 **Cost:** an id below the adopted floor that has no outcome gets 410 at every executor.
 
 **Test:** `retention_of_one_executor_deletes_nothing_at_the_others`, with restarts and with replaced disks.
+
+**A regression of the first fix** (`longer_retention_hides_landing` and `adopted_floor_stays_pending`, found by a tester, a model): it gave the gateway the own
+setting's floor, so a look-up took a dropped landing for one that never was. The gateway has the adopted floor again, and the same test checks that.

@@ -1,5 +1,6 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
+use quorate_protocol::node::NodeState;
 use quorate_protocol::{
     Answer, CapUsage, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome,
 };
@@ -84,6 +85,10 @@ impl World {
 
     pub fn find_coordinator(&self, index: ExecutorIndex) -> Option<&Coordinator> {
         self.find_process(index).map(Process::get_coordinator)
+    }
+
+    pub fn find_node_state(&self, index: ExecutorIndex) -> Option<NodeState> {
+        self.find_process(index).map(Process::get_state)
     }
 
     /// Returns each running executor's count against [`Settings::cap`].

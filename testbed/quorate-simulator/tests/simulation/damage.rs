@@ -1,6 +1,6 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
-use quorate_protocol::{Answer, ExecutorSet, Outcome, RequestFlags};
+use quorate_protocol::{Answer, ExecutorSet, Outcome, Phase, RequestFlags};
 use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -257,4 +257,17 @@ fn damaged_outcome_is_repaired_from_the_log_without_any_peer() {
     restart_executor(&mut world, A, FaultKind::Kill);
     assert!(world.wait_until(SECOND, |world| world.list_outcomes(A).len() == 1));
     finish_run(&mut world);
+}
+
+#[test]
+fn refill_waits_for_the_details_that_only_a_paused_source_has() {
+    let mut world = land_intent_without_nearest_peers();
+    [C, D].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Wipe));
+    let is_rebuilding = |world: &World, index| world.find_coordinator(index).unwrap().get_phase() == Phase::Rebuilding;
+    assert!(world.wait_until(SECOND, |world| is_rebuilding(world, C) && is_rebuilding(world, D)));
+    let pause = world.apply_fault(FaultKind::Pause.with_targets([E]));
+    world.run_for(8 * SECOND);
+    world.undo_fault(pause);
+    finish_run(&mut world);
+    assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
 }

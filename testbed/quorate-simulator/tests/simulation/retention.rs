@@ -20,6 +20,8 @@ fn retention_of_one_executor_deletes_nothing_at_the_others() {
             restart_executor(&mut world, index, kind);
             await_activation(&mut world, index);
             world.run_for(3 * SECOND);
+            // The gateway takes an absent outcome from this slot on for one that never was.
+            assert!(world.find_node_state(index).unwrap().retention_floor > outcome.pinned_slot.unwrap());
             for reader in others {
                 let call = world.fire_trigger(&Trigger { flags, is_query: true, ..create_trigger(reader) });
                 assert_eq!(await_outcome(&mut world, call).status, outcome.status, "kind={kind:?} reader={reader}");

@@ -156,7 +156,11 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
 
     async fn import_outcomes(&mut self, mut outcomes: Vec<Outcome>) -> io::Result<()> {
         outcomes.iter_mut().for_each(|outcome| self.node.logged_requests.lock().complete_outcome(outcome));
-        self.details.complete_outcomes(self.node, self.peer, &mut outcomes).await;
+        let has_details = self.details.complete_outcomes(self.node, self.peer, &mut outcomes).await;
+        // An incomplete disk waits for a quorum of active peers anyway, and any such quorum includes a voter.
+        if !has_details && !self.node.is_disk_complete.load(Ordering::Relaxed) {
+            return Err(io::Error::other("too few active peers have replied with the details of a landing"));
+        }
         let _import_guard = self.allow_import().await?;
         // An outcome that this store has dropped would otherwise appear in its stream a second time.
         let retention_floor = self.node.get_own_retention_floor();

@@ -50,12 +50,13 @@ impl<S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> DetailSources
     }
 
     /// Completes those of `outcomes`, which are from `source`, that lack details and that this store cannot read.
+    /// Returns false if some still lack them, and fewer than a quorum of active peers have been asked.
     pub async fn complete_outcomes<D: Driver>(
         &mut self,
         node: &Node<D>,
         source: ExecutorIndex,
         outcomes: &mut [Outcome],
-    ) {
+    ) -> bool {
         let mut incomplete = BTreeMap::new();
         for outcome in outcomes.iter_mut().filter(|outcome| lacks_details(outcome)) {
             if !matches!(node.driver.read_outcome(outcome.key).await, Ok(Some(_))) {
@@ -63,13 +64,14 @@ impl<S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> DetailSources
             }
         }
         let mut asked = ExecutorSet::from_index(source);
+        let mut asked_active = asked;
         while !incomplete.is_empty() {
             let (view, now_us) = (node.get_view(), node.driver.get_monotonic_us());
             let heard = node.cluster.peers - (view.inactive & view.overdue);
             let candidates = (heard - asked).filter(|peer| now_us >= self.retry_times_us[peer]);
             let Some(peer) = node.cluster.iter_nearest_peers(candidates).next() else {
                 if (heard | asked).len() >= node.cluster.get_quorum_size() || self.waited_us >= MAX_SILENCE_WAIT_US {
-                    return;
+                    return asked_active.len() >= node.cluster.get_quorum_size();
                 }
                 self.waited_us += POLL_INTERVAL_US;
                 node.driver.sleep(POLL_INTERVAL_US).await;
@@ -78,12 +80,16 @@ impl<S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> DetailSources
             // The peer closes a stream that has been idle for long, so only the failure of a new one counts.
             let is_new_stream = self.streams[peer].is_none();
             match self.fetch_details(peer, &mut incomplete).await {
-                Ok(()) => asked.insert(peer),
+                Ok(()) => {
+                    asked.insert(peer);
+                    asked_active |= ExecutorSet::from_index(peer) - (view.inactive & node.get_view().inactive);
+                }
                 Err(_) if is_new_stream => self.retry_times_us[peer] = node.driver.get_monotonic_us() + RETRY_DELAY_US,
                 Err(_) => {}
             }
             incomplete.retain(|_, outcome| lacks_details(outcome));
         }
+        true
     }
 
     async fn fetch_details(
