@@ -51,6 +51,7 @@ fn check_repair(root: &Path, indexes: Range<u64>) {
     assert!(hashes.iter().all(|&hash| store.read_by_hash(hash).unwrap_err().is_corrupt()));
     assert_eq!(store.import(&damaged).unwrap(), 0);
     store.repair(&damaged, &[]).unwrap();
+    assert_eq!(store.find_last_dropped_time_ms(), None);
     assert_eq!(store.count_damaged_records(), 0);
     check_whole_store(&store);
     drop(store);
@@ -117,6 +118,7 @@ fn create_sparse_store(root: &Path) -> (PathBuf, Vec<Outcome>) {
     store.import(&outcomes).unwrap();
     store.set_retention_floor(SEGMENT_CAPACITY);
     wait_until(|| store.scan(1, 1).unwrap().outcomes.is_empty());
+    wait_until(|| store.find_last_dropped_time_ms() == Some(FIRST_TIME_MS + SEGMENT_CAPACITY - 1));
     outcomes.retain(|outcome| !outcome.is_slot_bound);
     (list_files(&root.join("outcomes"), "segment").remove(0), outcomes)
 }

@@ -125,6 +125,7 @@ impl Shared {
         match apply_retention(&self.layout, segment_number, floor, self.get_pace(), &find_hashes)? {
             RetentionResult::Postponed { required_floor: slot } => *required_floor = slot,
             RetentionResult::Finished { dropped_count } => {
+                self.retention_cursor.store(segment_number + 1, Ordering::Relaxed);
                 if let Some(dropped_count) = dropped_count {
                     self.dropped_counts.lock()[segment_number as usize] = dropped_count;
                 }

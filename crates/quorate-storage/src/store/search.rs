@@ -1,5 +1,7 @@
 //! Scans for the outcomes of a period or of an API token.
 
+use std::sync::atomic::Ordering;
+
 use quorate_types::{Outcome, TokenId};
 
 use super::segment::{RECORD_BYTES, SegmentReader};
@@ -61,7 +63,10 @@ impl OutcomeStore {
 
     /// Returns the latest time in the newest segment from which the retention has dropped outcomes. It reads the disk.
     pub fn find_last_dropped_time_ms(&self) -> Option<u64> {
-        let segment_number = self.shared.dropped_counts.lock().iter().rposition(|&count| count > 0)?;
+        // A later segment lacks records only because damage has sealed it early.
+        let retention_cursor = self.shared.retention_cursor.load(Ordering::Relaxed) as usize;
+        let segment_number =
+            self.shared.dropped_counts.lock().iter().take(retention_cursor).rposition(|&count| count > 0)?;
         let last_ms = self.shared.time_ranges.find_range(segment_number as u64)?.last_ms;
         // The range of a damaged segment is unbounded.
         (last_ms < u64::MAX).then_some(last_ms)
