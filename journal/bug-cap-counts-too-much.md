@@ -3,7 +3,8 @@
 **Found by** the simulator, whose checker then excused it. The effect is a false `period_limit_exceeded`.
 
 **Fixed: a damaged log.** A gap could hold the record that counted a vote's charge, while later totals included it. The charges before a gap are now dropped, and the peers'
-sums supply them. A restart also spread one executor's presumed spending to others, which it no longer does. The checker's excuses for both are gone, so random seeds test them.
+sums supply them. A restart also spread one executor's presumed spending to others, which it no longer does. The checker's excuses for both are gone, so random seeds test them, as does
+`replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted`.
 
 **Open: the retention.** A voter that has no outcome when a slot-bound id leaves the retention counts its charge until the period ends, even if the id was refused. By then
 no store has the outcome. The peers' sums cannot prove a refund either: they are lower bounds, and all voters may have been cut off. Dropping the charge would

@@ -1,6 +1,6 @@
 //! The rules of the caps per period. `quorate-simulator` tests them in a cluster.
 
-use quorate_protocol::node::replay_log;
+use quorate_protocol::node::{assess_disk_damage, replay_log};
 use quorate_protocol::wire::{CatchUpFrame, IntentTerms, LogRecord};
 use quorate_protocol::{
     ActionHash, Budget, Cap, Digest, ExecutionError, ExecutorSet, IntentKey, IntentKind, LoggedSpending, Outcome,
@@ -220,6 +220,12 @@ fn replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted() {
     let [vote, close] =
         records.map(|record| LogRecord::Intent { terms, record, requests: [create_transfer("small", 9)].into() });
     let charge = land_transfer(&create_meter(0), "a", 9).remove(0);
+    // A gap may hold the record that has counted the charge of an earlier vote.
+    for (gap_index, expected) in [(0, 2), (1, 0)] {
+        let mut records = vec![vote.clone()];
+        assess_disk_damage(&mut records, Some(gap_index), Some(0));
+        assert_eq!(replay_log(records, true, 0).unfinished[0].requests[0].charge.len(), expected);
+    }
     for (records, expected) in
         [(vec![vote.clone()], 2), (vec![charge.clone(), vote.clone()], 0), (vec![vote, charge], 0), (vec![close], 0)]
     {

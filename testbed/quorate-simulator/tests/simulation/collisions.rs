@@ -54,7 +54,7 @@ fn requests_that_precede_their_pinned_slot_use_up_no_round() {
 }
 
 #[test]
-fn one_of_sixteen_requests_lands_within_the_default_window() {
+fn one_of_sixteen_requests_lands_in_the_second_round() {
     let mut world = start_global_world();
     let mut calls = Vec::new();
     for intent_number in 0..40 {
@@ -62,6 +62,12 @@ fn one_of_sixteen_requests_lands_within_the_default_window() {
         world.run_for(50 * MS);
     }
     assert_landed(&mut world, &calls);
+    // Fetching a request that was dropped takes another round trip of 80 ms.
+    let history = world.get_history();
+    for landing in &history.ledger.landings {
+        let latency_us = landing.arrived_us - history.intents[&landing.transaction.key].calls[0].started_us;
+        assert!(latency_us < 130 * MS, "latency_us={latency_us}");
+    }
 }
 
 #[test]
