@@ -17,7 +17,11 @@ its own `Charge` records, which hold totals, so a log could end with a total tha
 **Not chosen.** Asking the peers for each missing charge is exact per landing, but needs a bounded history of charges, and misses a recovery's last outcomes.
 The reports take the largest sum, not the union: if every executor lacks another landing of the same two seconds, all stay below the true sum.
 
+**restart_spreads_ended_period.** Another tester (a model) found that the first version took every logged vote for one of the present period, so one restart spread an
+ended period's landings to all five. The log has no time of the vote, so such a charge is now shared only if the longest possible window began in this period
+(`no_peer_adopts_a_logged_charge_whose_window_may_have_started_in_an_earlier_period`).
+
 **Cost.** Only with a cap: two notices of about 70 bytes per first copy, and the reports. The peer protocol and the log have version 4.
 
 **Tests.** In the simulator's `bookkeeping.rs`: `executor_that_gets_the_requests_too_late_to_vote_counts_them_at_once` and
-`every_executor_counts_the_landings_that_it_missed_in_a_partition_once`. In the protocol's `spending.rs`: `log_that_ends_at_any_record_counts_each_landing_once` and the three after it.
+`every_executor_counts_the_landings_that_it_missed_in_a_partition_once`. In the protocol's `spending.rs`: `log_that_ends_at_any_record_counts_each_landing_once` and those after it.

@@ -1,10 +1,8 @@
 //! The defaults and limits of the API. `docs/api.md` lists them for users.
 
-pub use quorate_types::DEFAULT_WINDOW_MS;
+pub use quorate_types::{DEFAULT_WINDOW_MS, MAX_WINDOW_MS};
 
 pub const MAX_INTENT_ID_BYTES: usize = 128;
-
-pub const MAX_WINDOW_MS: u32 = 60_000;
 
 pub const DEFAULT_WAIT_MS: u32 = 5_000;
 pub const MAX_WAIT_MS: u32 = 60_000;

@@ -30,6 +30,7 @@ pub struct RequestFlags {
 
 /// The time from a trigger to its deadline, unless the intent sets another.
 pub const DEFAULT_WINDOW_MS: u32 = 300;
+pub const MAX_WINDOW_MS: u32 = 60_000;
 
 /// One version of an intent. The transaction bytes depend on `key`, `pinned_slot` and `body` alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

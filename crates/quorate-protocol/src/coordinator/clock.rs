@@ -31,6 +31,9 @@ pub(super) struct PeerClock {
     widened_at_us: u64,
     /// An echo of an earlier heartbeat may span a pause of the local clock.
     min_echoed_us: u64,
+    /// The topology's round trip, unless the first sample of some bounds was faster. Later samples do not lower it, because
+    /// the heartbeats that wait through a pause appear faster step by step.
+    base_round_trip_us: Option<u64>,
     pub round_trip_us: Option<u64>,
     /// The parts of that round trip to the peer and back. A queue is usually in one direction only, and so is a step of
     /// the delay in the first samples after it.
@@ -45,12 +48,13 @@ impl PeerClock {
 
     /// Returns whether `sample` proves that more time has passed at the peer than on the local monotonic clock.
     pub fn detect_pause(&self, now_us: u64, sample: &ClockSample) -> bool {
-        let Some((old_low_us, old_high_us)) = self.bounds_us else { return false };
-        let low_us = compute_difference_us(sample.sent_us, now_us);
-        let has_negative_round_trip =
-            sample.echo.is_some_and(|(echoed_us, arrival_us)| compute_difference_us(arrival_us, echoed_us) < low_us);
+        let Some(((_, old_high_us), base_us)) = self.bounds_us.zip(self.base_round_trip_us) else { return false };
+        let high_us =
+            sample.echo.map_or(i64::MAX, |(echoed_us, arrival_us)| compute_difference_us(arrival_us, echoed_us));
         let margin_us = (now_us - self.widened_at_us) / DRIFT_DIVISOR + PAUSE_TOLERANCE_US;
-        low_us > if has_negative_round_trip { old_low_us } else { old_high_us }.saturating_add_unsigned(margin_us)
+        // The upper bound is from before the pause, which shortens the apparent round trip by its length.
+        compute_difference_us(sample.sent_us, now_us).saturating_add_unsigned(base_us)
+            > old_high_us.min(high_us).saturating_add_unsigned(margin_us)
     }
 
     /// Leaves the clock without bounds until the peer echoes a heartbeat from `now_us` on.
@@ -68,6 +72,10 @@ impl PeerClock {
             (compute_difference_us(sample.sent_us, now_us), compute_difference_us(echo_arrival_us, echoed_us));
         let Ok(round_trip_us) = u64::try_from(high_us.saturating_sub(low_us)) else { return };
         self.round_trip_us = Some(round_trip_us);
+        if self.bounds_us.is_none() {
+            self.base_round_trip_us =
+                Some(self.base_round_trip_us.unwrap_or(configured_round_trip_us).min(round_trip_us));
+        }
         let drift_us = (now_us - self.widened_at_us) / DRIFT_DIVISOR;
         self.widened_at_us += drift_us * DRIFT_DIVISOR;
         let (old_low_us, old_high_us) = self.bounds_us.map_or((low_us, high_us), |(low, high)| {
@@ -155,6 +163,40 @@ mod tests {
             clock.add_sample(1_080_000, &sample, ROUND_TRIP_US);
             assert_eq!(clock.bound_wall_offset_us(ROUND_TRIP_US), Some((slew_us, slew_us)));
         }
+    }
+
+    #[test]
+    fn pause_that_is_shorter_than_a_round_trip_shows_in_the_heartbeats_that_have_waited() {
+        for (pause_us, expected) in [(0, false), (10_000, false), (30_000, true), (70_000, true), (500_000, true)] {
+            let mut clock = exchange_heartbeats(40_000, 40_000);
+            // The local clock stands still from 80 ms on, while a heartbeat arrives every 10 ms.
+            let is_detected = (0..=pause_us).step_by(10_000).any(|waited_us| {
+                let echoed_us = waited_us.min(80_000);
+                let echo = Some((echoed_us, echoed_us + 40_000));
+                let sample = ClockSample { sent_us: 40_000 + waited_us, wall_offset_us: 0, echo };
+                let is_detected = clock.detect_pause(80_000, &sample);
+                clock.add_sample(80_000, &sample, ROUND_TRIP_US);
+                is_detected
+            });
+            assert_eq!(is_detected, expected, "pause_us={pause_us}");
+        }
+    }
+
+    #[test]
+    fn link_that_is_faster_than_the_topology_looks_like_a_pause_only_once() {
+        let mut clock = exchange_heartbeats(40_000, 40_000);
+        let detections = (1..10).map(|index| index * 100_000).filter(|&time_us| {
+            let sample =
+                ClockSample { sent_us: time_us + 500, wall_offset_us: 0, echo: Some((time_us, time_us + 500)) };
+            let is_detected = clock.detect_pause(time_us + 1_000, &sample);
+            if is_detected {
+                clock.discard_bounds(time_us + 1_000);
+            }
+            clock.add_sample(time_us + 1_000, &sample, ROUND_TRIP_US);
+            is_detected
+        });
+        assert_eq!(detections.count(), 1);
+        assert_eq!(clock.bound_wall_offset_us(ROUND_TRIP_US), Some((0, 0)));
     }
 
     #[test]

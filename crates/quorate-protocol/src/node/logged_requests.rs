@@ -48,7 +48,7 @@ impl<D: Driver> Node<D> {
         self.update_spending_time();
         for (&key, intent) in logged.by_intent.iter().filter(|(key, _)| self.spending.has_reservation(**key)) {
             if let Some(outcome) = self.read_repaired_outcome(key).await {
-                self.spending.count_outcome(&outcome, &intent.requests);
+                self.spending.count_outcome(&outcome, &intent.requests, intent.terms.deadline_ms);
                 self.append_charges();
                 self.driver.append_log(&[LogRecord::Outcome(outcome)]);
             } else if intent.terms.kind.get_bound_slot().is_some_and(|slot| slot < self.get_view().retention_floor) {

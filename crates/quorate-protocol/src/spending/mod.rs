@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 pub use self::logged::{LoggedSpending, split_counters};
 pub use self::reports::SpendingReport;
 use crate::wire::LogRecord;
-use crate::{Budget, Cap, IntentKey, Outcome, OutcomeStatus, PeriodCaps, RequestSummary, Resource, Slot};
+use crate::{
+    Budget, Cap, IntentKey, MAX_WINDOW_MS, Outcome, OutcomeStatus, PeriodCaps, RequestSummary, Resource, Slot,
+};
 
 /// Past this many counters, a mint without a cap gets none. Every checkpoint writes all of them.
 const MAX_COUNTER_COUNT: usize = 32_768;
@@ -167,8 +169,8 @@ impl SpendingMeter {
     }
 
     /// Replaces the intent's reservation by what `outcome` has spent, if one of `requests` landed. The log must get the
-    /// queued records before the outcome.
-    pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary]) {
+    /// queued records before the outcome. `deadline_ms` is the intent's.
+    pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary], deadline_ms: u64) {
         let mut state = self.state.lock();
         let reservation = state.release_reservation(outcome.key);
         let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return };
@@ -179,7 +181,9 @@ impl SpendingMeter {
         let is_spent = |budget: &Budget| budget.resource == Resource::Fee || outcome.details.execution.error.is_none();
         let amounts = landed.flat_map(iter_amounts).filter(|(budget, _)| is_spent(budget)).collect();
         let reserved_s = reservation.and_then(|reservation| reservation.reserved_s);
-        let is_confirmed = reserved_s.is_none_or(|time_s| time_s >= state.get_period_start_s(state.now_s));
+        // An outcome can be learned any time after its landing, which is no earlier than the start of the window.
+        let earliest_s = reserved_s.unwrap_or(deadline_ms.saturating_sub(MAX_WINDOW_MS.into()) / 1000);
+        let is_confirmed = earliest_s.min(deadline_ms / 1000) >= state.get_period_start_s(state.now_s);
         state.count_amounts(outcome.key, amounts, is_confirmed.then_some(slot));
     }
 

@@ -9,6 +9,8 @@ use quorate_protocol::{
 };
 
 const FEE_LAMPORTS: u64 = 5;
+/// Its window starts after every time in these tests.
+const DEADLINE_MS: u64 = 1_000_000;
 
 /// Caps all transfers at 1,600 lamports, those of the token `small` at 100, and all fees at 1,000.
 fn create_caps(period_s: u64) -> PeriodCaps {
@@ -70,7 +72,7 @@ fn check_reservations(meter: &SpendingMeter, cases: &[(&str, &str, u64, bool)]) 
 }
 
 fn land_transfer(meter: &SpendingMeter, intent_id: &str, lamports: u64) -> Vec<LogRecord> {
-    meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)]);
+    meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)], DEADLINE_MS);
     take_records(meter)
 }
 
@@ -85,7 +87,7 @@ fn land_mint_transfers(meter: &SpendingMeter, numbers: std::ops::Range<u32>) {
     for number in numbers {
         let mint = Resource::Mint(std::array::from_fn(|index| number.to_le_bytes()[index % 4]));
         let request = RequestSummary { charge: vec![(mint, 1)], ..create_transfer("small", 0) };
-        meter.count_outcome(&create_landing(&number.to_string(), 0), &[request]);
+        meter.count_outcome(&create_landing(&number.to_string(), 0), &[request], DEADLINE_MS);
     }
     take_records(meter);
 }
@@ -127,7 +129,11 @@ fn intent_reserves_its_largest_version_and_spends_the_one_that_landed() {
     check_reservations(&meter, &[50, 50, 10, 90, 101].map(|lamports| ("a", "small", lamports, lamports <= 100)));
     assert_eq!(list_amounts(&meter), [(0, 90), (0, 90), (0, FEE_LAMPORTS)]);
     // The request that landed is known twice: from the log and from a build after a restart.
-    meter.count_outcome(&create_landing("a", 10), &[90, 10, 10].map(|lamports| create_transfer("small", lamports)));
+    meter.count_outcome(
+        &create_landing("a", 10),
+        &[90, 10, 10].map(|lamports| create_transfer("small", lamports)),
+        DEADLINE_MS,
+    );
     assert_eq!(list_amounts(&meter), [(10, 0), (10, 0), (FEE_LAMPORTS, 0)]);
 }
 
@@ -140,7 +146,7 @@ fn refusal_spends_nothing_and_a_failed_transaction_only_its_fee() {
     for (outcome, expected_fee) in [(refused, 0), (create_landing("a", 7), 0), (failed, FEE_LAMPORTS)] {
         let meter = create_meter(0);
         check_reservations(&meter, &[("a", "small", 100, true)]);
-        meter.count_outcome(&outcome, &[create_transfer("small", 100)]);
+        meter.count_outcome(&outcome, &[create_transfer("small", 100)], DEADLINE_MS);
         assert_eq!(list_amounts(&meter), [(0, 0), (0, 0), (expected_fee, 0)], "outcome={outcome:?}");
     }
 }
@@ -167,7 +173,7 @@ fn vote_in_the_last_second_of_a_period_counts_in_the_next_until_it_is_refused() 
     check_reservations(&meter, &[("c", "small", 1, false)]);
     land_transfer(&meter, "a", 60);
     let status = OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout };
-    meter.count_outcome(&Outcome { status, ..create_landing("b", 40) }, &[create_transfer("small", 40)]);
+    meter.count_outcome(&Outcome { status, ..create_landing("b", 40) }, &[create_transfer("small", 40)], DEADLINE_MS);
     check_reservations(&meter, &[("d", "small", 41, false), ("e", "small", 40, true)]);
 }
 
@@ -288,7 +294,7 @@ fn log_that_ends_at_any_record_counts_each_landing_once() {
     let meter = create_meter(0);
     let landings = [("a", 10), ("b", 20)];
     for (intent_id, lamports) in landings {
-        meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)]);
+        meter.count_outcome(&create_landing(intent_id, lamports), &[create_transfer("small", lamports)], DEADLINE_MS);
         meter.queue_checkpoint();
     }
     let records = take_records(&meter);
@@ -343,5 +349,20 @@ fn no_peer_adopts_a_presumed_landing_or_one_that_was_reserved_in_an_earlier_peri
         pass_reports(&sender, &active, 2);
         recovering.merge_counters(&sender.get_counters());
         assert_eq!([sender, active, recovering].map(|meter| list_amounts(&meter)[1].0), [70, 40, 40]);
+    }
+}
+
+#[test]
+fn no_peer_adopts_a_logged_charge_whose_window_may_have_started_in_an_earlier_period() {
+    for (deadline_ms, expected) in [(59_000, 0), (119_000, 0), (120_000, 10)] {
+        let (restarted, peer, request) = (create_meter(100), create_meter(100), create_transfer("small", 10));
+        restarted.restore_charge(IntentKey::from_intent_id("a"), &request);
+        restarted.count_outcome(&create_landing("a", 10), &[request], deadline_ms);
+        pass_reports(&restarted, &peer, 2);
+        assert_eq!(
+            [restarted, peer].map(|meter| list_amounts(&meter)[1].0),
+            [10, expected],
+            "deadline_ms={deadline_ms}"
+        );
     }
 }
