@@ -5,7 +5,7 @@ are in the simulator's `collisions.rs`.
 
 | Trigger | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| The pinned slot has not arrived. | Executors without the slot skipped every round, all 12 within 90 ms. | Only a round with votes for two versions is skipped, and never the last. | `requests_that_precede_their_pinned_slot_use_up_no_round` |
+| The pinned slot has not arrived. | Executors without the slot skipped every round, all 12 within 90 ms. | Only a round with votes for two versions is skipped, or one in which a quorum of peers has the slot, and never the last. Without that second case, sweep seed 820348 missed 8 triggers. | `requests_that_precede_their_pinned_slot_use_up_no_round` |
 | More than four requests. | Each executor kept the first four, and could not read the votes for others. | The limit of four applies to an executor's own clients, so all shared requests are kept. A shared request is preferred. Nothing is evicted, so no charge is lost. | `one_of_sixteen_requests_lands_in_the_second_round` |
 | One executor sends but hears nobody. | Its heartbeats arrived, so no vote excluded it. Its suspicion of all others also made them look impaired. | A peer that reports no quorum is excluded, and its suspicions are ignored. | `executor_that_hears_nobody_does_not_keep_a_tie_open` |
 | One disk stalls, and the window is long. | The peer's delay was compared with the window, but the bytes expire first. | With 600 ms left, every confirmed suspect is excluded: a later round makes up for a needless exclusion. | `stalled_disk_does_not_keep_a_tie_open_until_the_bytes_expire` |

@@ -460,6 +460,8 @@ impl Coordinator {
             confirmed_suspects: suspected
                 .filter(|peer| view::is_suspicion_confirmed(&self.cluster, peers, inactive, peer)),
             lagging: all_peers.filter(is_lagging),
+            missing_slot: Some(self.find_held_slot(all_peers - inactive, self.cluster.get_quorum_size()))
+                .filter(|&slot| slot > newest_slot),
             unable_to_submit: inactive | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
@@ -501,11 +503,15 @@ impl Coordinator {
 
     /// Returns the newest slot that two active peers have, so that one wrong feed cannot make every pin stale.
     pub fn find_peer_slot(&self) -> Slot {
-        let active = self.cluster.peers - self.view.inactive;
+        self.find_held_slot(self.cluster.peers - self.view.inactive, 2)
+    }
+
+    /// Returns the newest slot that `holder_count` of `peers` have, or zero.
+    fn find_held_slot(&self, peers: ExecutorSet, holder_count: usize) -> Slot {
         let mut slots: SmallVec<[Slot; MAX_EXECUTOR_COUNT]> =
-            active.iter().map(|peer| self.peers[peer].heartbeat.newest_slot).collect();
+            peers.iter().map(|peer| self.peers[peer].heartbeat.newest_slot).collect();
         slots.sort_unstable();
-        slots.into_iter().nth_back(1).unwrap_or(0)
+        slots.into_iter().nth_back(holder_count - 1).unwrap_or(0)
     }
 
     pub fn get_peer_status(&self, index: ExecutorIndex) -> PeerStatus {

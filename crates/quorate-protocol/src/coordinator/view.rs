@@ -26,6 +26,8 @@ pub struct View {
     pub confirmed_suspects: ExecutorSet,
     /// Peers whose state feed is overdue with a slot that this executor has.
     pub lagging: ExecutorSet,
+    /// The newest slot that a quorum of active peers has, if this executor lacks it.
+    pub missing_slot: Option<Slot>,
     /// `inactive`, and the peers that are stopped, or lack a ledger connection or a bounded clock.
     pub unable_to_submit: ExecutorSet,
     /// The executors that each peer does not hear.

@@ -78,6 +78,8 @@ fn collisions_with_a_corrected_cause_all_land() {
         &[820246, 820280, 820378, 820653],
         // The spare executor is slow.
         &[820332, 820624],
+        // An executor without the ledger must skip before the tie shows.
+        &[820348],
     ];
     let report = run_contested_sweep(seeds.concat());
     assert!(report.is_success(), "{report}");

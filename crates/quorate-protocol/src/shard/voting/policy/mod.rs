@@ -59,9 +59,13 @@ impl Policy {
             };
             let lacks_slot =
                 candidates.as_slice().iter().any(|candidate| candidate.is_awaiting_slot() && is_permitted(candidate));
+            // If a quorum can vote without this executor, the skip need not wait for the tie to show.
+            let has_other_quorum = context.shared.view.missing_slot.is_some_and(|slot| {
+                candidates.as_slice().iter().all(|candidate| candidate.request.pinned_slot <= slot)
+            });
             let open_rounds = tally.get_round_count(cluster.get_own_index())..(round + 1).min(MAX_ROUND_COUNT - 1);
-            let split_round = open_rounds.rev().find(|&round| lacks_slot && exchange.is_round_split(records, round));
-            return split_round.filter(|_| candidates.is_contested()).map(|round| (round, None));
+            let may_skip = |&round: &usize| lacks_slot && (has_other_quorum || exchange.is_round_split(records, round));
+            return open_rounds.rev().find(may_skip).filter(|_| candidates.is_contested()).map(|round| (round, None));
         };
         let voters = tally.find_voters(round, &version);
         // A rival that leads this round lacks only its request here, or the ballots that permit it. A vote before they
