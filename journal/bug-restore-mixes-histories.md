@@ -19,6 +19,9 @@ does nothing for existing segments.
 **Undone.** A log without samples beside a `location` that does not match first counted as a loss too. A tester (a model) rolled an upgrade back with `cp -aT` and repeated it, and all five
 disks became incomplete (`second_upgrade_ends_cluster`).
 
+**The first fix skipped unreadable samples.** A backup's unfinished segment over a full one then gave none, and ids landed twice again (`short_foreign_segment_passes`, by a tester, a model).
+A damaged segment is now sampled among its intact records, and a read that finds another key's record under an index entry fails instead of reporting an absence.
+
 **Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `outcome_store_of_another_history_beside_the_log_is_refilled`.
 
-**Limits.** These are samples: two histories that differ only between two of them pass. A log of an earlier release beside another history's store is detected only if that store is shorter.
+**Limits.** These are samples: two histories that differ only between two of them pass the start, and the ids that the index lists there then get 503. A log of an earlier release beside another history's store is detected only if that store is shorter.

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use common::*;
-use quorate_storage::format::SEGMENT_HEADER_BYTES;
+use quorate_storage::format::{RECORD_BYTES, SEGMENT_HEADER_BYTES};
 use quorate_storage::{OutcomeStore, StoreFingerprint, StoreOptions};
 use quorate_types::Outcome;
 
@@ -48,6 +48,21 @@ fn any_segment_or_run_of_another_history_is_detected() {
         }
     }
     assert!(!open_store(other.path()).unwrap().matches_fingerprint(&fingerprint, u64::MAX).unwrap());
+}
+
+#[test]
+fn few_foreign_records_are_detected_and_never_read_as_absent() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    create_history(own.path(), COUNT as usize, false);
+    create_history(other.path(), 0, false);
+    let name = "outcomes/0000000000.segment";
+    let foreign_bytes = fs::read(other.path().join(name)).unwrap()[..SEGMENT_HEADER_BYTES + 2 * RECORD_BYTES].to_vec();
+    // No sample is among these two records.
+    modify_file(&own.path().join(name), |bytes| bytes[..foreign_bytes.len()].copy_from_slice(&foreign_bytes));
+    assert!(open_store(own.path()).unwrap().read(create_outcome(0).key).unwrap_err().is_corrupt());
+    // An unfinished segment of the other history.
+    fs::write(own.path().join(name), foreign_bytes).unwrap();
+    assert!(open_store(own.path()).err().unwrap().is_corrupt());
 }
 
 #[test]

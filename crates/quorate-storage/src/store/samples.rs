@@ -10,7 +10,7 @@ use quorate_types::{Outcome, Slot};
 use super::OutcomeStore;
 use super::page::compute_index_hash;
 use super::run::Run;
-use super::segment::{Layout, SegmentReader};
+use super::segment::{Layout, Record, SegmentReader, salvage_stored_records};
 use crate::error::{DecodeError, Result};
 
 /// A start compares about this many records with each run, and at least two of each segment.
@@ -35,18 +35,25 @@ impl StoreFingerprint {
     }
 }
 
-/// Returns the last record that the segment retains before each of `end_indexes`, unless it is damaged.
+/// Returns the last record that the segment retains before each of `end_indexes`. It fails if one is damaged.
 fn read_samples(layout: &Layout, number: u64, end_indexes: impl Iterator<Item = u64>) -> Result<Vec<(u64, Outcome)>> {
-    let mut samples = Vec::new();
-    let Some(reader) = ignore_damage(SegmentReader::open(layout, number))? else { return Ok(samples) };
+    let (reader, mut samples) = (SegmentReader::open(layout, number)?, Vec::new());
     for end_index in end_indexes {
         if let Some(index) = (0..end_index as usize).rfind(|&index| reader.retained.contains(index)) {
-            ignore_damage(
-                reader.read_records(index..index + 1, |sequence, outcome| samples.push((sequence, outcome))),
-            )?;
+            reader.read_records(index..index + 1, |sequence, outcome| samples.push((sequence, outcome)))?;
         }
     }
     Ok(samples)
+}
+
+/// Returns samples of the intact records of a damaged segment. Another history's unfinished segment looks like one.
+fn salvage_samples(layout: &Layout, number: u64, run: &Run) -> Result<Vec<(u64, Outcome)>> {
+    let records = salvage_stored_records(layout, number, &|sequences| run.find_hashes(sequences))?;
+    let to_sample =
+        |(sequence, record)| if let Record::Intact(outcome) = record { Some((sequence, outcome)) } else { None };
+    let intact: Vec<_> = (number * layout.segment_capacity..).zip(records).filter_map(to_sample).collect();
+    let step = intact.len() / RUN_SAMPLE_COUNT as usize + 1;
+    Ok(intact.into_iter().rev().step_by(step).collect())
 }
 
 fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
@@ -61,9 +68,9 @@ pub(super) fn verify_run_history(layout: &Layout, run: &Run) -> Result<()> {
     let segments = run.header.segments.clone();
     let count = (RUN_SAMPLE_COUNT / (segments.end - segments.start)).max(2);
     for number in segments {
-        for (sequence, outcome) in
-            read_samples(layout, number, (1..=count).map(|i| i * layout.segment_capacity / count))?
-        {
+        let end_indexes = (1..=count).map(|index| index * layout.segment_capacity / count);
+        let samples = ignore_damage(read_samples(layout, number, end_indexes))?;
+        for (sequence, outcome) in samples.map_or_else(|| salvage_samples(layout, number, run), Ok)? {
             let mut sequences = Vec::new();
             let is_readable =
                 ignore_damage(run.find_sequences(compute_index_hash(outcome.key), &mut sequences))?.is_some();
@@ -86,7 +93,8 @@ impl OutcomeStore {
         let mut samples = Vec::new();
         for number in older.chain(first_newest..segment_count) {
             let length = (synced_count - number * layout.segment_capacity).min(layout.segment_capacity);
-            for (sequence, outcome) in read_samples(layout, number, [length / 2, length].into_iter())? {
+            let records = ignore_damage(read_samples(layout, number, [length / 2, length].into_iter()))?;
+            for (sequence, outcome) in records.into_iter().flatten() {
                 let dropping_floor =
                     outcome.pinned_slot.filter(|_| outcome.is_slot_bound).map_or(Slot::MAX, |slot| slot + 1);
                 samples.push([sequence, compute_index_hash(outcome.key), dropping_floor]);
