@@ -11,7 +11,7 @@ every thread, so a thread that lacks its mark cannot die unnoticed there.
 
 ## An endless loop or a stack overflow: open
 
-Neither unwinds, and Rust cannot end a thread safely. Only a separate process or an interpreter confines them, and a `Strategy` borrows the
-executor's state in memory, so either one changes the released trait. A larger stack only moves the limit.
+Neither unwinds, and Rust cannot end a thread safely. A larger stack only moves the limit. An independent tester (a model) pointed out two fixes, of which
+neither has been tried: abandon a looping thread, or run custom strategies in a worker process that serves the reads of `PinnedState`.
 
 **Expected failure.** `known_issue_stack_overflow_in_a_strategy_only_refuses_its_intent`.

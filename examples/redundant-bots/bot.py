@@ -68,6 +68,8 @@ async def fire_liquidation(client: Client, position: Position, opportunity: Oppo
             # Another bot may use up one id per slot, so this one reads the used ids without waiting for a slot.
             intent_id = derive_intent_id(position, opportunity.attempt_index)
             answer = await client.get_intent(intent_id)
+            # That bot would also be the first to fire in the next slot.
+            opportunity.fired_slot = 0
     except (InDoubtError, RejectedError) as error:
         # The next slot tries the same id again, because this or another bot's request may have landed.
         if not (isinstance(error, RejectedError) and error.code == "unknown_intent"):

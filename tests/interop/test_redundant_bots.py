@@ -76,9 +76,12 @@ def test_bot_passes_all_used_ids_within_one_slot(monkeypatch: pytest.MonkeyPatch
     client = AsyncMock()
     client.submit.return_value = refusal
     client.get_intent.side_effect = [refusal] * 9 + [RejectedError(404, "unknown_intent", "")]
-    opportunity, position = bot.Opportunity(b""), SimpleNamespace(address=UNHEALTHY_POSITION, data=b"", slot=1)
+    opportunity, position = (
+        bot.Opportunity(b"", fired_slot=1),
+        SimpleNamespace(address=UNHEALTHY_POSITION, data=b"", slot=1),
+    )
     asyncio.run(bot.fire_liquidation(client, position, opportunity, 300))
-    assert opportunity.attempt_index == 10
+    assert opportunity.attempt_index == 10 and opportunity.is_ready_to_fire(1)
 
 
 def test_bot_fires_the_next_id_after_a_failed_transaction(failing_cluster: Cluster) -> None:

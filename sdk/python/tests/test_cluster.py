@@ -159,6 +159,7 @@ async def test_revoked_token_fails_at_once(options: ClientOptions, cluster: Clus
             for _ in range(10):
                 with pytest.raises((RejectedError, InDoubtError), match="unauthenticated") as failure:
                     await client.submit(create_intent())
+                assert failure.type is InDoubtError or failure.value.code == "unauthenticated"
                 errors.append(failure.type)
             # A call that crosses the end of a stream has no reply. It lasts until every stream has ended.
             assert errors.count(InDoubtError) <= 1

@@ -7,6 +7,7 @@ use quorate_transaction::programs::{
     ASSOCIATED_TOKEN_PROGRAM, COMPUTE_BUDGET_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM,
 };
 use quorate_transaction::{AccountMeta, Address, DataPrefix, Instruction, Limits, MintLimits, RefusalReason};
+use quorate_types::{TokenId, TransactionOptions};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -98,6 +99,17 @@ fn instructions_of_the_compute_budget_program_can_be_restricted() {
         let call = create_call(COMPUTE_BUDGET_PROGRAM, &[], &[data]);
         assert_eq!(find_violation_with(limits.clone(), &[call]), expected, "data={data:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the price is permitted")]
+fn known_issue_price_option_obeys_the_prefixes_of_the_compute_budget_program() {
+    let allowed_instructions = [(COMPUTE_BUDGET_PROGRAM, vec![DataPrefix(vec![2])])].into();
+    let builder = create_builder(Limits { allowed_instructions, ..Limits::default() });
+    let options = TransactionOptions { compute_unit_price: Some(1), ..Default::default() };
+    let action = wrap_instructions(vec![create_call(LENDING_PROGRAM, &[], &[])]);
+    let result = builder.get_validator().validate_request(&action, &options, INTENT_ID, TokenId::from_name("bot"));
+    assert!(result.is_err(), "the price is permitted");
 }
 
 #[test]

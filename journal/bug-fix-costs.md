@@ -1,0 +1,26 @@
+# What the fixes after 2571404 cost
+
+A quiet virtual machine with 32 AMD EPYC vCPUs ran each workload three times. The host took at most 0.05 vCPUs, and no run had a violation.
+Each cell lists its runs in their order.
+
+## The peak, alternating with 2571404
+
+| Commit | Missed of 1,202,440 | p99 above the floor in us-east, ms | In Tokyo | Executor CPU per intent, us | Bytes between regions per intent |
+| --- | --- | --- | --- | --- | --- |
+| 2571404 | 0; 0; 0 | 3.5; 3.3; 3.3 | 3.9; 3.7; 3.7 | 63; 61; 60 | 603; 605; 606 |
+| c163010 | 0; 0; 0 | 3.3; 3.5; 3.1 | 3.6; 3.9; 3.4 | 63; 63; 61 | 611; 610; 612 |
+
+The fixes cost about 6 bytes per intent. The other differences are within the runs' range. `peak.toml` sets no cap, so the messages that count
+a landing against one are not measured. Each bug's file has its other costs.
+
+## Fault workloads
+
+| Workload | Commit | Intents | Missed without an excuse | Contested |
+| --- | --- | --- | --- | --- |
+| `all-disks-slow.toml` | e0b1401 | 600,785 | 0; 0; 0 | 0; 0; 0 |
+| `quorum-returns.toml` | e0b1401 | 558,915 | 0; 0; 0 | 1,154; 1,153; 1,150 |
+| `gray-failures.toml` | c163010 | 1,681,336 | 0; 0; 0 | 0; 0; 0 |
+| `bad-links.toml` | c163010 | 1,037,696 | 0; 0; 0 | 0; 0; 0 |
+| `two-executors-fail.toml` | c163010 | 2,401,517 | 4; 9; 4 | 234; 233; 234 |
+
+The contested counts include the periods without a quorum. The 4 to 9 misses were not traced. The 30-minute run was not repeated.
