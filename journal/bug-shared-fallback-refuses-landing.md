@@ -26,3 +26,5 @@ follows no block that has another height in the confirmed chain. The last three 
 
 A loaded run of `missing_block_is_never_passed_over` showed a race: an old block that was fetched before any finalized slot was known could not be shown
 to be final. A fetch now waits for that slot (`old_block_is_read_before_the_first_probe_has_ended`).
+
+`stuck_finality_ignores_fallback`, in which the own nodes repeat one finalized block, has the same cause and fix as the frozen finality above.

@@ -56,6 +56,8 @@ struct EndpointStatus {
     answered_at: Option<Instant>,
     /// The first of the failures since the last answer.
     failing_since: Option<Instant>,
+    /// The last call was not permitted, so an answer to `getHealth` would prove nothing.
+    is_forbidden: bool,
 }
 
 pub(super) struct EndpointSender {
@@ -67,6 +69,10 @@ pub(super) struct EndpointSender {
     permits: Arc<Semaphore>,
     status: Mutex<EndpointStatus>,
     lost_count: Arc<AtomicU64>,
+}
+
+fn is_forbidden(response: &Result<(StatusCode, String), CallError>) -> bool {
+    matches!(response, Ok((StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_IMPLEMENTED, _)))
 }
 
 impl EndpointSender {
@@ -141,12 +147,9 @@ impl EndpointSender {
             if is_due && self.try_acquire(Priority::Bulk) {
                 // A service that rejects the call has answered all the same. One that forbids every method but its own
                 // gets that without a transaction.
-                let mut response = self.post_call("getHealth", json!([])).await;
-                if matches!(
-                    response,
-                    Ok((StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_IMPLEMENTED, _))
-                ) && self.try_acquire(Priority::Live)
-                {
+                let method = if self.status.lock().is_forbidden { "sendTransaction" } else { "getHealth" };
+                let mut response = self.post_call(method, json!([])).await;
+                if method == "getHealth" && is_forbidden(&response) && self.try_acquire(Priority::Live) {
                     response = self.post_call("sendTransaction", json!([])).await;
                 }
                 let _ = self.record_response(response);
@@ -162,18 +165,20 @@ impl EndpointSender {
 
     /// Records whether the endpoint has answered a call.
     fn record_response(&self, response: Result<(StatusCode, String), CallError>) -> Result<(), SendError> {
+        let is_forbidden = is_forbidden(&response);
         let result = match response {
             Ok((status, body)) => self.interpret_response(status, &body),
             Err(error) => Err(SendError::Unavailable(self.describe_error("failed", &error.to_string()))),
         };
         let (mut status, now) = (self.status.lock(), Instant::now());
+        status.is_forbidden = is_forbidden;
         match &result {
             Err(SendError::Unavailable(message)) if status.failing_since.is_none() => {
                 status.failing_since = Some(now);
                 tracing::warn!("{message}");
             }
             Err(SendError::Unavailable(_)) => {}
-            _ => *status = EndpointStatus { answered_at: Some(now), failing_since: None },
+            _ => *status = EndpointStatus { answered_at: Some(now), failing_since: None, is_forbidden: false },
         }
         result
     }

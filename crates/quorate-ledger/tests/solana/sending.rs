@@ -191,6 +191,41 @@ fn endpoint_that_forbids_get_health_is_up() {
     });
 }
 
+/// Returns a connection whose endpoint answers `getHealth` and fails every `sendTransaction`, and the calls to it.
+fn start_failing_endpoint(runtime: &Runtime, status: StatusCode) -> (Fixture, Arc<Mutex<Vec<Value>>>) {
+    let calls = Arc::<Mutex<Vec<Value>>>::default();
+    let recorded = Arc::clone(&calls);
+    let answer_call = async move |Json(call): Json<Value>| {
+        recorded.lock().push(call.clone());
+        if call["method"] == "getHealth" { StatusCode::OK } else { status }
+    };
+    let url = start_server(runtime, Router::new().fallback(answer_call));
+    (Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }]), calls)
+}
+
+#[test]
+fn endpoint_that_forbids_transactions_is_down_although_it_answers_get_health() {
+    let runtime = create_runtime();
+    let (fixture, _) = start_failing_endpoint(&runtime, StatusCode::FORBIDDEN);
+    wait_until(|| {
+        offer_copy(&fixture, KEY, &create_transaction(1, TABLE, &[]), 0);
+        !fixture.poll_link().unwrap().accepts_submissions
+    });
+}
+
+#[test]
+#[should_panic(expected = "getHealth ends the outage")]
+fn known_issue_get_health_hides_an_endpoint_that_throttles_every_transaction() {
+    let runtime = create_runtime();
+    let (fixture, calls) = start_failing_endpoint(&runtime, StatusCode::TOO_MANY_REQUESTS);
+    let find_second_probe = || calls.lock().iter().filter(|call| call["params"] == json!([])).nth(1).cloned();
+    wait_until(|| {
+        offer_copy(&fixture, KEY, &create_transaction(1, TABLE, &[]), 0);
+        find_second_probe().is_some()
+    });
+    assert!(find_second_probe().unwrap()["method"] == "sendTransaction", "getHealth ends the outage");
+}
+
 #[test]
 fn copies_stay_inside_the_rate_limit_of_an_endpoint_and_a_backlog_is_reported() {
     let runtime = create_runtime();
