@@ -18,6 +18,8 @@ use crate::error::{IoContext, Result};
 
 const FILE_NAME: &str = "location";
 const MAGIC: [u8; 4] = *b"QRLO";
+/// The index of the value that hashes the metadata of `identity`.
+const IDENTITY_INDEX: usize = 1;
 const MACHINE_ID_PATH: &str = "/etc/machine-id";
 
 impl DataDirectory {
@@ -38,6 +40,17 @@ impl DataDirectory {
     /// Durably records the current location. The log must have synced the result of a completed recovery.
     pub fn record_location(&self) -> Result<()> {
         ControlFile::create(&self.get_path().join(FILE_NAME), MAGIC, self.compute_location()?)
+    }
+
+    /// Records the location again if only the metadata of `identity` has changed, as after a `chown`. The caller has run on
+    /// this directory since the last record. Files that a restore has replaced meanwhile still count as moved.
+    pub fn refresh_location(&self) -> Result<()> {
+        let recorded: [u64; 4] = ControlFile::open(&self.get_path().join(FILE_NAME), MAGIC)?.get_values();
+        let current = self.compute_location()?;
+        if (0..4).all(|index| (recorded[index] != current[index]) == (index == IDENTITY_INDEX)) {
+            ControlFile::create(&self.get_path().join(FILE_NAME), MAGIC, current)?;
+        }
+        Ok(())
     }
 
     fn compute_location(&self) -> Result<[u64; 4]> {

@@ -125,11 +125,8 @@ impl Tasks {
         let directory = &self.node.get_driver().disk.directory;
         loop {
             std::thread::sleep(LOCATION_INTERVAL);
-            if directory.has_moved().unwrap_or(false)
-                && let Err(error) = directory.record_location()
-            {
-                tracing::warn!("cannot record the data directory's location: {error}");
-            }
+            // After a failure the directory counts as moved at the next start, which is safe.
+            _ = directory.refresh_location();
         }
     }
 
