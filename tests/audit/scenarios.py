@@ -137,14 +137,17 @@ def corrupt_prices(audit: Audit) -> None:
     audit.cluster.apply_fault("corrupt_input", corrupt)
     with audit.record_period("wrong_price", corrupt):
         audit.ledger.wait_for_slots(3)
-        intent_id = audit.bots.probe_executors(audit.names)[0].intent_id
         expected = {(name, "prices") for name in corrupt}
 
         def is_explained() -> bool:
+            """An executor that learns of a landing before it has built casts no vote, so each attempt has a new id."""
+            intent_id = audit.bots.probe_executors(audit.names)[0].intent_id
             mismatches = json.loads(audit.cluster.run_command("explain", "--json", intent_id))["mismatches"]
-            return {(mismatch["executor"], mismatch["field"]) for mismatch in mismatches} == expected
+            named = {(mismatch["executor"], mismatch["field"]) for mismatch in mismatches}
+            assert named <= expected, f"`explain {intent_id}` names {named}, expected {expected}"
+            return named == expected
 
-        wait_until(f"`explain {intent_id}` names {expected}", is_explained)
+        wait_until(f"`explain` names {expected}", is_explained)
         statuses = json.loads(audit.cluster.run_command("status", "--json"))["executors"]
         peers = next(status["peers"] for status in statuses if status["name"] == third)
         assert expected <= {(peer["name"], peer["last_mismatch_field"]) for peer in peers}, f"peers={peers}"
