@@ -24,3 +24,8 @@ a landing against one are not measured. Each bug's file has its other costs.
 | `two-executors-fail.toml` | c163010 | 2,401,517 | 4; 9; 4 | 234; 233; 234 |
 
 The contested counts include the periods without a quorum. The 4 to 9 misses were not traced. The 30-minute run was not repeated.
+
+## The simulator
+
+Seed 2300896 fails the check of the spending caps on 5f7c0b0, with 10 counted against a maximum of 8. Its trace shows the
+[open case of a voter that misses a whole retention](bug-cap-counts-too-much.md) on a cloned executor. The checker's excuse was not widened.

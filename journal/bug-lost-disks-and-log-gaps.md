@@ -9,5 +9,5 @@ the lost ones held one. Starting would let a refused id land, so the cluster doe
 
 **A log gap.** A, B and E hold a refusal that only their logs have yet. Gaps erase it at A and B, and E is dead. Accepting the replies of three peers
 in any phase would let A, B, C and D land the id. With one gap, the three intact disks start, and the fourth follows by the normal rule.
-A single flipped bit is now corrected, and is no gap. For wider damage only a mirrored log would help. The recovery names the peer that it waits for.
+Only a mirrored log would help. The recovery names the peer that it waits for.
 **Expected failure:** `known_issue_two_log_gaps_wait_for_a_dead_machine`.
