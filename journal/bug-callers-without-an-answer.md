@@ -14,3 +14,4 @@
 
 **What remains.** A read of an unknown id still needs a round trip, because only a denial from after the call counts. A request that had expired on arrival is
 not forwarded, so it is unrecorded if its ingress crashes before the close is synced.
+**Expected failure:** `known_issue_request_that_expired_on_arrival_is_refused_although_its_ingress_has_crashed`.

@@ -12,6 +12,7 @@ damaged segments, which was not reproduced. **Test:** `repair_continues_after_th
 
 **Limits:** at most 256 hashes are inherited, so a whole lost segment that has expired still blocks that source while a peer is down. An inherited hash ends
 when the store has any outcome with it, and two keys share one with a chance of 1 in 10,000 per 100 million outcomes.
+**Expected failure:** `known_issue_empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes`.
 
 **The simulator** now combines damaged outcomes with two lost disks, as long as one copy is intact. It keeps three copies only of ids that can expire. Its
 check of the block scan counts an inherited hash as it counts a damaged record.

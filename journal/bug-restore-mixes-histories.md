@@ -24,4 +24,6 @@ A damaged segment is now sampled among its intact records, and a read that finds
 
 **Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `outcome_store_of_another_history_beside_the_log_is_refilled`.
 
-**Limits.** These are samples: two histories that differ only between two of them pass the start, and the ids that the index lists there then get 503. A log of an earlier release beside another history's store is detected only if that store is shorter.
+**Limits.** These are samples: two histories that differ only between two of them pass the start, and the ids that the index lists there then get 503. An outcome that only the segment has reads as absent. A log of an earlier release beside another history's store is detected only if that store is shorter.
+
+**Expected failure:** `known_issue_foreign_run_that_differs_only_between_the_samples_hides_a_landing`.

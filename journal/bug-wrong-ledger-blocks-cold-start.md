@@ -10,3 +10,5 @@
 That executor's cold start still waits for the slot, or for three active peers.
 
 **Test:** `executor_on_another_ledger_takes_no_incarnation`.
+
+**Expected failure:** `known_issue_stored_slot_of_another_ledger_does_not_block_a_cold_start`.

@@ -8,6 +8,7 @@ use std::process::Command;
 
 use common::log::*;
 use common::*;
+use quorate_storage::OutcomeStore;
 
 /// Writes to the log and the store, as a run of an executor does.
 fn write_data(path: &Path) {
@@ -64,4 +65,26 @@ fn restore_over_the_original_is_a_move() {
         copy_with_attributes(&backup, &original);
         has_moved(&original)
     });
+}
+
+/// An active executor calls `refresh_location` periodically. See `bug-cloned-executor.md`.
+#[test]
+#[should_panic(expected = "refresh_location has accepted a restore in place")]
+fn known_issue_restore_in_place_under_a_running_executor_is_a_move() {
+    let root = tempfile::tempdir().unwrap();
+    let [original, backup] = ["original", "backup"].map(|name| root.path().join(name));
+    let directory = open_directory(&original);
+    let store = OutcomeStore::open_with_options(&directory, create_store_options()).unwrap();
+    directory.record_location().unwrap();
+    copy_directory(&original, &backup, 0);
+    insert_outcomes(&store, 0..3);
+    store.sync().unwrap();
+    drop(store);
+    // The kernel's file times have a resolution of several milliseconds.
+    wait_until(|| {
+        copy_directory(&backup, &original, 0);
+        directory.has_moved().unwrap()
+    });
+    directory.refresh_location().unwrap();
+    assert!(directory.has_moved().unwrap(), "refresh_location has accepted a restore in place");
 }

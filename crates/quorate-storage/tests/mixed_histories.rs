@@ -14,10 +14,14 @@ const COUNT: u64 = 1100;
 
 /// Creates a closed store with one run, whose outcomes from `shared_count` on are rotated by one.
 fn create_history(root: &Path, shared_count: usize, is_slot_bound: bool) -> StoreFingerprint {
-    let store = open_store(root).unwrap();
     let mut outcomes: Vec<_> = (0..=COUNT).map(|index| Outcome { is_slot_bound, ..create_outcome(index) }).collect();
     outcomes[shared_count..].rotate_left(1);
-    store.import(&outcomes).unwrap();
+    create_store(root, &outcomes)
+}
+
+fn create_store(root: &Path, outcomes: &[Outcome]) -> StoreFingerprint {
+    let store = open_store(root).unwrap();
+    store.import(outcomes).unwrap();
     store.sync().unwrap();
     wait_until(|| store.get_statistics().index_entry_count == 1024 && store.get_statistics().run_count == 1);
     let mut bytes = Vec::new();
@@ -87,4 +91,23 @@ fn dropped_outcomes_match_only_below_the_retention_floor() {
     store.set_retention_floor(1024);
     wait_until(|| store.get_statistics().index_entry_count == 0);
     assert_eq!([1000, 1024].map(|floor| store.matches_fingerprint(&fingerprint, floor).unwrap()), [false, true]);
+}
+
+/// The histories differ only at sequence number 0, which no start samples. See `bug-restore-mixes-histories.md`.
+#[test]
+#[should_panic(expected = "a landing reads as absent after an undetected mixed restore")]
+fn known_issue_foreign_run_that_differs_only_between_the_samples_hides_a_landing() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut outcomes = Vec::from_iter((0..=COUNT).map(create_outcome));
+    let fingerprint = create_store(own.path(), &outcomes);
+    let landing = std::mem::replace(&mut outcomes[0], create_outcome(COUNT + 1));
+    create_store(other.path(), &outcomes);
+    assert_eq!(open_store(own.path()).unwrap().read(landing.key).unwrap(), Some(landing));
+    for path in list_files(&other.path().join("outcomes"), "index") {
+        fs::copy(&path, own.path().join("outcomes").join(path.file_name().unwrap())).unwrap();
+    }
+    let is_absent = open_store(own.path()).is_ok_and(|store| {
+        store.matches_fingerprint(&fingerprint, 0).unwrap() && matches!(store.read(landing.key), Ok(None))
+    });
+    assert!(!is_absent, "a landing reads as absent after an undetected mixed restore");
 }

@@ -2,7 +2,7 @@
 
 use quorate_protocol::{
     CatchUpReply, CatchUpScope, Coordinator, Effect, ExecutorIndex, ExecutorSet, FeePayerReport, Heartbeat,
-    LocalStatus, LogPosition, Phase, Progress, RecoveryWait,
+    Incarnation, LocalStatus, LogPosition, Phase, Progress, RecoveryWait, StorePosition,
 };
 
 use crate::coordinators::{create_cluster, create_coordinator};
@@ -101,6 +101,23 @@ fn executor_on_another_ledger_takes_no_incarnation() {
         fixture.coordinator.get_recovery_wait(),
         Some(RecoveryWait::SameLedger { foreign: ExecutorSet(0b11110) })
     );
+}
+
+/// The ledger is at slot 100. 2571404 has stored a start in `slot`. See `bug-wrong-ledger-blocks-cold-start.md`.
+#[test]
+#[should_panic(expected = "the cold start has not ended: slot=400000000")]
+fn known_issue_stored_slot_of_another_ledger_does_not_block_a_cold_start() {
+    for slot in [50, 400_000_000] {
+        let (incarnation, mut progress) = (Incarnation { slot, counter: 1, nonce: 0 }, Progress::from_init());
+        progress.incarnations.0[0] = incarnation;
+        progress.starts.push(StorePosition { incarnation, outcome_count: 0 });
+        let coordinator = Coordinator::new(create_cluster(5).into(), progress, 0, 1);
+        let mut fixture = Fixture { coordinator, now_us: 0, peer_ledger_id: 0 };
+        fixture.run_for_one_second(Phase::Recovering);
+        (1..5).for_each(|peer| fixture.receive_reply(peer, Phase::Recovering));
+        fixture.run_for_one_second(Phase::Recovering);
+        assert_eq!(fixture.coordinator.get_phase(), Phase::Active, "the cold start has not ended: slot={slot}");
+    }
 }
 
 #[test]

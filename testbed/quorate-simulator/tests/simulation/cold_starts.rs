@@ -247,3 +247,26 @@ fn known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine() {
     world.undo_fault(outage);
     check_service(&mut world, &[A, B, C, D], outcome);
 }
+
+/// A, B and C refuse the id. A gap then erases the refusal at A, and B and C start on empty disks.
+#[test]
+#[should_panic(expected = "the refused id has landed")]
+fn known_issue_log_gap_beside_two_empty_disks_forgets_a_refusal() {
+    let mut world = start_world(create_settings());
+    let first_outage = kill_executors(&mut world, &[D, E]);
+    world.run_for(SECOND);
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let call = world.fire_trigger(&create_trigger(A));
+    assert_eq!(await_outcome(&mut world, call).get_signature(), None);
+    world.undo_fault(failure);
+    // A progress record follows the refusal, but no checkpoint, so only the log has it.
+    world.run_for(200 * MS);
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, C]));
+    world.damage_log_start(A, 1);
+    [B, C].into_iter().for_each(|index| _ = world.unmount_disk(index));
+    [outage, first_outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    world.run_for(10 * SECOND);
+    world.fire_trigger(&create_trigger(D));
+    world.run_for(SECOND);
+    assert_eq!(count_landings(&world), 0, "the refused id has landed");
+}

@@ -110,6 +110,10 @@ fn interrupted_copy_resumes_after_a_restart() {
 /// Returns a cluster in which A has a damaged outcome that B and C no longer retain, and the outage of D and E.
 /// A refusal, unlike a landing, cannot be repaired from a peer that reads the blocks again.
 fn damage_expired_outcome(is_refusal: bool) -> (World, FaultId) {
+    damage_expired_outcomes(1, is_refusal)
+}
+
+fn damage_expired_outcomes(count: u64, is_refusal: bool) -> (World, FaultId) {
     let settings = create_settings();
     let (retention_slots, slot_us) = (settings.lifetime_slots + 20, settings.slot_us);
     let mut world = start_world(Settings { retention_slots: Some(retention_slots), ..settings });
@@ -117,16 +121,19 @@ fn damage_expired_outcome(is_refusal: bool) -> (World, FaultId) {
     world.run_for(SECOND);
     let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
     let failure = world.apply_fault(FaultKind::FailedSend { fraction: f64::from(is_refusal) }.with_targets(ALL));
-    let call = world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
-    assert_eq!(await_outcome(&mut world, call).get_signature().is_none(), is_refusal);
+    let triggers =
+        Vec::from_iter((0..count).map(|intent_number| Trigger { intent_number, flags, ..create_trigger(A) }));
+    for call in Vec::from_iter(triggers.iter().map(|trigger| world.fire_trigger(trigger))) {
+        assert_eq!(await_outcome(&mut world, call).get_signature().is_none(), is_refusal);
+    }
     world.undo_fault(failure);
     world.run_for(2 * SECOND);
     let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[B, C]) }.with_targets([A]));
-    world.damage_outcome(A, get_key());
+    triggers.iter().for_each(|trigger| world.damage_outcome(A, trigger.get_key()));
     world.run_for(retention_slots * slot_us + 10 * SECOND);
     world.undo_fault(partition);
     world.run_for(5 * SECOND);
-    assert_eq!(world.count_damaged_outcomes(), 1);
+    assert_eq!(world.count_damaged_outcomes() as u64, count);
     (world, outage)
 }
 
@@ -195,6 +202,20 @@ fn empty_disk_recovers_from_a_source_whose_damaged_outcome_has_expired() {
     await_activation(&mut world, D);
     finish_run(&mut world);
     assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+}
+
+/// See `bug-expired-record-blocks-recovery.md`.
+#[test]
+#[should_panic(expected = "the recovery has not ended: damaged_count=257")]
+fn known_issue_empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes() {
+    for damaged_count in [256, 257] {
+        let (mut world, outage) = damage_expired_outcomes(damaged_count, false);
+        world.apply_fault(FaultKind::Kill.with_targets([E]));
+        world.unmount_disk(D);
+        world.undo_fault(outage);
+        let is_active = world.wait_until(TIMEOUT_US, |world| world.find_active_executors().contains(D));
+        assert!(is_active, "the recovery has not ended: damaged_count={damaged_count}");
+    }
 }
 
 /// A, B and E hold a refusal. A's copy is damaged, B loses its disk, and E is down.

@@ -103,6 +103,24 @@ fn intent_that_nobody_could_build_is_refused_although_its_ingress_has_crashed() 
     finish_run(&mut world);
 }
 
+/// The ingress loses power before its first sync. See `bug-callers-without-an-answer.md`.
+#[test]
+#[should_panic(expected = "no outcome is recorded: window_ms=0, has_power_loss=true")]
+fn known_issue_request_that_expired_on_arrival_is_refused_although_its_ingress_has_crashed() {
+    for (window_ms, has_power_loss) in [(0, false), (1000, true), (0, true)] {
+        let mut world = start_world(create_settings());
+        let slow_disk = world.apply_fault(FaultKind::SlowDisk { delay_us: SECOND }.with_targets([A]));
+        world.fire_trigger(&Trigger { window_ms, is_abandoned: true, ..create_trigger(A) });
+        world.run_for(100 * MS);
+        if has_power_loss {
+            restart_executor(&mut world, A, FaultKind::PowerLoss);
+        }
+        world.undo_fault(slow_disk);
+        let is_recorded = world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(B).is_empty());
+        assert!(is_recorded, "no outcome is recorded: window_ms={window_ms}, has_power_loss={has_power_loss}");
+    }
+}
+
 #[test]
 fn dry_run_is_certified_at_an_ingress_whose_feed_lags() {
     let mut world = start_world(create_settings());
