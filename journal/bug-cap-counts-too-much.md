@@ -10,6 +10,10 @@ sums supply them. A restart also spread one executor's presumed spending to othe
 no store has the outcome. The peers' sums cannot prove a refund either: they are lower bounds, and all voters may have been cut off. Dropping the charge would
 exceed the cap instead. It affects only that executor, so refusals need three such executors.
 
+**Open: damaged logs under a retention.** Of 10,000 seeds from 27010900, two count too much at one executor: 27016993 and 27018715. Both damage the logs of most
+executors under a retention of a few slots. The checker of 2571404 excused every run with a damaged log, and that excuse stays removed. The cause was not traced.
+`known_issue_damaged_logs_under_a_retention_count_too_much` runs the first seed.
+
 **Open: concurrent intents** that do not fit together can all be refused, for the reason in [bug-cap-under-concurrency.md](bug-cap-under-concurrency.md).
 
 **Test.** `known_issue_voter_that_is_cut_off_for_the_whole_retention_counts_a_refusal`.

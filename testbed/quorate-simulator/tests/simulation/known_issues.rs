@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quorate_protocol::{RequestFlags, TokenId};
 use quorate_simulator::load::LoadSettings;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World, run_seed};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
@@ -171,4 +171,11 @@ fn known_issue_backups_do_not_stay_deferred_in_an_overload() {
     let figures = report.sum_figures();
     let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
     assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
+}
+
+/// `bug-cap-counts-too-much.md`
+#[test]
+#[should_panic(expected = "SpendingCaps")]
+fn known_issue_damaged_logs_under_a_retention_count_too_much() {
+    assert_eq!(run_seed(27_016_993).violations, []);
 }
