@@ -47,3 +47,6 @@ An independent tester (a model) showed both on real processes.
   (`known_issue_restore_in_place_under_a_running_executor_is_a_move`).
   **Test:** `active_executor_records_its_location_again_after_a_chmod`. A `chown` of a stopped executor still counts, because only the change time shows
   a restore in place. **Expected failure:** `known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine`.
+
+**Open: one_chmod_beside_two_lost_disks.** An independent tester (a model) showed that one stopped directory that only looks moved, beside two lost disks, never
+starts, where 2571404 did. That is the price of demanding three replies for a copied disk. Deleting its `location` ends the wait, and `status` does not say so yet.

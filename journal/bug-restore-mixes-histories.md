@@ -27,3 +27,7 @@ A damaged segment is now sampled among its intact records, and a read that finds
 **Limits.** These are samples: two histories that differ only between two of them pass the start, and the ids that the index lists there then get 503. An outcome that only the segment has reads as absent. A log of an earlier release beside another history's store is detected only if that store is shorter.
 
 **Expected failure:** `known_issue_foreign_run_that_differs_only_between_the_samples_hides_a_landing`.
+
+**Open: mixed_segment_hangs_recovery.** An independent tester (a model) showed that after an undetected mix, 3 of 7 recoveries never ended, and that the affected ids
+got `pending` and not 503. `Importer::look_up_key` takes the error `MixedHistories` for an index run that is being rebuilt, and polls forever. Treating the key as
+damaged would let that disk vote, so the fix should record a loss and refill it. That is not built.

@@ -2,7 +2,8 @@
 //!
 //! A report has the sums of the landings through one slot, so it can be compared while later ones are being counted. The
 //! receiver adopts only what it will not count itself: it has followed that slot, and subtracts the reservations that may
-//! have landed by then. No count can therefore exceed the sum of the landings, however often it passes between executors.
+//! have landed by then. The confirmed part of a count therefore stays within the sum of the landings, however often it
+//! passes between executors.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
