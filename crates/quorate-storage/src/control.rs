@@ -79,8 +79,18 @@ pub(crate) struct ControlFile<const N: usize> {
 
 impl<const N: usize> ControlFile<N> {
     pub fn create(path: &Path, magic: [u8; 4], values: [u64; N]) -> Result<()> {
-        let record = ControlRecord { magic, version: FORMAT_VERSION, update_count: 0, values };
+        Self::create_with(path, magic, |_| Ok(values))
+    }
+
+    /// `compute_values` gets the new file's temporary path.
+    pub fn create_with(
+        path: &Path,
+        magic: [u8; 4],
+        compute_values: impl FnOnce(&Path) -> Result<[u64; N]>,
+    ) -> Result<()> {
         let file = StorageFile::create_temporary(path)?;
+        let values = compute_values(file.get_path())?;
+        let record = ControlRecord { magic, version: FORMAT_VERSION, update_count: 0, values };
         file.write_at(&record.encode_file(), 0)?;
         file.publish(path)
     }

@@ -10,9 +10,11 @@ use quorate_types::ExecutorIndex;
 use crate::control::ControlFile;
 use crate::error::{DecodeError, IoContext, Result, StorageError};
 use crate::file::{rename_durably, sync_parent};
+use crate::location::{FileIdentity, detect_move};
 use crate::{log, store};
 
-pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
+const IDENTITY_FILE_NAME: &str = "identity";
+pub(crate) const CONTROL_FILE_PATHS: [&str; 3] = [IDENTITY_FILE_NAME, "log/control", "outcomes/control"];
 const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
 const LEDGER_FILE_NAME: &str = "ledger";
 const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
@@ -42,6 +44,9 @@ struct LockedDirectory {
     path: PathBuf,
     /// The low and high halves of the cluster id, the executor index, and 1 if formatted.
     identity: Mutex<ControlFile<4>>,
+    has_moved: bool,
+    /// The control files as of [`DataDirectory::claim_location`].
+    claimed_files: Mutex<Option<[FileIdentity; 3]>>,
     _lock: File,
 }
 
@@ -75,6 +80,7 @@ impl DataDirectory {
             ControlFile::create(&identity_path, IDENTITY_MAGIC, values)?;
             sync_parent(&path.canonicalize().add_context("resolve", path)?)?;
         }
+        let has_moved = detect_move(path)?;
         let identity = ControlFile::open(&identity_path, IDENTITY_MAGIC)?;
         let [low, high, stored_index, _] = identity.get_values();
         let stored_cluster_id = u128::from(high) << 64 | u128::from(low);
@@ -86,8 +92,13 @@ impl DataDirectory {
                 return Err(StorageError::IdentityMismatch { path: path.to_owned(), field, expected, actual });
             }
         }
-        let directory =
-            Self(Arc::new(LockedDirectory { path: path.to_owned(), identity: Mutex::new(identity), _lock: lock }));
+        let directory = Self(Arc::new(LockedDirectory {
+            path: path.to_owned(),
+            identity: Mutex::new(identity),
+            has_moved,
+            claimed_files: Mutex::default(),
+            _lock: lock,
+        }));
         if directory.get_state() == DirectoryState::Empty {
             directory.restore_corrupt_log()?;
             directory.create_subdirectories()?;
@@ -97,6 +108,16 @@ impl DataDirectory {
 
     pub fn get_path(&self) -> &Path {
         &self.0.path
+    }
+
+    /// Returns whether the directory was copied, restored or moved to another machine between the last
+    /// [`DataDirectory::record_location`] and its opening. It is false without a record, and true if that is corrupt.
+    pub fn has_moved(&self) -> bool {
+        self.0.has_moved
+    }
+
+    pub(crate) fn get_claimed_files(&self) -> &Mutex<Option<[FileIdentity; 3]>> {
+        &self.0.claimed_files
     }
 
     /// Returns the genesis hash of the ledger to which the outcomes refer, unless none is stored or the file is corrupt.

@@ -18,6 +18,8 @@ pub enum StorageError {
     UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
     #[error("data directory is locked by another process: path={path}")]
     Locked { path: PathBuf },
+    #[error("another process has overwritten or replaced the data directory while it was in use: path={path}")]
+    Overwritten { path: PathBuf },
     #[error("data directory is not empty: path={path}")]
     NotEmpty { path: PathBuf },
     #[error("data directory has another {field}: path={path}, expected={expected}, actual={actual}")]
@@ -30,6 +32,10 @@ pub enum StorageError {
 impl StorageError {
     pub fn is_corrupt(&self) -> bool {
         matches!(self, Self::Corrupt { .. })
+    }
+
+    pub fn is_mixed_histories(&self) -> bool {
+        matches!(self, Self::Corrupt { cause: DecodeError::MixedHistories { .. }, .. })
     }
 }
 

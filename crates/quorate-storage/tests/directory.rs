@@ -61,15 +61,3 @@ fn another_format_version_is_not_corruption() {
     let result = DataDirectory::open(root.path(), CLUSTER_ID, 0);
     assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 4, actual: 5, .. })));
 }
-
-#[test]
-fn refresh_does_not_accept_a_replaced_control_file() {
-    let root = tempfile::tempdir().unwrap();
-    let directory = DataDirectory::open(root.path(), [1; 16], 0).unwrap();
-    directory.record_location().unwrap();
-    let (path, copy_path) = (root.path().join("log/control"), root.path().join("copy"));
-    std::fs::copy(&path, &copy_path).unwrap();
-    std::fs::rename(&copy_path, &path).unwrap();
-    directory.refresh_location().unwrap();
-    assert!(directory.has_moved().unwrap());
-}

@@ -3,12 +3,16 @@
 mod common;
 
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
 use common::log::*;
 use common::*;
-use quorate_storage::OutcomeStore;
+use quorate_storage::format::{ControlRecord, FORMAT_VERSION};
+use quorate_storage::{DataDirectory, Log, OutcomeStore, StorageError};
+
+const CONTROL_FILE_NAMES: [&str; 3] = ["identity", "log/control", "outcomes/control"];
 
 /// Writes to the log and the store, as a run of an executor does.
 fn write_data(path: &Path) {
@@ -25,7 +29,15 @@ fn copy_with_attributes(source: &Path, destination: &Path) {
 }
 
 fn has_moved(path: &Path) -> bool {
-    open_directory(path).has_moved().unwrap()
+    open_directory(path).has_moved()
+}
+
+/// Does what a start and the end of its recovery do.
+fn record_location(path: &Path) -> DataDirectory {
+    let directory = open_directory(path);
+    directory.claim_location().unwrap();
+    directory.record_location().unwrap();
+    directory
 }
 
 #[test]
@@ -35,14 +47,15 @@ fn copy_has_moved_until_its_location_is_recorded() {
     write_data(&initial);
     copy_with_attributes(&initial, &original);
     assert!(!has_moved(&original));
-    open_directory(&original).record_location().unwrap();
+    record_location(&original);
     write_data(&original);
     copy_with_attributes(&original, &copy);
     fs::rename(&original, &renamed).unwrap();
     assert!(!has_moved(&renamed));
     write_data(&copy);
+    open_directory(&copy).claim_location().unwrap();
     assert!(has_moved(&copy));
-    open_directory(&copy).record_location().unwrap();
+    record_location(&copy);
     assert!(!has_moved(&copy));
     fs::write(copy.join("location"), [0; 8192]).unwrap();
     assert!(has_moved(&copy));
@@ -52,39 +65,90 @@ fn copy_has_moved_until_its_location_is_recorded() {
 fn restore_over_the_original_is_a_move() {
     let root = tempfile::tempdir().unwrap();
     let [original, backup] = ["original", "backup"].map(|name| root.path().join(name));
-    open_directory(&original).record_location().unwrap();
+    record_location(&original);
     copy_with_attributes(&original, &backup);
     for name in ["log/control", "outcomes/control"] {
         fs::rename(backup.join(name), original.join(name)).unwrap();
         assert!(has_moved(&original), "name={name}");
-        open_directory(&original).record_location().unwrap();
+        record_location(&original);
     }
     copy_with_attributes(&original, &backup);
-    // The kernel's file times have a resolution of several milliseconds.
-    wait_until(|| {
-        copy_with_attributes(&backup, &original);
-        has_moved(&original)
-    });
+    for name in CONTROL_FILE_NAMES {
+        copy_with_attributes(&backup.join(name), &original.join(name));
+        open_directory(&original).claim_location().unwrap();
+        assert!(has_moved(&original), "name={name}");
+        record_location(&original);
+    }
+    // As with `rsync --inplace`, no file is truncated.
+    fs::File::options()
+        .write(true)
+        .open(original.join("location"))
+        .unwrap()
+        .write_all_at(&fs::read(backup.join("location")).unwrap(), 0)
+        .unwrap();
+    assert!(has_moved(&original));
 }
 
-/// An active executor calls `refresh_location` periodically. See `bug-cloned-executor.md`.
 #[test]
-#[should_panic(expected = "refresh_location has accepted a restore in place")]
-fn known_issue_restore_in_place_under_a_running_executor_is_a_move() {
+fn restore_under_a_running_executor_is_an_error_and_a_move() {
     let root = tempfile::tempdir().unwrap();
     let [original, backup] = ["original", "backup"].map(|name| root.path().join(name));
-    let directory = open_directory(&original);
-    let store = OutcomeStore::open_with_options(&directory, create_store_options()).unwrap();
-    directory.record_location().unwrap();
-    copy_directory(&original, &backup, 0);
-    insert_outcomes(&store, 0..3);
-    store.sync().unwrap();
-    drop(store);
+    for is_in_place in [true, false] {
+        let directory = record_location(&original);
+        copy_with_attributes(&original, &backup);
+        directory.check_location().unwrap();
+        if is_in_place {
+            copy_with_attributes(&backup, &original);
+        } else {
+            fs::rename(backup.join("log/control"), original.join("log/control")).unwrap();
+        }
+        for result in [directory.check_location(), directory.record_location()] {
+            assert!(matches!(result, Err(StorageError::Overwritten { .. })), "is_in_place={is_in_place}");
+        }
+        drop(directory);
+        assert!(has_moved(&original), "is_in_place={is_in_place}");
+    }
+}
+
+#[test]
+fn change_of_metadata_is_no_move() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("data");
+    let directory = record_location(&path);
+    let get_change_time =
+        || path.join("identity").metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec())).unwrap();
+    let change_time = get_change_time();
     // The kernel's file times have a resolution of several milliseconds.
     wait_until(|| {
-        copy_directory(&backup, &original, 0);
-        directory.has_moved().unwrap()
+        for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
+            fs::set_permissions(path.join(name), fs::Permissions::from_mode(0o640)).unwrap();
+            std::os::unix::fs::chown(path.join(name), Some(path.metadata().unwrap().uid()), None).unwrap();
+        }
+        get_change_time() != change_time
     });
-    directory.refresh_location().unwrap();
-    assert!(directory.has_moved().unwrap(), "refresh_location has accepted a restore in place");
+    fs::hard_link(path.join("identity"), root.path().join("link")).unwrap();
+    directory.check_location().unwrap();
+    drop(directory);
+    assert!(!has_moved(&path));
+}
+
+#[test]
+fn upgrade_of_the_format_is_no_move() {
+    let root = tempfile::tempdir().unwrap();
+    record_location(root.path());
+    for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
+        let bytes = fs::read(root.path().join(name)).unwrap();
+        let record = ControlRecord::<5>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
+        let file = fs::File::options().write(true).open(root.path().join(name)).unwrap();
+        for offset in [0, 4096] {
+            file.write_all_at(&ControlRecord { version: FORMAT_VERSION - 1, ..record }.encode(), offset).unwrap();
+        }
+    }
+    let directory = open_directory(root.path());
+    Log::open_with_options(&directory, create_listener().0, create_log_options()).unwrap();
+    OutcomeStore::open_with_options(&directory, create_store_options()).unwrap();
+    directory.claim_location().unwrap();
+    assert!(!directory.has_moved());
+    drop(directory);
+    assert!(!has_moved(root.path()));
 }

@@ -38,12 +38,14 @@ fn empty_and_largest_records_round_trip() {
     let mut batch = RecordBatch::new();
     records.iter().for_each(|record| batch.push(record));
     assert!(batch.iter().eq(records.iter().map(Vec::as_slice)));
-    let root = tempfile::tempdir().unwrap();
-    let log = open_log(root.path()).unwrap().log;
-    log.append(&batch);
-    drop(log);
-    let (listener, _events) = create_listener();
-    assert!(quorate_storage::Log::open(&open_directory(root.path()), listener).unwrap().1 == batch);
+    for append in [quorate_storage::Log::append, quorate_storage::Log::append_mirrored] {
+        let root = tempfile::tempdir().unwrap();
+        let log = open_log(root.path()).unwrap().log;
+        append(&log, &batch);
+        drop(log);
+        let (listener, _events) = create_listener();
+        assert!(quorate_storage::Log::open(&open_directory(root.path()), listener).unwrap().1 == batch);
+    }
 }
 
 #[test]
@@ -168,15 +170,63 @@ fn flipped_bits_in_the_last_frame_are_not_a_torn_write() {
     }
 }
 
+/// Writes `record_count` records in one mirrored frame each, and returns the frames without the closing empty one.
+fn write_mirrored_frames(root: &std::path::Path, record_count: u64) -> Vec<Frame> {
+    let log = open_log(root).unwrap().log;
+    for index in 0..record_count {
+        let mut batch = RecordBatch::new();
+        batch.push(&create_record(index));
+        log.append_mirrored(&batch);
+        log.sync().unwrap();
+    }
+    drop(log);
+    let (seals, frames): (Vec<_>, _) = list_frames(root).into_iter().partition(|frame| frame.header.payload_bytes == 0);
+    seals.last().into_iter().for_each(erase_frame);
+    frames
+}
+
 #[test]
-#[should_panic(expected = "an overwritten sector looks torn")]
-fn known_issue_overwritten_sector_of_the_last_frame_is_not_a_torn_write() {
+fn overwritten_sector_of_the_last_mirrored_frame_loses_nothing() {
+    // The last frame has one sector, two sectors, or many blocks.
+    for record_count in [2, 91, 8] {
+        let source = tempfile::tempdir().unwrap();
+        let frames = write_mirrored_frames(source.path(), record_count);
+        for frame in &frames[frames.len() - 2..] {
+            let last_index = (FRAME_HEADER_BYTES + frame.header.payload_bytes as usize) / 512;
+            for (sector_index, byte) in [(0, 0), (0, 0x55), (last_index / 2, 0), (last_index, 0x55)] {
+                let root = tempfile::tempdir().unwrap();
+                copy_directory(source.path(), root.path(), 0);
+                let path = root.path().join("log").join(frame.path.file_name().unwrap());
+                modify_file(&path, |bytes| bytes[frame.offset + sector_index * 512..][..512].fill(byte));
+                append_record(&open_log(root.path()).unwrap().log, record_count);
+                let indexes = open_log(root.path()).unwrap().indexes;
+                assert_eq!(to_range(&indexes), 0..record_count + 1, "sector_index={sector_index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn salvage_returns_a_mirrored_record_once() {
     let root = tempfile::tempdir().unwrap();
-    let frames = write_frames(root.path(), 2);
-    let [.., last, seal] = &frames[..] else { unreachable!() };
-    erase_frame(seal);
-    modify_file(&last.path, |bytes| bytes[last.offset..][..512].fill(0));
-    assert!(open_log(root.path()).is_err(), "an overwritten sector looks torn");
+    let frames = write_mirrored_frames(root.path(), 10);
+    [2, 5, 8, 9].into_iter().for_each(|index| erase_frame(&frames[index]));
+    assert!(open_log(root.path()).err().unwrap().is_corrupt());
+    let salvaged = quorate_storage::salvage_log(&open_directory(root.path())).unwrap();
+    assert!(salvaged.before_gap.iter().eq((0..4).map(create_record)));
+    assert!(salvaged.after_gap.iter().eq((5..10).map(create_record)));
+}
+
+#[test]
+fn segment_of_another_history_is_corruption() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let log = open_log(own.path()).unwrap().log;
+    log.truncate_before(append_record(&log, 0));
+    drop(log);
+    append_record(&open_log(other.path()).unwrap().log, 50);
+    let name = "log/000000000001.segment";
+    fs::copy(other.path().join(name), own.path().join(name)).unwrap();
+    assert!(open_log(own.path()).err().unwrap().is_corrupt());
 }
 
 #[test]

@@ -61,9 +61,13 @@ fn few_foreign_records_are_detected_and_never_read_as_absent() {
     create_history(other.path(), 0, false);
     let name = "outcomes/0000000000.segment";
     let foreign_bytes = fs::read(other.path().join(name)).unwrap()[..SEGMENT_HEADER_BYTES + 2 * RECORD_BYTES].to_vec();
-    // No sample is among these two records.
+    let store = open_store(own.path()).unwrap();
     modify_file(&own.path().join(name), |bytes| bytes[..foreign_bytes.len()].copy_from_slice(&foreign_bytes));
-    assert!(open_store(own.path()).unwrap().read(create_outcome(0).key).unwrap_err().is_corrupt());
+    // The store fails, because the key may be anywhere. An import would otherwise wait for a repair that never comes.
+    assert!(store.import(&[create_outcome(0)]).unwrap_err().is_mixed_histories());
+    assert!(store.read(create_outcome(0).key).unwrap_err().is_corrupt() && store.sync().is_err());
+    drop(store);
+    assert!(open_store(own.path()).err().unwrap().is_mixed_histories());
     // An unfinished segment of the other history.
     fs::write(own.path().join(name), foreign_bytes).unwrap();
     assert!(open_store(own.path()).err().unwrap().is_corrupt());
@@ -90,24 +94,78 @@ fn dropped_outcomes_match_only_below_the_retention_floor() {
     let store = open_store(root.path()).unwrap();
     store.set_retention_floor(1024);
     wait_until(|| store.get_statistics().index_entry_count == 0);
+    drop(store);
+    let copy = tempfile::tempdir().unwrap();
+    copy_directory(root.path(), copy.path(), 0);
+    let store = open_store(copy.path()).unwrap();
+    assert!(store.is_proven_by(&fingerprint).unwrap());
+    drop(store);
+    // The keys of the dropped outcomes are then lost, which is no sign of another history.
+    fs::remove_file(root.path().join("outcomes/manifest")).unwrap();
+    let store = open_store(root.path()).unwrap();
+    assert!(!store.is_proven_by(&fingerprint).unwrap());
     assert_eq!([1000, 1024].map(|floor| store.matches_fingerprint(&fingerprint, floor).unwrap()), [false, true]);
 }
 
-/// The histories differ only at sequence number 0, which no start samples. See `bug-restore-mixes-histories.md`.
-#[test]
-#[should_panic(expected = "a landing reads as absent after an undetected mixed restore")]
-fn known_issue_foreign_run_that_differs_only_between_the_samples_hides_a_landing() {
-    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+/// Creates two stores that differ only in the outcome at `sequence`, and returns the first one's fingerprint.
+fn create_similar_stores(own: &Path, other: &Path, sequence: usize) -> StoreFingerprint {
     let mut outcomes = Vec::from_iter((0..=COUNT).map(create_outcome));
-    let fingerprint = create_store(own.path(), &outcomes);
-    let landing = std::mem::replace(&mut outcomes[0], create_outcome(COUNT + 1));
-    create_store(other.path(), &outcomes);
-    assert_eq!(open_store(own.path()).unwrap().read(landing.key).unwrap(), Some(landing));
+    let fingerprint = create_store(own, &outcomes);
+    outcomes[sequence] = create_outcome(COUNT + 1);
+    create_store(other, &outcomes);
+    fingerprint
+}
+
+#[test]
+fn foreign_run_that_differs_in_one_record_is_rebuilt_beside_whole_segments() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let fingerprint = create_similar_stores(own.path(), other.path(), 0);
     for path in list_files(&other.path().join("outcomes"), "index") {
         fs::copy(&path, own.path().join("outcomes").join(path.file_name().unwrap())).unwrap();
     }
-    let is_absent = open_store(own.path()).is_ok_and(|store| {
-        store.matches_fingerprint(&fingerprint, 0).unwrap() && matches!(store.read(landing.key), Ok(None))
-    });
-    assert!(!is_absent, "a landing reads as absent after an undetected mixed restore");
+    assert!(open_store(own.path()).err().unwrap().is_mixed_histories());
+    let options = StoreOptions { rebuilds_foreign_runs: true, ..create_store_options() };
+    let store = OutcomeStore::open_with_options(&open_directory(own.path()), options).unwrap();
+    assert!(store.is_proven_by(&fingerprint).unwrap());
+    assert_eq!(check_prefix(&store), COUNT + 1);
+}
+
+#[test]
+fn store_that_differs_in_one_record_does_not_match_the_fingerprint() {
+    for sequence in [0, 700, 1030] {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let fingerprint = create_similar_stores(own.path(), other.path(), sequence);
+        let store = open_store(other.path()).unwrap();
+        assert!(!store.matches_fingerprint(&fingerprint, u64::MAX).unwrap(), "sequence={sequence}");
+    }
+}
+
+#[test]
+fn start_reads_no_segment_that_the_store_has_written_or_verified() {
+    let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    create_history(original.path(), COUNT as usize, false);
+    create_history(&copy.path().join("other"), 0, false);
+    copy_directory(original.path(), copy.path(), 0);
+    open_store(copy.path()).unwrap();
+    // A read would find these records of another history.
+    let name = "outcomes/0000000001.segment";
+    for path in [&original, &copy].map(|root| root.path().to_owned()) {
+        let time = path.join(name).metadata().unwrap().modified().unwrap();
+        fs::copy(copy.path().join("other").join(name), path.join(name)).unwrap();
+        fs::File::open(path.join(name)).unwrap().set_modified(time).unwrap();
+        let store = open_store(&path).unwrap();
+        // The first read that meets one makes the next start verify everything.
+        assert!(store.read(create_outcome(300).key).unwrap_err().is_mixed_histories());
+        drop(store);
+        assert!(open_store(&path).err().unwrap().is_mixed_histories());
+    }
+}
+
+#[test]
+fn epochs_of_another_history_validate_no_position() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    create_similar_stores(own.path(), other.path(), 0);
+    let epoch = open_store(other.path()).unwrap().get_epoch();
+    fs::copy(other.path().join("outcomes/epochs"), own.path().join("outcomes/epochs")).unwrap();
+    assert!(!open_store(own.path()).unwrap().has_kept_prefix(epoch, 1));
 }

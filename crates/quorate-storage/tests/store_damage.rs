@@ -200,11 +200,11 @@ fn outcomes_are_found_by_hash_in_memory_and_on_the_disk() {
 }
 
 #[test]
-fn record_that_has_lost_its_hash_too_is_dropped_only_on_request() {
+fn records_that_have_lost_their_hashes_too_are_dropped_only_on_request() {
     let root = tempfile::tempdir().unwrap();
     let (segment_paths, run_paths) = create_store(root.path());
     let epoch = open_store(root.path()).unwrap().get_epoch();
-    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)] ^= 1);
+    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)..get_record_offset(11)].fill(0));
     fs::remove_file(&run_paths[0]).unwrap();
     let error = open_store(root.path()).err().unwrap();
     assert!(matches!(&error, StorageError::Corrupt { path, .. } if *path == segment_paths[0]), "error={error}");
@@ -212,18 +212,32 @@ fn record_that_has_lost_its_hash_too_is_dropped_only_on_request() {
     let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
     assert!(!store.has_kept_prefix(epoch, 500));
     for (index, outcome) in (0..COUNT).map(|index| (index, create_outcome(index))) {
-        assert_eq!(store.read(outcome.key).unwrap(), (index != 9).then_some(outcome));
+        assert_eq!(store.read(outcome.key).unwrap(), (!(9..11).contains(&index)).then_some(outcome));
+    }
+}
+
+#[test]
+fn record_that_has_lost_its_index_entry_too_is_quarantined() {
+    // Segment 4 is the tail, whose index entries are in `key-hashes`.
+    for segment_number in [0, 4] {
+        let root = tempfile::tempdir().unwrap();
+        let (segment_paths, run_paths) = create_store(root.path());
+        modify_file(&segment_paths[segment_number], |bytes| bytes[get_record_offset(9)..get_record_offset(10)].fill(0));
+        fs::remove_file(&run_paths[0]).unwrap();
+        fs::remove_file(root.path().join("outcomes/key-hashes")).unwrap();
+        let index = segment_number as u64 * SEGMENT_CAPACITY + 9;
+        check_repair(root.path(), index..index + 1);
     }
 }
 
 #[test]
 #[should_panic(expected = "UnknownKeys")]
-fn known_issue_record_that_has_lost_its_index_entry_too_is_quarantined() {
+fn known_issue_two_records_of_a_segment_that_have_lost_their_index_entries_too_are_quarantined() {
     let root = tempfile::tempdir().unwrap();
     let (segment_paths, run_paths) = create_store(root.path());
-    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9) + 20] ^= 1);
+    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)..get_record_offset(11)].fill(0));
     fs::remove_file(&run_paths[0]).unwrap();
-    check_repair(root.path(), 9..10);
+    check_repair(root.path(), 9..11);
 }
 
 #[test]

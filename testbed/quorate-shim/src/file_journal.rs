@@ -196,5 +196,6 @@ pub fn undo_unsynced_writes(journal_path: &Path, path: &Path) -> io::Result<()> 
     }
     let file = File::options().write(true).open(path)?;
     contents.records.iter().rev().try_for_each(|record| file.write_all_at(&record.old_bytes, record.offset))?;
-    file.set_len(contents.durable_length)
+    // A truncation to the same length would free the blocks that are allocated beyond the end, which a power loss keeps.
+    if file.metadata()?.len() == contents.durable_length { Ok(()) } else { file.set_len(contents.durable_length) }
 }

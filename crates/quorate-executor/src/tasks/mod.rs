@@ -5,7 +5,6 @@ mod catch_up;
 mod landing_audit;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::executor::block_on;
 use parking_lot::Mutex;
@@ -22,8 +21,6 @@ use self::landing_audit::UnknownLandings;
 use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
-
-const LOCATION_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Tasks {
     node: Arc<ProcessNode>,
@@ -70,6 +67,7 @@ impl Tasks {
             let disk = &tasks.node.get_driver().disk;
             watch_disk_space(disk.directory.get_path(), &disk.store, |space| *disk.space.lock() = space)
         });
+        tasks.spawn("location", Placement::Any, |tasks| tasks.node.get_driver().disk.watch_location());
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
         tasks.spawn("annotations", Placement::Any, |tasks| {
             tasks.copy_annotations();
@@ -98,7 +96,7 @@ impl Tasks {
                 tasks.node.get_driver().disk.directory.record_location()?;
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
-                tasks.keep_location_current()
+                Ok(())
             }),
             Task::ReportWait(wait) => {
                 tracing::warn!(
@@ -117,17 +115,6 @@ impl Tasks {
     ) {
         let tasks = Arc::clone(self);
         spawn_thread(name, placement, move || task(&tasks));
-    }
-
-    /// A `chown` or a hard link changes what the location is computed from. While this process holds the directory, that
-    /// is no sign of a restore.
-    fn keep_location_current(&self) -> ! {
-        let directory = &self.node.get_driver().disk.directory;
-        loop {
-            std::thread::sleep(LOCATION_INTERVAL);
-            // After a failure the directory counts as moved at the next start, which is safe.
-            _ = directory.refresh_location();
-        }
     }
 
     fn pass_receipts(&self) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! A record is its length (4 bytes, little-endian) and its bytes. A frame is one group commit: a header, whole records,
 //! a trailer, and zeros up to the next block. No block is written twice, so a torn write cannot damage an earlier frame.
+//! A mirrored frame is followed by a copy, which differs only in its header's checksum.
 
 use bytes::{Buf, BufMut};
 
@@ -75,6 +76,22 @@ pub(super) fn measure_payload(records: &[u8], max_frame_bytes: usize) -> usize {
     max_payload_bytes - rest.len()
 }
 
+/// Like [`measure_payload`], for a frame and its copy. Also returns how many copies fit, which is one only for a record
+/// that takes over half of a segment of the smallest size.
+pub(super) fn measure_mirrored_payload(records: &[u8], max_total_bytes: usize) -> (usize, usize) {
+    match measure_payload(records, max_total_bytes / (2 * BLOCK_BYTES) * BLOCK_BYTES) {
+        0 => (take_record(&mut &records[..]).map_or(0, |record| LENGTH_BYTES + record.len()), 1),
+        payload_bytes => (payload_bytes, 2),
+    }
+}
+
+/// Returns whether `payload` consists of whole records on both sides of `offset`.
+pub(super) fn is_record_boundary(payload: &[u8], offset: usize) -> bool {
+    let mut rest = &payload[..offset];
+    while take_record(&mut rest).is_some() {}
+    rest.is_empty()
+}
+
 /// Returns the space that a frame takes in a segment.
 pub(super) const fn compute_frame_bytes(payload_bytes: usize) -> usize {
     (FRAME_HEADER_BYTES + payload_bytes + compute_trailer_bytes(payload_bytes)).next_multiple_of(BLOCK_BYTES)
@@ -118,6 +135,10 @@ impl FrameHeader {
             payload_bytes: input.get_u32_le(),
             payload_checksum: input.get_u64_le(),
         })
+    }
+
+    pub fn get_end_position(&self) -> u64 {
+        self.start_position + u64::from(self.payload_bytes)
     }
 
     /// Returns the verified payload of the frame at the start of `bytes`.

@@ -107,7 +107,13 @@ impl Log {
     /// Queues `batch` without I/O. It is durable once [`LogListener::on_synced`] reports this ticket or a later one,
     /// which never happens after a failure. An empty batch returns the previous append's ticket.
     pub fn append(&self, batch: &RecordBatch) -> Ticket {
-        self.shared.append(&batch.0)
+        self.shared.append(&batch.0, false)
+    }
+
+    /// Like [`Log::append`], but each frame with a part of `batch` is written twice before its sync. A sector of the last
+    /// frame that later reads back as other bytes looks like a torn write, and then loses nothing.
+    pub fn append_mirrored(&self, batch: &RecordBatch) -> Ticket {
+        self.shared.append(&batch.0, true)
     }
 
     /// Returns the ticket up to which the log is durable.

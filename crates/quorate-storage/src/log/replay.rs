@@ -1,7 +1,8 @@
 //! Reads the log after a start, and distinguishes a torn tail from corruption.
 //!
 //! The log is the chain of valid frames from the position of its truncation on, in which each continues the previous
-//! one's position. Damage outside the chain loses nothing. Every header states how far the stream was synced when it
+//! one's position. Either copy of a mirrored frame continues it, and damage outside it loses nothing.
+//! Every header states how far the stream was synced when it
 //! was written. The log is corrupt if any header proves a sync beyond the end of the chain, or if the frame after the
 //! chain was completely written and then damaged. Otherwise the rest was never acknowledged, and is erased.
 
@@ -30,14 +31,15 @@ pub(super) struct Replay {
 }
 
 impl Replay {
-    fn append_frame(&mut self, header: &FrameHeader, payload: &[u8], location: Location, files: &SegmentFiles) {
+    /// `records` are those of the frame that the replay lacks.
+    fn append_frame(&mut self, header: &FrameHeader, records: &[u8], location: Location, files: &SegmentFiles) {
         if self.segment_starts.back().is_none_or(|&(number, _)| number != location.segment_number) {
             self.segment_starts.push_back((location.segment_number, header.start_position));
         }
-        self.records.0.extend_from_slice(files.split_at_start(header, payload).1);
-        self.end_position = header.start_position + payload.len() as u64;
+        self.records.0.extend_from_slice(records);
+        self.end_position = header.get_end_position();
         // A frame of an earlier format version has no trailer, and may be one block shorter.
-        let end_offset = location.offset + compute_frame_bytes(payload.len()) as u64;
+        let end_offset = location.offset + compute_frame_bytes(header.payload_bytes as usize) as u64;
         self.end_location = Location { offset: end_offset.min(files.segment_bytes), ..location };
     }
 
@@ -68,7 +70,7 @@ pub(super) fn replay_log(files: &SegmentFiles) -> Result<Replay> {
     let mut proven_position = files.required_position;
     // Why the chain does not continue at `replay.end_location`, and whether a complete frame follows it.
     let (mut end_cause, mut is_end_damaged) = (DecodeError::Truncated, false);
-    let mut orphan_locations = Vec::new();
+    let (mut orphan_locations, mut last_header) = (Vec::new(), None);
     let mut bytes = vec![0; files.segment_bytes as usize];
     for segment_number in files.first_number..files.end_number {
         let file = StorageFile::open_read_only(&files.get_path(segment_number))?;
@@ -99,11 +101,14 @@ pub(super) fn replay_log(files: &SegmentFiles) -> Result<Replay> {
             // The frames before the truncation need not be adjacent.
             let is_in_chain = header.start_position == replay.end_position
                 || header.start_position.max(replay.end_position) <= files.start_position;
-            match header.decode_payload(frame) {
-                Ok(payload) if is_in_chain => {
-                    replay.append_frame(&header, payload, location, files);
+            let is_copy = last_header == Some(header);
+            match header.decode_payload(frame).and_then(|payload| files.split_at_start(&header, payload)) {
+                Ok((_, records)) if is_in_chain || is_copy => {
+                    replay.append_frame(&header, if is_copy { &[] } else { records }, location, files);
+                    last_header = Some(header);
                     (end_cause, is_end_damaged) = (DecodeError::Truncated, false);
-                    next_offset = offset + (FRAME_HEADER_BYTES + payload.len()).next_multiple_of(BLOCK_BYTES) as u64;
+                    let content_bytes = FRAME_HEADER_BYTES + header.payload_bytes as usize;
+                    next_offset = offset + content_bytes.next_multiple_of(BLOCK_BYTES) as u64;
                     continue;
                 }
                 Err(cause) if is_in_chain => {

@@ -25,14 +25,18 @@ pub fn salvage_log(directory: &DataDirectory) -> Result<SalvagedLog> {
         Err(error) if error.is_corrupt() => return Ok(log),
         result => result?,
     };
-    let mut complete_position = files.start_position;
+    let (mut complete_position, mut previous_header) = (files.start_position, None);
     for segment_number in files.first_number..files.end_number {
         let path = files.get_path(segment_number);
         let bytes = if path.exists() { StorageFile::open_read_only(&path)?.read_intact_bytes()? } else { Vec::new() };
         for offset in (0..bytes.len()).step_by(BLOCK_BYTES) {
             let Ok(header) = FrameHeader::decode(&bytes[offset..], segment_number, offset as u64) else { continue };
             let Ok(payload) = header.decode_payload(&bytes[offset..]) else { continue };
-            let (discarded, records) = files.split_at_start(&header, payload);
+            let Ok((discarded, records)) = files.split_at_start(&header, payload) else { continue };
+            // The copy of a mirrored frame.
+            if previous_header.replace(header) == Some(header) {
+                continue;
+            }
             log.discarded.0.extend_from_slice(discarded);
             if header.start_position <= complete_position {
                 complete_position = complete_position.max(header.start_position + payload.len() as u64);

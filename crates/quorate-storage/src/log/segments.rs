@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use super::frame::FrameHeader;
+use super::frame::{FrameHeader, is_record_boundary};
 use crate::control::ControlFile;
-use crate::error::Result;
+use crate::error::{DecodeError, Result};
 use crate::file::{self, BACKGROUND_WRITE_BYTES, StorageFile};
 
 const CONTROL_FILE_NAME: &str = "control";
@@ -59,9 +59,18 @@ impl SegmentFiles {
         self.directory.join(format!("{number:012}.segment"))
     }
 
-    /// Splits the payload of `header` into the records that a truncation has discarded, and the others.
-    pub fn split_at_start<'a>(&self, header: &FrameHeader, payload: &'a [u8]) -> (&'a [u8], &'a [u8]) {
-        payload.split_at(self.start_position.saturating_sub(header.start_position).min(payload.len() as u64) as usize)
+    /// Splits the payload of `header` into the records that a truncation has discarded, and the others. It fails if the
+    /// truncation lies within a record, as it does in a segment of another history.
+    pub fn split_at_start<'a>(
+        &self,
+        header: &FrameHeader,
+        payload: &'a [u8],
+    ) -> Result<(&'a [u8], &'a [u8]), DecodeError> {
+        let offset = self.start_position.saturating_sub(header.start_position).min(payload.len() as u64) as usize;
+        if offset < payload.len() && !is_record_boundary(payload, offset) {
+            return Err(DecodeError::OutOfRange { field: "start position", value: self.start_position });
+        }
+        Ok(payload.split_at(offset))
     }
 
     /// Removes the files that an interrupted truncation or preparation left.

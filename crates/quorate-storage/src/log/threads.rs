@@ -68,6 +68,8 @@ pub(super) struct Queue {
     pub end_position: u64,
     /// When the oldest record of the frame that is being written was appended.
     oldest_written_time: Option<Instant>,
+    /// The end of the last append that is mirrored.
+    mirrored_position: u64,
     /// The highest synced position that a frame header states.
     sealed_position: u64,
     pub segments: Segments,
@@ -83,6 +85,7 @@ impl Queue {
             oldest_pending_time: None,
             end_position,
             oldest_written_time: None,
+            mirrored_position: 0,
             sealed_position: 0,
             segments,
             failure: None,
@@ -124,12 +127,15 @@ impl Shared {
         }
     }
 
-    pub fn append(&self, records: &[u8]) -> Ticket {
+    pub fn append(&self, records: &[u8], is_mirrored: bool) -> Ticket {
         let mut queue = self.queue.lock();
         queue.end_position += records.len() as u64;
         let ticket = queue.end_position;
         if records.is_empty() || queue.failure.is_some() {
             return ticket;
+        }
+        if is_mirrored {
+            queue.mirrored_position = ticket;
         }
         queue.oldest_pending_time.get_or_insert_with(Instant::now);
         let limit_bytes = self.options.max_backlog_bytes;
@@ -185,16 +191,20 @@ impl Shared {
 
     /// Writes and syncs one frame of pending records, or waits for a spare segment.
     fn commit_frame(&self, queue: &mut MutexGuard<Queue>, buffer: &mut [u8]) {
-        let payload_bytes = frame::measure_payload(queue.pending.make_contiguous(), buffer.len());
         let start_position = queue.end_position - queue.pending.len() as u64;
-        let frame = &mut buffer[..frame::compute_frame_bytes(payload_bytes)];
-        let Some((file, location)) = queue.segments.reserve_frame(frame.len() as u64, start_position) else {
+        let (payload_bytes, copy_count) = match queue.mirrored_position > start_position {
+            true => frame::measure_mirrored_payload(queue.pending.make_contiguous(), buffer.len()),
+            false => (frame::measure_payload(queue.pending.make_contiguous(), buffer.len()), 1),
+        };
+        let frame_bytes = frame::compute_frame_bytes(payload_bytes);
+        let copies = &mut buffer[..copy_count * frame_bytes];
+        let Some((file, location)) = queue.segments.reserve_frame(copies.len() as u64, start_position) else {
             return self.writer_signal.wait(queue);
         };
         if location.offset == 0 {
             self.segment_signal.notify_one();
         }
-        frame[FRAME_HEADER_BYTES..][..payload_bytes].copy_from_slice(&queue.pending.as_slices().0[..payload_bytes]);
+        copies[FRAME_HEADER_BYTES..][..payload_bytes].copy_from_slice(&queue.pending.as_slices().0[..payload_bytes]);
         queue.pending.drain(..payload_bytes);
         queue.oldest_written_time = queue.oldest_pending_time;
         if queue.pending.is_empty() {
@@ -211,11 +221,16 @@ impl Shared {
                 start_position,
                 synced_position,
                 payload_bytes: payload_bytes as u32,
-                payload_checksum: xxhash_rust::xxh3::xxh3_64(&frame[FRAME_HEADER_BYTES..][..payload_bytes]),
+                payload_checksum: xxhash_rust::xxh3::xxh3_64(&copies[FRAME_HEADER_BYTES..][..payload_bytes]),
             };
+            let (frame, mirror) = copies.split_at_mut(frame_bytes);
             frame[..FRAME_HEADER_BYTES].copy_from_slice(&header.encode(location.offset));
             write_trailer(&header, frame);
-            file.write_at(frame, location.offset).and_then(|()| file.sync())
+            if !mirror.is_empty() {
+                mirror.copy_from_slice(frame);
+                mirror[..FRAME_HEADER_BYTES].copy_from_slice(&header.encode(location.offset + frame_bytes as u64));
+            }
+            file.write_at(copies, location.offset).and_then(|()| file.sync())
         });
         match result {
             Ok(()) => self.complete_frame(queue, end_position),

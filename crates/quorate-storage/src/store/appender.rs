@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use quorate_types::IntentKey;
 
+use super::digest::{Digest, PrefixDigest};
 use super::key_hashes::KeyHashFile;
 use super::segment::{Layout, encode_record, encode_segment_header};
 use super::table::MemoryTable;
@@ -16,17 +17,21 @@ pub(super) const CONTROL_FILE_NAME: &str = "control";
 const CONTROL_MAGIC: [u8; 4] = *b"QROS";
 
 pub(crate) fn format_directory(path: &Path) -> Result<()> {
-    ControlFile::create(&path.join(CONTROL_FILE_NAME), CONTROL_MAGIC, [0; 3])
+    ControlFile::create(&path.join(CONTROL_FILE_NAME), CONTROL_MAGIC, [0; 5])
 }
 
 /// The store's control file.
 pub(super) struct Checkpoint {
-    file: ControlFile<3>,
+    file: ControlFile<5>,
     /// This many outcomes are durable. Fewer valid ones are corruption.
     pub synced_count: u64,
     pub segment_capacity: u64,
     /// Retention has finished with the segments before this one.
     pub retention_cursor: u64,
+    /// The digest of the synced records after the full segments. It is zero in a file of an earlier release.
+    pub tail_digest: Digest,
+    /// The epoch that has synced the newest outcomes. It is zero in a file of an earlier release.
+    pub epoch: u64,
 }
 
 impl Checkpoint {
@@ -41,24 +46,32 @@ impl Checkpoint {
                 // A segment is created only after the previous one is synced.
                 let names = file::list_file_names(directory)?;
                 let full_count = names.iter().filter_map(|name| Layout::parse_segment_name(name)).max().unwrap_or(0);
-                ControlFile::create(&path, CONTROL_MAGIC, [full_count * segment_capacity, segment_capacity, 0])?;
+                ControlFile::create(&path, CONTROL_MAGIC, [full_count * segment_capacity, segment_capacity, 0, 0, 0])?;
                 ControlFile::open(&path, CONTROL_MAGIC)?
             }
             result => result?,
         };
-        let [synced_count, stored_capacity, retention_cursor] = file.get_values();
+        let [synced_count, stored_capacity, retention_cursor, tail_digest, epoch] = file.get_values();
         let segment_capacity = if stored_capacity == 0 { segment_capacity } else { stored_capacity };
-        Ok(Self { file, synced_count, segment_capacity, retention_cursor })
+        Ok(Self { file, synced_count, segment_capacity, retention_cursor, tail_digest: Digest(tail_digest), epoch })
     }
 
     pub fn write(&mut self) -> Result<()> {
-        self.file.write_values([self.synced_count, self.segment_capacity, self.retention_cursor])
+        self.file.write_values([
+            self.synced_count,
+            self.segment_capacity,
+            self.retention_cursor,
+            self.tail_digest.0,
+            self.epoch,
+        ])
     }
 }
 
 pub(super) struct Appender {
     layout: Layout,
     pub checkpoint: Checkpoint,
+    /// The digest of the full segments that are synced.
+    full_digest: Digest,
     written_count: u64,
     /// The segment that holds sequence `written_count`, unless that is its first.
     file: Option<StorageFile>,
@@ -70,7 +83,12 @@ pub(super) struct Appender {
 
 impl Appender {
     /// `tail_keys` are those of the last segment, unless that is full.
-    pub fn open(layout: Layout, checkpoint: Checkpoint, tail_keys: Vec<IntentKey>) -> Result<Self> {
+    pub fn open(
+        layout: Layout,
+        checkpoint: Checkpoint,
+        full_digest: Digest,
+        tail_keys: Vec<IntentKey>,
+    ) -> Result<Self> {
         let written_count = checkpoint.synced_count;
         let key_hashes = KeyHashFile::open(&layout)?;
         key_hashes.write_hashes(written_count - tail_keys.len() as u64, tail_keys.into_iter())?;
@@ -79,7 +97,13 @@ impl Appender {
             (_, 0) => None,
             (segment_number, _) => Some(StorageFile::open_writable(&layout.get_segment_path(segment_number), 0)?),
         };
-        Ok(Self { layout, checkpoint, written_count, file, buffer: Vec::new(), key_hashes, unsynced_keys: Vec::new() })
+        let (buffer, unsynced_keys) = (Vec::new(), Vec::new());
+        Ok(Self { layout, checkpoint, full_digest, written_count, file, buffer, key_hashes, unsynced_keys })
+    }
+
+    pub fn get_synced_digest(&self) -> PrefixDigest {
+        let Checkpoint { synced_count, tail_digest, .. } = self.checkpoint;
+        PrefixDigest { count: synced_count, full_segments: self.full_digest, tail: tail_digest }
     }
 
     /// Writes the outcomes below sequence `end_count`. A full segment is synced before the next one is created.
@@ -114,6 +138,12 @@ impl Appender {
             && self.checkpoint.synced_count < self.written_count
         {
             file.sync()?;
+            for (sequence, &key) in (self.checkpoint.synced_count..).zip(&self.unsynced_keys) {
+                self.checkpoint.tail_digest += Digest::from_key(sequence, key);
+            }
+            if self.written_count.is_multiple_of(self.layout.segment_capacity) {
+                self.full_digest += std::mem::take(&mut self.checkpoint.tail_digest);
+            }
             self.key_hashes.write_hashes(self.checkpoint.synced_count, self.unsynced_keys.drain(..))?;
             self.checkpoint.synced_count = self.written_count;
             self.checkpoint.write()?;

@@ -1,15 +1,18 @@
 //! The store's threads: the writer, the indexer with its merges, retention and the scrubber.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use super::digest::Digest;
+use super::index_rebuild::IndexRebuild;
+use super::manifest::{SegmentEntry, create_stamp};
 use super::memory::wait_until_unshared;
 use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
-use super::recovery::IndexRebuild;
 use super::retention::{RetentionResult, apply_retention};
 use super::run::Run;
 use super::run_builder::{EntryCollector, count_retained, merge_runs};
@@ -99,15 +102,29 @@ impl Shared {
         }
         let table = self.find_table(segment_number).expect("a table is released only after it is indexed");
         let (mut collector, mut time_range) = (EntryCollector::default(), TimeRange::default());
+        let mut digest = Digest::default();
         for index in 0..self.layout.segment_capacity {
             let outcome = table.get_outcome(index as usize);
             collector.add_outcome(index, &outcome);
             time_range.add_outcome(&outcome);
+            digest += Digest::from_key(segment_number * self.layout.segment_capacity + index, outcome.key);
         }
-        self.time_ranges.write_range(segment_number, time_range)?;
+        let entry = SegmentEntry::new(digest, time_range, create_stamp(&self.layout.get_segment_path(segment_number)));
+        self.manifest.update_entry(segment_number, |_| Some(entry))?;
         let run = collector.write_run(&self.layout, segment_number..segment_number + 1, self.get_pace())?;
         self.dropped_counts.lock().push(0);
-        self.index.publish_run(run).map(|()| true)
+        self.publish_run(run, true).map(|()| true)
+    }
+
+    /// Adds `run` to the index. The next start verifies it unless it `is_trusted`.
+    fn publish_run(&self, run: Run, is_trusted: bool) -> Result<()> {
+        let segments = &run.header.segments;
+        if is_trusted {
+            self.manifest.record_run(segments, create_stamp(&self.layout.get_run_path(segments)))?;
+        } else {
+            self.manifest.forget_run(segments)?;
+        }
+        self.index.publish_run(run)
     }
 
     /// Applies retention to the next segment, unless it needs a floor of `required_floor`. Returns whether it did.
@@ -122,13 +139,13 @@ impl Shared {
         }
         let _rewrite_guard = self.quarantine.rewrite_lock.lock();
         let find_hashes = |sequences: &_| self.index.get_run(segment_number).find_hashes(sequences);
-        match apply_retention(&self.layout, segment_number, floor, self.get_pace(), &find_hashes)? {
+        match apply_retention(&self.layout, segment_number, floor, &find_hashes)? {
             RetentionResult::Postponed { required_floor: slot } => *required_floor = slot,
-            RetentionResult::Finished { dropped_count } => {
-                self.retention_cursor.store(segment_number + 1, Ordering::Relaxed);
-                if let Some(dropped_count) = dropped_count {
-                    self.dropped_counts.lock()[segment_number as usize] = dropped_count;
+            RetentionResult::Finished { records } => {
+                if let Some(records) = records {
+                    self.rewrite_segment(segment_number, &records, &HashMap::new())?;
                 }
+                self.retention_cursor.store(segment_number + 1, Ordering::Relaxed);
                 let checkpoint = &mut self.appender.lock().checkpoint;
                 self.check_failure()?;
                 checkpoint.retention_cursor += 1;
@@ -142,28 +159,38 @@ impl Shared {
         let all_runs: Vec<_> = self.index.runs.load().iter().map(|run| Arc::clone(&run.run)).collect();
         let inputs: Vec<_> = all_runs.into_iter().filter(|run| segments.contains(&run.header.segments.start)).collect();
         let dropped_counts = self.dropped_counts.lock()[segments.start as usize..segments.end as usize].to_vec();
-        let merged = match &inputs[..] {
-            [run] if run.is_corrupt() => Ok(self.rebuild_run(run, &dropped_counts)?),
-            _ => merge_runs(
-                &self.layout,
-                &inputs.iter().map(Arc::as_ref).collect::<Vec<_>>(),
-                &dropped_counts,
-                self.get_pace(),
-            ),
+        let (merged, is_trusted) = match &inputs[..] {
+            [run] if run.is_corrupt() => (Ok(self.rebuild_run(run, &dropped_counts)?), true),
+            _ => {
+                let runs = Vec::from_iter(inputs.iter().map(Arc::as_ref));
+                // Another process may have overwritten an input, before or during the merge.
+                let is_unchanged = |run: &&Run| self.manifest.is_run_unchanged(&self.layout, &run.header.segments);
+                let were_unchanged = runs.iter().all(is_unchanged);
+                let merged = merge_runs(&self.layout, &runs, &dropped_counts, self.get_pace());
+                // The result replaces a single input's file.
+                (merged, were_unchanged && (runs.len() == 1 || runs.iter().all(is_unchanged)))
+            }
         };
         drop(inputs);
         match merged {
             // That input is rebuilt next.
             Err(error) if error.is_corrupt() => Ok(()),
-            result => self.index.publish_run(result?),
+            result => self.publish_run(result?, is_trusted),
         }
     }
 
     /// Returns a replacement of the corrupt `run`. If the segments alone cannot give one, the store fails, and the next
     /// open reports the loss.
     fn rebuild_run(&self, run: &Run, dropped_counts: &[u32]) -> Result<Run> {
-        let (layout, pace) = (&self.layout, self.get_pace());
-        let rebuild = IndexRebuild { layout, corrupt_run: Some(run), drops_unknown_records: false, pace };
+        let (layout, manifest, pace) = (&self.layout, &self.manifest, self.get_pace());
+        let rebuild = IndexRebuild {
+            layout,
+            manifest,
+            verifier: None,
+            corrupt_run: Some(run),
+            drops_unknown_records: false,
+            pace,
+        };
         let mut parts = match rebuild.write_runs(run.header.segments.clone()) {
             Err(error) if error.is_corrupt() => return run.remove_file().and(Err(error)),
             result => result?,

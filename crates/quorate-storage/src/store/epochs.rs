@@ -19,14 +19,19 @@ pub const VERSION_1_EPOCH: u64 = 0;
 pub(super) struct Epochs(Vec<[u64; 2]>);
 
 impl Epochs {
-    /// Durably starts an epoch in a store of `outcome_count` outcomes.
-    pub fn start_epoch(directory: &Path, outcome_count: u64) -> Result<Self> {
+    /// Durably starts an epoch in a store of `outcome_count` outcomes, which the epoch `last_id` has written, unless
+    /// that is zero.
+    pub fn start_epoch(directory: &Path, outcome_count: u64, last_id: u64) -> Result<Self> {
         let path = directory.join(FILE_NAME);
         // Without the earlier epochs no earlier position is valid, so a damaged file needs no repair.
         let mut epochs = match path.exists() {
             true => decode_epochs(&StorageFile::open_read_only(&path)?.read_intact_bytes()?).unwrap_or_default(),
             false => vec![[VERSION_1_EPOCH, 0]],
         };
+        // A partial restore has left the file of another history.
+        if last_id != 0 && !epochs.iter().any(|epoch| epoch[0] == last_id) {
+            epochs.clear();
+        }
         epochs.push([rand::random_range(1..=u64::MAX), outcome_count]);
         let values = epochs.as_flattened().iter().flat_map(|value| value.to_le_bytes());
         let mut bytes: Vec<u8> = MAGIC.into_iter().chain(values).chain([0; 4]).collect();

@@ -68,7 +68,7 @@ impl<'a> Importer<'a> {
         loop {
             match self.find_outcome(key) {
                 Err(error) if self.shared.quarantine.report_error(&error) => return Ok(KeyState::Damaged),
-                // The indexer is replacing a corrupt run.
+                // The indexer is replacing a corrupt run, unless the store has failed.
                 Err(error) if error.is_corrupt() => self.shared.check_failure()?,
                 result => return Ok(result?.map_or(KeyState::Unknown, KeyState::Known)),
             }

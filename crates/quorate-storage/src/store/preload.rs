@@ -8,11 +8,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreOptions;
 use super::appender::Checkpoint;
+use super::manifest::{self, Manifest, create_stamp};
 use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
 use super::recovery::recover_runs;
 use super::run_builder::merge_runs;
 use super::segment::{Layout, Record};
+use super::verification::Verifier;
 use crate::DataDirectory;
 use crate::error::{IoContext, Result, StorageError};
 use crate::file;
@@ -70,10 +72,13 @@ pub fn preload(
         let threads: Vec<_> = (0..THREAD_COUNT).map(|_| scope.spawn(write_full_segments)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("create_outcome does not panic"))
     })?;
-    let runs = recover_runs(first_layout, full_segment_count, false)?;
+    let manifest = Manifest::open(first_layout)?;
+    let runs = recover_runs(&Verifier::new(first_layout, &manifest), full_segment_count, StoreOptions::default())?;
     if runs.len() > 1 && outcome_count <= 1 << MAX_OFFSET_BITS {
         let dropped_counts = vec![0; full_segment_count as usize];
         merge_runs(first_layout, &runs.iter().collect::<Vec<_>>(), &dropped_counts, Pace::Unlimited)?;
+        let segments = 0..full_segment_count;
+        manifest.record_run(&segments, create_stamp(&first_layout.get_run_path(&segments)))?;
         runs.into_iter().try_for_each(|run| run.remove_file())?;
     }
     let source_directory = first_layout.directory.clone();
@@ -83,6 +88,10 @@ pub fn preload(
         for name in shared_names.iter().filter(|_| layout.directory != source_directory) {
             let path = layout.directory.join(name);
             fs::hard_link(source_directory.join(name), &path).add_context("link", &path)?;
+        }
+        if layout.directory != source_directory {
+            let path = layout.directory.join(manifest::FILE_NAME);
+            fs::copy(source_directory.join(manifest::FILE_NAME), &path).add_context("copy", &path)?;
         }
         if !outcome_count.is_multiple_of(segment_capacity) {
             write_segment(&layout, full_segment_count, outcome_count, &create_outcome)?;

@@ -15,9 +15,8 @@ use quorate_types::{IntentKey, Outcome};
 use super::OutcomeStore;
 use super::page::compute_index_hash;
 use super::run_builder::get_landing_slot;
-use super::segment::{Layout, Record, list_damaged_sequences, salvage_segment, verify_full_segment, write_segment};
+use super::segment::{Layout, Record, list_damaged_sequences, salvage_segment, verify_full_segment};
 use super::shared::Shared;
-use super::time_ranges::TimeRange;
 use crate::error::{Result, StorageError};
 
 #[derive(Default)]
@@ -133,28 +132,14 @@ impl Shared {
         }
         drop(table);
         if repaired_count > 0 || verify_full_segment(&self.layout, segment_number).is_err() {
-            self.replace_segment(segment_number, &records)?;
+            let slots = records
+                .iter()
+                .map(|record| if let Record::Intact(outcome) = record { get_landing_slot(outcome) } else { 0 });
+            self.highest_slot.fetch_max(slots.max().unwrap_or(0), Ordering::Relaxed);
+            self.rewrite_segment(segment_number, &records, &hashes)?;
             tracing::warn!(segment_number, repaired_count, "rewrote a damaged segment");
         }
         self.quarantine.records.store(Arc::new(quarantined));
-        Ok(())
-    }
-
-    fn replace_segment(&self, segment_number: u64, records: &[Record]) -> Result<()> {
-        let mut time_range = TimeRange::default();
-        for record in records {
-            match record {
-                Record::Intact(outcome) => {
-                    time_range.add_outcome(outcome);
-                    self.highest_slot.fetch_max(get_landing_slot(outcome), Ordering::Relaxed);
-                }
-                Record::Damaged => time_range = TimeRange::UNBOUNDED,
-                Record::Dropped => {}
-            }
-        }
-        self.time_ranges.write_range(segment_number, time_range)?;
-        let dropped_count = write_segment(&self.layout, segment_number, records, self.get_pace())?;
-        self.dropped_counts.lock()[segment_number as usize] = dropped_count;
         Ok(())
     }
 }

@@ -1,23 +1,25 @@
 //! Restores the store's files to a consistent state after a crash. The work does not grow with the number of
-//! outcomes, apart from a few reads per segment, unless an index run must be rebuilt.
+//! outcomes, apart from a look at each segment's metadata, unless files were changed or an index run must be rebuilt.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
-use std::ops::Range;
+use std::collections::BTreeSet;
 
 use quorate_types::Outcome;
 
+use super::StoreOptions;
 use super::appender::Checkpoint;
+use super::digest::Digest;
+use super::index_rebuild::IndexRebuild;
 use super::key_hashes::KeyHashFile;
+use super::manifest::{Manifest, NO_STAMP, SegmentEntry};
 use super::output::Pace;
 use super::run::Run;
-use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
-use super::samples::verify_run_history;
 use super::segment::{
-    Layout, RECORD_BYTES, Record, SegmentReader, list_damaged_sequences, salvage_segment, salvage_stored_records,
-    verify_full_segment, write_segment,
+    Layout, RECORD_BYTES, Record, SegmentReader, salvage_stored_records, verify_full_segment, write_segment,
 };
-use crate::error::{DecodeError, Result, StorageError};
+use super::time_ranges::TimeRange;
+use super::verification::Verifier;
+use crate::error::Result;
 use crate::file::{self, StorageFile};
 
 pub(super) struct RecoveredSegments {
@@ -30,13 +32,17 @@ pub(super) struct RecoveredSegments {
 }
 
 /// Keeps every synced record and the valid ones that follow, makes them durable, and removes everything after them.
-pub(super) fn recover_segments(layout: &Layout, checkpoint: &mut Checkpoint) -> Result<RecoveredSegments> {
+pub(super) fn recover_segments(
+    layout: &Layout,
+    manifest: &Manifest,
+    checkpoint: &mut Checkpoint,
+) -> Result<RecoveredSegments> {
     let synced_segment_count = checkpoint.synced_count / layout.segment_capacity;
     let (mut dropped_counts, mut suspect_segments) = (Vec::new(), BTreeSet::new());
     let tail = loop {
         let number = dropped_counts.len() as u64;
         if number >= synced_segment_count {
-            match recover_tail(layout, number, checkpoint.synced_count)? {
+            match recover_tail(layout, manifest, number, checkpoint)? {
                 Some(outcomes) => break outcomes,
                 None => suspect_segments.insert(number),
             };
@@ -50,6 +56,10 @@ pub(super) fn recover_segments(layout: &Layout, checkpoint: &mut Checkpoint) -> 
         }
     };
     checkpoint.synced_count = dropped_counts.len() as u64 * layout.segment_capacity + tail.len() as u64;
+    let tail_sequences = checkpoint.synced_count - tail.len() as u64..;
+    checkpoint.tail_digest =
+        tail_sequences.zip(&tail).map(|(sequence, outcome)| Digest::from_key(sequence, outcome.key)).sum();
+    manifest.truncate(dropped_counts.len() as u64)?;
     let segment_count = checkpoint.synced_count.div_ceil(layout.segment_capacity);
     for name in file::list_file_names(&layout.directory)? {
         if file::is_temporary(&name)
@@ -76,14 +86,30 @@ fn count_dropped_records(layout: &Layout, segment_number: u64) -> Result<u32> {
 /// Returns the outcomes of a segment that may be partly written, and truncates it after them. Returns `None` if the
 /// segment is full. One with a damaged record is made full by dropping its unused indexes, so that only the index of the
 /// full segments ever refers to damage.
-fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Result<Option<Vec<Outcome>>> {
+fn recover_tail(
+    layout: &Layout,
+    manifest: &Manifest,
+    segment_number: u64,
+    checkpoint: &Checkpoint,
+) -> Result<Option<Vec<Outcome>>> {
     let find_hashes = |sequences: &_| Ok(KeyHashFile::open(layout)?.find_hashes(sequences));
     let mut records = salvage_stored_records(layout, segment_number, &find_hashes)?;
-    let synced_length = synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
+    let synced_length = checkpoint.synced_count.saturating_sub(segment_number * layout.segment_capacity) as usize;
     let valid_count =
         records.iter().skip(synced_length).take_while(|record| !matches!(record, Record::Damaged)).count();
     records.resize(synced_length + valid_count, Record::Damaged);
     if records.iter().any(|record| !matches!(record, Record::Intact(_))) {
+        if synced_length > 0 && checkpoint.tail_digest != Digest::default() {
+            // This digest can identify a damaged record whose key hash is lost too.
+            let unsynced = (checkpoint.synced_count..).zip(&records[synced_length..]);
+            let digest = unsynced.fold(checkpoint.tail_digest, |digest, (sequence, record)| match record {
+                Record::Intact(outcome) => digest + Digest::from_key(sequence, outcome.key),
+                _ => digest,
+            });
+            let entry = SegmentEntry::new(digest, TimeRange::default(), NO_STAMP);
+            manifest.update_entry(segment_number, |recorded| recorded.is_none().then_some(entry))?;
+            manifest.sync()?;
+        }
         records.resize(layout.segment_capacity as usize, Record::Dropped);
         return write_segment(layout, segment_number, &records, Pace::Unlimited).map(|_| None);
     }
@@ -102,24 +128,29 @@ fn recover_tail(layout: &Layout, segment_number: u64, synced_count: u64) -> Resu
 
 /// Returns runs that cover `segment_count` segments. It prefers the widest runs on disk, removes those that an
 /// interrupted merge left, and rebuilds missing and corrupt ones from the segments.
-pub(super) fn recover_runs(layout: &Layout, segment_count: u64, drops_unknown_records: bool) -> Result<Vec<Run>> {
+pub(super) fn recover_runs(verifier: &Verifier, segment_count: u64, options: StoreOptions) -> Result<Vec<Run>> {
+    let (layout, manifest, drops_unknown_records) = (verifier.layout, verifier.manifest, options.drops_unknown_records);
     let names = file::list_file_names(&layout.directory)?;
     let mut ranges: Vec<_> = names.iter().filter_map(|name| Layout::parse_run_name(name)).collect();
     ranges.sort_by_key(|range| (range.start, Reverse(range.end)));
     let (mut runs, mut gaps, mut covered_count) = (Vec::new(), Vec::new(), 0);
     for range in ranges {
-        if range.start >= covered_count {
-            match Run::open(layout, &range).and_then(|run| verify_run_history(layout, &run).map(|()| run)) {
-                // The segments may be mixed too, so the caller must record a loss before the evidence is removed.
-                Err(error @ StorageError::Corrupt { cause: DecodeError::MixedHistories { .. }, .. })
-                    if !drops_unknown_records =>
-                {
-                    return Err(error);
+        if range.start >= covered_count && !range.is_empty() {
+            match Run::open(layout, &range).map(|run| (verifier.verify_run(&run), run)) {
+                // The segments may be mixed too, so the caller must decide before the evidence is removed.
+                Ok((Err(error), _)) if error.is_mixed_histories() => {
+                    if !options.rebuilds_foreign_runs && !drops_unknown_records {
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "rebuilding an index run of another history");
                 }
-                Ok(run) => {
-                    runs.push(run);
-                    gaps.push(covered_count..range.start);
+                Ok((result, run)) => {
+                    gaps.push((covered_count..range.start, None));
                     covered_count = range.end;
+                    match result {
+                        Err(error) if error.is_corrupt() => gaps.push((range, Some(run))),
+                        result => runs.push(result.map(|()| run)?),
+                    }
                     continue;
                 }
                 Err(error) if error.is_corrupt() => tracing::warn!(%error, "rebuilding a corrupt index run"),
@@ -128,66 +159,14 @@ pub(super) fn recover_runs(layout: &Layout, segment_count: u64, drops_unknown_re
         }
         file::remove_file(&layout.get_run_path(&range))?;
     }
-    let rebuild = IndexRebuild { layout, corrupt_run: None, drops_unknown_records, pace: Pace::Unlimited };
-    for gap in gaps.into_iter().chain(std::iter::once(covered_count..segment_count)) {
-        runs.extend(rebuild.write_runs(gap)?);
+    for (segments, corrupt_run) in gaps.into_iter().chain([(covered_count..segment_count, None)]) {
+        let (corrupt_run, verifier, pace) = (corrupt_run.as_ref(), Some(verifier), Pace::Unlimited);
+        let rebuild = IndexRebuild { layout, manifest, verifier, corrupt_run, drops_unknown_records, pace };
+        let parts = rebuild.write_runs(segments)?;
+        // A single part has replaced the file.
+        corrupt_run.filter(|_| parts.len() > 1).map_or(Ok(()), Run::remove_file)?;
+        runs.extend(parts);
     }
     runs.sort_by_key(|run| run.header.segments.start);
     Ok(runs)
-}
-
-/// Builds index runs from the segments.
-pub(super) struct IndexRebuild<'a> {
-    pub layout: &'a Layout,
-    /// The run that is replaced. Its intact pages have the key hashes of damaged records.
-    pub corrupt_run: Option<&'a Run>,
-    /// Whether a damaged record whose key hash is lost too is dropped. Otherwise it is an error.
-    pub drops_unknown_records: bool,
-    pub pace: Pace<'a>,
-}
-
-impl IndexRebuild<'_> {
-    /// Returns adjacent runs that cover `segments`.
-    pub fn write_runs(&self, segments: Range<u64>) -> Result<Vec<Run>> {
-        let segments_per_run = (1 << COLLECTED_OFFSET_BITS) / self.layout.segment_capacity;
-        let starts = segments.clone().step_by(segments_per_run as usize);
-        starts.map(|start| self.write_run(start..segments.end.min(start + segments_per_run))).collect()
-    }
-
-    fn write_run(&self, segments: Range<u64>) -> Result<Run> {
-        let mut collector = EntryCollector::default();
-        for (segment_index, segment_number) in (0..).zip(segments.clone()) {
-            let mut records = salvage_segment(self.layout, segment_number, &|sequences| self.find_hashes(sequences))?;
-            let hashes = self.find_hashes(&list_damaged_sequences(self.layout, segment_number, &records))?;
-            let mut unknown_count = 0;
-            for (index, record) in (0..).zip(&mut records) {
-                let offset = segment_index * self.layout.segment_capacity + index;
-                match record {
-                    Record::Intact(outcome) => collector.add_outcome(offset, outcome),
-                    Record::Dropped => {}
-                    Record::Damaged => match hashes.get(&(segment_number * self.layout.segment_capacity + index)) {
-                        Some(&hash) => collector.add_hash(offset, hash),
-                        None => (*record, unknown_count) = (Record::Dropped, unknown_count + 1),
-                    },
-                }
-            }
-            if unknown_count > 0 && !self.drops_unknown_records {
-                let path = self.layout.get_segment_path(segment_number);
-                return Err(DecodeError::UnknownKeys { record_count: unknown_count }.into_corrupt(&path, 0));
-            } else if unknown_count > 0 {
-                write_segment(self.layout, segment_number, &records, self.pace)?;
-            }
-        }
-        collector.write_run(self.layout, segments, self.pace)
-    }
-
-    /// Returns the key hashes of `sequences`, as far as they are known.
-    fn find_hashes(&self, sequences: &BTreeSet<u64>) -> Result<HashMap<u64, u64>> {
-        if sequences.is_empty() {
-            return Ok(HashMap::new());
-        }
-        let mut hashes = self.corrupt_run.map_or(Ok(HashMap::new()), |run| run.find_hashes(sequences))?;
-        hashes.extend(KeyHashFile::open(self.layout)?.find_hashes(sequences));
-        Ok(hashes)
-    }
 }

@@ -2,8 +2,7 @@
 
 use quorate_types::Slot;
 
-use super::output::Pace;
-use super::segment::{Layout, Record, salvage_segment, write_segment};
+use super::segment::{Layout, Record, salvage_segment};
 use super::segment_salvage::FindHashes;
 use crate::error::Result;
 
@@ -11,18 +10,17 @@ use crate::error::Result;
 const MIN_DROPPED_RATIO: u64 = 16;
 
 pub(super) enum RetentionResult {
-    /// The segment needs no further visit. The count is `None` if the segment is unchanged.
-    Finished { dropped_count: Option<u32> },
+    /// The segment needs no further visit once it holds `records`, which is `None` if it stays as it is.
+    Finished { records: Option<Vec<Record>> },
     /// Some of the segment's slot-bound outcomes are retained until the floor reaches this slot.
     Postponed { required_floor: Slot },
 }
 
-/// Replaces a full segment with one that lacks its slot-bound outcomes, if all of those are pinned below `floor`.
+/// Returns the records of a full segment without its slot-bound outcomes, if all of those are pinned below `floor`.
 pub(super) fn apply_retention(
     layout: &Layout,
     segment_number: u64,
     floor: Slot,
-    pace: Pace,
     find_hashes: FindHashes,
 ) -> Result<RetentionResult> {
     let mut records = salvage_segment(layout, segment_number, find_hashes)?;
@@ -37,10 +35,10 @@ pub(super) fn apply_retention(
         }
     }
     if slot_bound_count * MIN_DROPPED_RATIO < layout.segment_capacity {
-        return Ok(RetentionResult::Finished { dropped_count: None });
+        return Ok(RetentionResult::Finished { records: None });
     }
     if floor < required_floor {
         return Ok(RetentionResult::Postponed { required_floor });
     }
-    Ok(RetentionResult::Finished { dropped_count: Some(write_segment(layout, segment_number, &records, pace)?) })
+    Ok(RetentionResult::Finished { records: Some(records) })
 }

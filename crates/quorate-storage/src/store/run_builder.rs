@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use quorate_types::{Outcome, OutcomeStatus};
 
-use super::filter::{self, WORDS_PER_BLOCK};
+use super::filter::{self, FilterEncoder};
 use super::output::{FileOutput, Pace};
 use super::page::{HASH_BITS, IndexEntry, PAGE_BYTES, PAGE_CAPACITY, compute_index_hash, encode_page, scale_hash};
 use super::run::{Run, RunCursor, RunHeader};
@@ -117,12 +117,10 @@ fn write_run(
     let mut builder = RunBuilder {
         page_output: FileOutput::new(&file, header.get_page_offset(0), pace),
         filter_output: FileOutput::new(&file, PAGE_BYTES as u64, pace),
+        filter: FilterEncoder::new(header.filter_block_count),
         header,
         offset_bits,
         page_entries: Vec::with_capacity(PAGE_CAPACITY),
-        block: [0; WORDS_PER_BLOCK],
-        block_number: 0,
-        filter_hasher: crc32fast::Hasher::new(),
     };
     add_entries(&mut builder)?;
     file.write_at(&builder.finish()?.encode(), 0)?;
@@ -137,9 +135,7 @@ struct RunBuilder<'a> {
     page_output: FileOutput<'a>,
     page_entries: Vec<IndexEntry>,
     filter_output: FileOutput<'a>,
-    block: [u64; WORDS_PER_BLOCK],
-    block_number: u64,
-    filter_hasher: crc32fast::Hasher,
+    filter: FilterEncoder,
 }
 
 impl RunBuilder<'_> {
@@ -154,9 +150,7 @@ impl RunBuilder<'_> {
         }
         self.page_entries.push(entry);
         self.header.entry_count += 1;
-        self.write_blocks_before(scale_hash(entry.hash, self.header.filter_block_count))?;
-        self.block.iter_mut().zip(filter::compute_masks(entry.hash)).for_each(|(word, mask)| *word |= mask);
-        Ok(())
+        self.filter.add_hash(entry.hash, |block| self.filter_output.write(block))
     }
 
     fn write_page(&mut self, has_overflow: bool) -> Result<()> {
@@ -166,25 +160,14 @@ impl RunBuilder<'_> {
         self.page_output.write(&page)
     }
 
-    #[inline]
-    fn write_blocks_before(&mut self, end_block_number: u64) -> Result<()> {
-        while self.block_number < end_block_number {
-            let words = std::mem::take(&mut self.block).map(u64::to_le_bytes);
-            self.filter_hasher.update(words.as_flattened());
-            self.filter_output.write(words.as_flattened())?;
-            self.block_number += 1;
-        }
-        Ok(())
-    }
-
     fn finish(mut self) -> Result<RunHeader> {
         while !self.page_entries.is_empty() || self.header.page_count < self.header.home_page_count {
             self.write_page(false)?;
         }
-        self.write_blocks_before(self.header.filter_block_count)?;
+        let filter_checksum = self.filter.finish(|block| self.filter_output.write(block))?;
         self.page_output.finish()?;
         self.filter_output.finish()?;
-        Ok(RunHeader { filter_checksum: self.filter_hasher.finalize(), ..self.header })
+        Ok(RunHeader { filter_checksum, ..self.header })
     }
 }
 

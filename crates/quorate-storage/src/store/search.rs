@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering;
 
 use quorate_types::{Outcome, TokenId};
 
-use super::segment::{RECORD_BYTES, SegmentReader};
 use super::{OutcomeStore, ScanPage};
 use crate::error::Result;
 
@@ -67,9 +66,9 @@ impl OutcomeStore {
         let retention_cursor = self.shared.retention_cursor.load(Ordering::Relaxed) as usize;
         let segment_number =
             self.shared.dropped_counts.lock().iter().take(retention_cursor).rposition(|&count| count > 0)?;
-        let last_ms = self.shared.time_ranges.find_range(segment_number as u64)?.last_ms;
+        let last_ms = self.shared.manifest.find_entry(segment_number as u64)?.time_range.last_ms;
         // The range of a damaged segment is unbounded.
-        (last_ms < u64::MAX).then_some(last_ms)
+        (1..u64::MAX).contains(&last_ms).then_some(last_ms)
     }
 
     /// Returns whether a full segment is known to hold no match.
@@ -77,13 +76,11 @@ impl OutcomeStore {
         if *filter == OutcomeFilter::default() {
             return false;
         }
-        match self.shared.time_ranges.find_range(segment_number) {
-            Some(range) => {
-                filter.since_ms.is_some_and(|since_ms| range.last_ms < since_ms)
-                    || filter.until_ms.is_some_and(|until_ms| range.first_ms >= until_ms)
-            }
-            None => SegmentReader::open(&self.shared.layout, segment_number)
-                .is_ok_and(|reader| reader.record_bytes != RECORD_BYTES),
-        }
+        // An outcome without a time matches no filter.
+        self.shared.manifest.find_entry(segment_number).map(|entry| entry.time_range).is_some_and(|range| {
+            range.is_empty()
+                || filter.since_ms.is_some_and(|since_ms| range.last_ms < since_ms)
+                || filter.until_ms.is_some_and(|until_ms| range.first_ms >= until_ms)
+        })
     }
 }

@@ -80,11 +80,9 @@ pub(super) fn write_segment(layout: &Layout, number: u64, records: &[Record], pa
     let mut output = FileOutput::new(&file, 0, pace);
     let dropped_count = records.iter().filter(|record| matches!(record, Record::Dropped)).count();
     output.write(&encode_segment_header(dropped_count as u32, number))?;
-    if (1..records.len()).contains(&dropped_count) {
-        let mut bitmap = vec![0; layout.get_bitmap_bytes()];
-        for (index, record) in records.iter().enumerate() {
-            bitmap[index / 8] |= u8::from(!matches!(record, Record::Dropped)) << (index % 8);
-        }
+    let retained = RetainedSet::from_records(records, |record| !matches!(record, Record::Dropped));
+    if let RetainedSet::Bitmap(mut bitmap) = retained {
+        bitmap.resize(layout.get_bitmap_bytes(), 0);
         write_checksum(&mut bitmap, number);
         output.write(&bitmap)?;
     }
@@ -205,6 +203,18 @@ pub(super) enum RetainedSet {
 }
 
 impl RetainedSet {
+    pub fn from_records(records: &[Record], is_included: impl Fn(&Record) -> bool) -> Self {
+        match records.iter().filter(|record| is_included(record)).count() {
+            0 => Self::None,
+            count if count == records.len() => Self::All,
+            _ => {
+                let to_byte =
+                    |chunk: &[Record]| chunk.iter().rfold(0, |byte, record| byte << 1 | u8::from(is_included(record)));
+                Self::Bitmap(records.chunks(8).map(to_byte).collect())
+            }
+        }
+    }
+
     pub fn contains(&self, index: usize) -> bool {
         match self {
             Self::All => true,

@@ -8,7 +8,7 @@ use common::log::*;
 use common::*;
 use disk::Disk;
 use quorate_storage::format::{RECORD_BYTES, SEGMENT_HEADER_BYTES};
-use quorate_storage::{LogOptions, OutcomeStore, StorageError, StoreOptions};
+use quorate_storage::{LogOptions, OutcomeStore, RecordBatch, StorageError, StoreOptions};
 use quorate_types::Outcome;
 use tempfile::TempDir;
 
@@ -28,7 +28,9 @@ fn log_keeps_every_acknowledged_record_at_every_crash_point() {
     let log = open_log(root.path()).unwrap().log;
     let mut tickets = Vec::new();
     for index in 0..RECORD_COUNT {
-        tickets.push(append_record(&log, index));
+        let mut batch = RecordBatch::new();
+        batch.push(&create_record(index));
+        tickets.push(if index % 7 == 0 { log.append_mirrored(&batch) } else { log.append(&batch) });
         if index % 10 == 9 && tickets.len() > RETAINED_COUNT {
             log.truncate_before(tickets[tickets.len() - 1 - RETAINED_COUNT]);
         }
@@ -64,10 +66,12 @@ fn store_keeps_every_acknowledged_outcome_at_every_crash_point() {
         (0..2400).map(|index| Outcome { is_slot_bound: index % 4 != 0, ..create_outcome(index) }).collect();
     let store = open_store(root.path()).unwrap();
     store.set_retention_floor(FLOOR);
+    let mut fingerprints = Vec::new();
     for chunk in outcomes.chunks(100) {
         store.import(chunk).unwrap();
         let synced_count = store.sync().unwrap();
         disk.lock().acknowledged_count = synced_count;
+        fingerprints.push((synced_count, store.create_fingerprint().unwrap()));
     }
     wait_until(|| store.read(outcomes[FLOOR as usize - 1].key).unwrap().is_none());
     wait_until(|| store.get_statistics().run_count <= 2);
@@ -78,6 +82,8 @@ fn store_keeps_every_acknowledged_outcome_at_every_crash_point() {
     for image in images {
         image.restore(&crashed_root.path().join("outcomes"));
         let store = open_store(crashed_root.path()).unwrap();
+        let fingerprint = fingerprints.iter().rfind(|(count, _)| *count <= image.acknowledged_count);
+        assert!(fingerprint.is_none_or(|(_, fingerprint)| store.matches_fingerprint(fingerprint, FLOOR).unwrap()));
         let count = store.get_count();
         assert!(count >= image.acknowledged_count, "count={count}, acknowledged={}", image.acknowledged_count);
         let mut found_outcomes = Vec::new();

@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 
+use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
 use quorate_protocol::IntentKey;
 use serde_json::{Value, json};
@@ -56,9 +58,9 @@ async fn three_flipped_bits_are_repaired_at_a_cold_start_and_while_running() {
     let outage = cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
     for executor in 0..3 {
         damage_outcome(&cluster, executor, executor);
-        // The tenth frame follows the one that records the start.
+        // These blocks follow the frame that records the start, and include both copies of a mirrored frame.
         let log_path = cluster.description.executors[executor + 2].data_dir.join("log/000000000001.segment");
-        flip_bit(&log_path, 10 * 4096 + 50);
+        (10..13).for_each(|block_index| flip_bit(&log_path, block_index * 4096 + 50));
     }
     cluster.cluster.undo_fault(outage).unwrap();
     cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
@@ -97,8 +99,11 @@ async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_log
     let outages = [kill_executors(0..3).await, kill_executors(3..EXECUTOR_COUNT).await];
     for executor in &cluster.description.executors[..3] {
         let path = executor.data_dir.join("log/000000000001.segment");
-        let frame_index = fs::read(&path).unwrap().chunks(4096).rposition(|block| block[..8] == 1_u64.to_le_bytes());
-        flip_bit(&path, frame_index.unwrap() * 4096 + 50);
+        let bytes = fs::read(&path).unwrap();
+        let last_block = bytes.chunks(4096).rfind(|block| block[..8] == 1_u64.to_le_bytes()).unwrap();
+        // The copies of a mirrored frame differ only in the header's checksum.
+        let copies = bytes.chunks(4096).enumerate().filter(|(_, block)| block[..36] == last_block[..36]);
+        copies.for_each(|(block_index, _)| flip_bit(&path, block_index * 4096 + 50));
     }
     outages.into_iter().for_each(|outage| cluster.cluster.undo_fault(outage).unwrap());
     cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
@@ -106,12 +111,45 @@ async fn cold_start_completes_after_a_flipped_bit_in_the_last_frame_of_three_log
     assert_eq!(cluster.submit(0, &create_intent("new", 1)).await["status"], "submitted");
 }
 
+/// Two executors stay down, so the others start only if none counts as moved or damaged.
 #[tokio::test]
-async fn active_executor_records_its_location_again_after_a_chmod() {
+async fn cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write() {
     let cluster = TestCluster::start().await;
-    let data_dir = &cluster.description.executors[0].data_dir;
-    let read_location = || fs::read(data_dir.join("location")).unwrap();
-    let (location, identity_path) = (read_location(), data_dir.join("identity"));
-    fs::set_permissions(&identity_path, fs::metadata(&identity_path).unwrap().permissions()).unwrap();
-    wait_until(async || read_location() != location).await;
+    let late_intent = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 0) };
+    assert_eq!(cluster.submit(0, &late_intent).await["status"], "refused");
+    let key = IntentKey::from_intent_id("late");
+    let bytes = fs::read(cluster.description.executors[0].data_dir.join("log/000000000001.segment")).unwrap();
+    let blocks = Vec::from_iter(bytes.chunks(4096).filter(|block| block.windows(16).any(|bytes| bytes == key.0)));
+    // The copies of a mirrored frame differ only in the header's checksum.
+    assert!(blocks.windows(2).any(|pair| pair[0][40..] == pair[1][40..]), "the ingress has not mirrored its close");
+    let kill_executors = |indexes: Range<usize>| {
+        let targets = cluster.description.executors[indexes].iter().map(|executor| executor.name.clone()).collect();
+        cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap()
+    };
+    let [outage, _] = [0..3, 3..EXECUTOR_COUNT].map(kill_executors);
+    for executor in &cluster.description.executors[..3] {
+        let status = Command::new("chmod").args(["--recursive", "go-rwx"]).arg(&executor.data_dir).status();
+        assert!(status.unwrap().success());
+        let path = executor.data_dir.join("log/000000000001.segment");
+        let block_index = fs::read(&path).unwrap().chunks(4096).rposition(|block| block[..8] == 1_u64.to_le_bytes());
+        File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .write_all_at(&[0; 512], block_index.unwrap() as u64 * 4096)
+            .unwrap();
+    }
+    cluster.cluster.undo_fault(outage).unwrap();
+    let address = cluster.description.executors[0].http_url.trim_start_matches("http://");
+    wait_until(async || std::net::TcpStream::connect(address).is_ok()).await;
+    wait_until(async || cluster.get(0, "/v1/intents/late?wait_ms=100").await.1["status"] == "refused").await;
+}
+
+#[tokio::test]
+async fn executor_exits_when_a_backup_is_copied_over_it() {
+    let cluster = TestCluster::start().await;
+    let executor = &cluster.description.executors[0];
+    let path = executor.data_dir.join("identity");
+    fs::write(&path, fs::read(&path).unwrap()).unwrap();
+    wait_until(async || fs::read_to_string(&executor.log).unwrap().contains("has overwritten or replaced")).await;
 }

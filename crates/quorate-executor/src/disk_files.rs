@@ -1,0 +1,131 @@
+//! Opens the log and the outcome store, and decides what they have lost.
+
+use anyhow::Context;
+use quorate_protocol::node::{Replay, assess_disk_damage, replay_log};
+use quorate_protocol::wire::LogRecord;
+use quorate_scheduling::{Placement, start_threads};
+use quorate_storage::{
+    DataDirectory, DirectoryState, Log, LogListener, OutcomeStore, RecordBatch, StorageError, StoreFingerprint,
+    StoreOptions, salvage_log,
+};
+
+use crate::fingerprint::{FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint};
+use crate::upgrade::{check_version_1_log, migrate_spending_file};
+
+pub struct DiskFiles {
+    pub log: Log,
+    pub store: OutcomeStore,
+    pub fingerprints: FingerprintWriter,
+}
+
+impl DiskFiles {
+    /// It reports damage, and keeps every intact record.
+    pub fn open(
+        directory: &DataDirectory,
+        listener: &(impl LogListener + Clone + Sync),
+        store_options: StoreOptions,
+        has_retention: bool,
+    ) -> anyhow::Result<(Self, Replay)> {
+        let has_disk_moved = directory.has_moved();
+        let open_store =
+            |options| start_threads(Placement::Idle, || OutcomeStore::open_with_options(directory, options));
+        let (store, log) = std::thread::scope(|scope| {
+            let log_thread = scope.spawn(|| open_log(directory, listener, has_retention));
+            let store = open_store(store_options);
+            (store, log_thread.join().expect("opening the log does not panic"))
+        });
+        let OpenedLog { log, mut records, gap_index, fingerprints } = log?;
+        // The segments beside a run of another history count only if the log's digest proves them whole.
+        let provable = fingerprints.last().filter(|fingerprint| fingerprint.has_digest());
+        let has_foreign_run = store.as_ref().is_err_and(StorageError::is_mixed_histories) && provable.is_some();
+        let mut store = report_corruption(match has_foreign_run {
+            true => open_store(StoreOptions { rebuilds_foreign_runs: true, ..store_options }),
+            false => store,
+        })?;
+        let required_proof = provable.filter(|_| has_foreign_run || has_disk_moved);
+        if let Some(opened) = &store
+            && !(check_fingerprints(opened, &fingerprints, &records, gap_index.is_some())?
+                && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?)
+        {
+            tracing::error!("the log and the outcome store are from different histories, as after a partial restore");
+            store = None;
+        }
+        let fingerprints = FingerprintWriter::default();
+        records.extend(migrate_spending_file(directory, &log)?);
+        if let Some(damage) = assess_disk_damage(&mut records, gap_index, store.as_ref().map(OutcomeStore::get_count)) {
+            tracing::error!("{damage}");
+            let mut batch = RecordBatch::new();
+            records.iter().for_each(|record| batch.push_with(|output| record.encode(output)));
+            log.append_mirrored(&batch);
+            // A new log must not replace the old one without a fingerprint.
+            store.iter().try_for_each(|store| fingerprints.update_fingerprint(store, &log))?;
+            log.sync()?;
+            directory.commit_log_replacement()?;
+        }
+        let store =
+            store.map_or_else(|| open_store(StoreOptions { drops_unknown_records: true, ..store_options }), Ok)?;
+        fingerprints.update_fingerprint(&store, &log)?;
+        log.sync()?;
+        directory.claim_location()?;
+        let is_formatted = directory.get_state() == DirectoryState::Formatted;
+        let replay = Replay { has_disk_moved, ..replay_log(records, is_formatted, store.get_count()) };
+        store.import(&replay.outcomes)?;
+        Ok((Self { log, store, fingerprints }, replay))
+    }
+}
+
+struct OpenedLog {
+    log: Log,
+    records: Vec<LogRecord>,
+    /// The log has lost records from this index on.
+    gap_index: Option<usize>,
+    /// The last one, on each side of a gap.
+    fingerprints: Vec<StoreFingerprint>,
+}
+
+/// A corrupt log is replaced with an empty one.
+fn open_log(
+    directory: &DataDirectory,
+    listener: &(impl LogListener + Clone + Sync),
+    has_retention: bool,
+) -> anyhow::Result<OpenedLog> {
+    let open = || start_threads(Placement::LastCpu, || Log::open(directory, listener.clone()));
+    if let Some((log, batch)) = report_corruption(open())? {
+        let (records, fingerprints) =
+            (decode_records(&batch, has_retention)?, Vec::from_iter(find_last_fingerprint(&batch)));
+        return Ok(OpenedLog { log, records, gap_index: None, fingerprints });
+    }
+    let salvaged = salvage_log(directory)?;
+    // The gap may hide every later progress. Any other discarded record would count twice.
+    let discarded = salvaged.discarded.iter().filter_map(|bytes| LogRecord::decode(bytes).ok());
+    let mut records = Vec::from_iter(discarded.filter(|record| matches!(record, LogRecord::Progress(_))).last());
+    records.extend(decode_records(&salvaged.before_gap, has_retention)?);
+    let gap_index = records.len();
+    records.extend(decode_records(&salvaged.after_gap, has_retention)?);
+    let before_gap = find_last_fingerprint(&salvaged.before_gap).or_else(|| find_last_fingerprint(&salvaged.discarded));
+    let fingerprints = before_gap.into_iter().chain(find_last_fingerprint(&salvaged.after_gap)).collect();
+    directory.begin_log_replacement()?;
+    Ok(OpenedLog { log: open()?.0, records, gap_index: Some(gap_index), fingerprints })
+}
+
+fn decode_records(batch: &RecordBatch, has_retention: bool) -> anyhow::Result<Vec<LogRecord>> {
+    let records: Result<Vec<_>, _> =
+        batch.iter().filter(|bytes| !is_fingerprint(bytes)).map(LogRecord::decode).collect();
+    let records = records.context("cannot decode a log record")?;
+    check_version_1_log(batch, &records, has_retention)?;
+    Ok(records)
+}
+
+/// Logs a corruption and returns `None` for it.
+fn report_corruption<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(error) if error.is_corrupt() => {
+            tracing::error!("{error}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,213 @@
+//! Starts on data directories that mix the files of several histories, or that are damaged.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use quorate_protocol::{Outcome, Progress};
+use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+#[derive(Clone)]
+struct IgnoringListener;
+
+impl LogListener for IgnoringListener {
+    fn on_synced(&mut self, _: Ticket) {}
+    fn on_failure(&mut self, _: StorageError) {}
+}
+
+/// The slot-bound outcomes below this index are past the retention.
+const RETENTION_FLOOR: u64 = 600;
+
+fn create_outcome(index: u64) -> Outcome {
+    Outcome { pinned_slot: Some(index), is_slot_bound: index % 3 == 1, ..create_preloaded_outcome(index) }
+}
+
+fn open_files(path: &Path) -> anyhow::Result<(DiskFiles, Replay)> {
+    let directory = DataDirectory::open(path, [7; 16], 0)?;
+    if fs::read_dir(path.join("log"))?.count() == 1 {
+        // The log keeps this segment size.
+        _ = Log::open_with_options(
+            &directory,
+            IgnoringListener,
+            LogOptions { segment_bytes: 512 << 10, ..Default::default() },
+        );
+    }
+    let options = StoreOptions { segment_capacity: 256, max_table_count: 1000, ..StoreOptions::default() };
+    let opened = DiskFiles::open(&directory, &IgnoringListener, options, false)?;
+    directory.record_location()?;
+    Ok(opened)
+}
+
+fn wait_until(mut predicate: impl FnMut() -> bool) {
+    let end_time = Instant::now() + Duration::from_secs(60);
+    while !predicate() {
+        assert!(Instant::now() < end_time, "the condition was not met within the timeout");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Adds the outcomes of `indexes`, and logs a progress whose `followed_slot` says that the store has all below `end_index`.
+fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_floor: u64) {
+    let (DiskFiles { log, store, fingerprints }, _) = open_files(path).unwrap();
+    let mark = log.get_mark();
+    store.import(&Vec::from_iter(indexes.iter().copied().map(create_outcome))).unwrap();
+    let outcome_count = store.sync().unwrap();
+    fingerprints.update_fingerprint(&store, &log).unwrap();
+    let progress = Progress { followed_slot: end_index, outcome_count, retention_floor, ..Progress::from_init() };
+    let mut batch = RecordBatch::new();
+    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
+    log.append(&batch);
+    fingerprints.renew_fingerprint(&log);
+    log.truncate_before(mark);
+    log.sync().unwrap();
+    wait_until(|| store.get_statistics().index_entry_count == outcome_count / 256 * 256);
+    if retention_floor > 0 {
+        store.set_retention_floor(retention_floor);
+        wait_until(|| store.scan(0, 512).unwrap().outcomes.len() < 400);
+    }
+}
+
+/// Returns the paths of all files, relative to `root`.
+fn list_files(root: &Path) -> Vec<PathBuf> {
+    let list_entries = |name| fs::read_dir(root.join(name)).unwrap().map(|entry| entry.unwrap().path());
+    let paths = ["", "log", "outcomes"].into_iter().flat_map(list_entries).filter(|path| path.is_file());
+    let mut paths = Vec::from_iter(paths.map(|path| path.strip_prefix(root).unwrap().to_owned()));
+    paths.sort();
+    paths
+}
+
+/// Copies in place, and keeps the modification time.
+fn copy_file(source: &Path, destination: &Path, name: &Path) {
+    let (source, destination) = (source.join(name), destination.join(name));
+    fs::create_dir_all(destination.parent().unwrap()).unwrap();
+    fs::copy(&source, &destination).unwrap();
+    fs::File::open(destination).unwrap().set_modified(source.metadata().unwrap().modified().unwrap()).unwrap();
+}
+
+fn copy_files(source: &Path, destination: &Path) {
+    list_files(source).iter().for_each(|name| copy_file(source, destination, name));
+}
+
+/// Asserts that a start either records a loss, or has or quarantines every outcome that the log claims. Returns the
+/// progress, unless the start fails.
+fn check_start(path: &Path) -> Option<Progress> {
+    let (DiskFiles { store, .. }, Replay { progress, .. }) = open_files(path).ok()?;
+    let outcomes = Vec::from_iter((0..1500).map(create_outcome));
+    let is_required = |outcome: &&Outcome| progress.is_complete && outcome.is_retained(RETENTION_FLOOR);
+    for outcome in outcomes[..progress.followed_slot as usize].iter().filter(is_required) {
+        wait_until(|| match store.read(outcome.key) {
+            Ok(found) => {
+                assert_eq!(found.as_ref(), Some(outcome));
+                true
+            }
+            Err(_) => store.is_quarantined(outcome.key) || store.get_failure().is_some(),
+        });
+    }
+    // A refill ends.
+    store.import(&outcomes).ok()?;
+    Some(progress)
+}
+
+#[test]
+fn backup_over_a_refill_starts_without_a_loss() {
+    let root = tempfile::tempdir().unwrap();
+    let [backup, refill] = ["backup", "refill"].map(|name| root.path().join(name));
+    extend_history(&backup, &Vec::from_iter(0..800), 800, 0);
+    extend_history(&refill, &Vec::from_iter((0..600).rev()), 600, 0);
+    // Only the backup's own runs would otherwise be chosen.
+    let runs =
+        list_files(&backup).into_iter().filter(|name| name.extension().is_some_and(|extension| extension == "index"));
+    runs.for_each(|name| fs::remove_file(backup.join(name)).unwrap());
+    copy_files(&backup, &refill);
+    let progress = check_start(&refill).unwrap();
+    assert_eq!((progress.is_complete, progress.followed_slot), (true, 800));
+}
+
+#[test]
+fn segments_that_lack_one_outcome_between_them_are_a_loss() {
+    let root = tempfile::tempdir().unwrap();
+    let [own, other] = ["own", "other"].map(|name| root.path().join(name));
+    let mut indexes = Vec::from_iter(0..800);
+    extend_history(&own, &indexes, 800, 0);
+    indexes.swap(3, 300);
+    extend_history(&other, &indexes, 800, 0);
+    copy_file(&other, &own, Path::new("outcomes/0000000000.segment"));
+    assert!(!check_start(&own).unwrap().is_complete);
+}
+
+/// Creates a backup, a continuation of it, and a refill. Their orders differ in a few outcomes.
+fn create_histories(root: &Path, random: &mut StdRng) -> [PathBuf; 3] {
+    let paths = ["backup", "continuation", "refill"].map(|name| root.join(name));
+    let retention_floor = if random.random() { RETENTION_FLOOR } else { 0 };
+    let backup_count = *[700, 768, 1030].choose(random).unwrap();
+    extend_history(&paths[0], &Vec::from_iter(0..backup_count), backup_count, 0);
+    copy_files(&paths[0], &paths[1]);
+    for (path, first_index) in [(&paths[1], backup_count), (&paths[2], 0)] {
+        let end_index = *[1100, 1280, 1400].choose(random).unwrap();
+        let mut indexes = Vec::from_iter(first_index..end_index);
+        for _ in 0..2 {
+            let index = random.random_range(0..indexes.len() - 1);
+            let other_index = random.random_range(index..indexes.len().min(index + 60));
+            indexes.swap(index, other_index);
+        }
+        extend_history(path, &indexes, end_index, retention_floor);
+    }
+    paths
+}
+
+fn damage_file(path: &Path, random: &mut StdRng) {
+    let Some(mut bytes) = fs::read(path).ok().filter(|bytes| !bytes.is_empty()) else { return };
+    let end_offset = bytes.len().min(*[16, 40_000].choose(random).unwrap());
+    let offset = random.random_range(0..end_offset);
+    match random.random_range(0..4) {
+        0 => return fs::remove_file(path).unwrap(),
+        1 => bytes.truncate(offset),
+        2 => bytes[offset] ^= 1 << random.random_range(0..8),
+        _ => bytes.iter_mut().skip(offset / 512 * 512).take(512).for_each(|byte| *byte = 0),
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+/// `QUORATE_DISK_SEEDS=FIRST..END` selects other seeds.
+#[test]
+fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
+    let seeds = std::env::var("QUORATE_DISK_SEEDS").unwrap_or("0..4".to_owned());
+    let [first_seed, end_seed] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|seed| seed.parse().unwrap());
+    let mut complete_count = 0;
+    for seed in first_seed..end_seed {
+        let (root, random) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
+        let histories = create_histories(root.path(), random);
+        for round in 0..20 {
+            let (path, base) = (root.path().join(format!("round-{round}")), histories.choose(random).unwrap());
+            copy_files(base, &path);
+            // The manifest then has the stamps of these files.
+            drop(open_files(&path).unwrap());
+            println!("seed={seed}, round={round}, base={base:?}");
+            for _ in 0..random.random_range(0..3) {
+                let source = histories.choose(random).unwrap();
+                let mut names = list_files(source);
+                names.shuffle(random);
+                names.truncate(*[1, 2, 5, 12, 100].choose(random).unwrap());
+                println!("copying from source={source:?}: names={names:?}");
+                names.iter().for_each(|name| copy_file(source, &path, name));
+            }
+            let names = list_files(&path);
+            for name in names.choose_multiple(random, round % 3) {
+                println!("damaging name={name:?}");
+                damage_file(&path.join(name), random);
+            }
+            // A failure that the store finds later ends the process, and the next start must settle it.
+            let progress = check_start(&path).or_else(|| check_start(&path));
+            assert!(progress.is_some() || DataDirectory::open(&path, [7; 16], 0).is_err(), "the start keeps failing");
+            complete_count += usize::from(progress.is_some_and(|progress| progress.is_complete));
+            check_start(&path);
+            fs::remove_dir_all(path).unwrap();
+        }
+    }
+    assert!(complete_count > 0);
+}

@@ -1,0 +1,67 @@
+//! Replaces a full segment while the store is open, and keeps the manifest in step.
+
+use std::collections::{BTreeSet, HashMap};
+
+use super::digest::Digest;
+use super::manifest::{NO_STAMP, SegmentEntry, create_stamp};
+use super::page::compute_index_hash;
+use super::segment::{Record, list_damaged_sequences, write_segment};
+use super::shared::Shared;
+use super::verification::SegmentSummary;
+use crate::error::{DecodeError, Result, StorageError};
+
+impl Shared {
+    /// Replaces an indexed segment with `records`. `damaged_hashes` may have the key hashes of the damaged ones, by their
+    /// sequence numbers. The caller holds the `rewrite_lock`.
+    pub fn rewrite_segment(&self, number: u64, records: &[Record], damaged_hashes: &HashMap<u64, u64>) -> Result<()> {
+        let (layout, manifest) = (&self.layout, &self.manifest);
+        let sequences = number * layout.segment_capacity..(number + 1) * layout.segment_capacity;
+        let damaged_sequences = list_damaged_sequences(layout, number, records);
+        let mut hashes = damaged_hashes.clone();
+        // The new stamp must not vouch for records that another process has put into the file.
+        if !manifest.is_segment_unchanged(layout, number) || damaged_sequences.iter().any(|s| !hashes.contains_key(s)) {
+            let run = self.index.get_run(number);
+            hashes.extend(run.find_hashes(&BTreeSet::from_iter(sequences.clone()))?);
+            let is_foreign = |(sequence, record): &(u64, &Record)| match (record, hashes.get(sequence)) {
+                (Record::Intact(outcome), Some(&hash)) => compute_index_hash(outcome.key) != hash,
+                _ => false,
+            };
+            if let Some((sequence, _)) = sequences.zip(records).find(is_foreign) {
+                return Err(self.report_mixed_histories(sequence));
+            }
+        }
+        let mut summary = SegmentSummary::new(layout, number, records, NO_STAMP);
+        let to_digest = |sequence: &u64| Some(Digest::from_hash(*sequence, *hashes.get(sequence)?));
+        summary.damaged_digest = damaged_sequences.iter().filter_map(to_digest).sum();
+        manifest.update_entry(number, |entry| {
+            let entry = entry?;
+            // The range of a segment with dropped records tells how far the retention has reached.
+            let is_dense = summary.get_retained_digest() == entry.digest;
+            Some(SegmentEntry {
+                retained_digest: summary.get_retained_digest(),
+                previous_digest: entry.retained_digest,
+                segment_stamp: NO_STAMP,
+                time_range: if is_dense || entry.time_range.last_ms == u64::MAX {
+                    summary.time_range
+                } else {
+                    entry.time_range.merge(summary.time_range)
+                },
+                ..entry
+            })
+        })?;
+        manifest.sync()?;
+        let dropped_count = write_segment(layout, number, records, self.get_pace())?;
+        self.dropped_counts.lock()[number as usize] = dropped_count;
+        let segment_stamp = create_stamp(&layout.get_segment_path(number));
+        manifest.update_entry(number, |entry| Some(SegmentEntry { segment_stamp, ..entry? }))
+    }
+
+    /// Stops the store because the index differs from the record at `sequence`, and makes the next start verify both.
+    pub fn report_mixed_histories(&self, sequence: u64) -> StorageError {
+        let error = DecodeError::MixedHistories { sequence }.into_corrupt(&self.layout.directory, 0);
+        let segments = self.index.get_run(self.layout.split_sequence(sequence).0).header.segments.clone();
+        let result = self.manifest.forget_run(&segments).and(Err::<(), _>(error.clone()));
+        _ = self.record_failure(result);
+        error
+    }
+}
