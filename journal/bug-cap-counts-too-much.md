@@ -1,19 +1,21 @@
-# A cap counts too much (partly open)
+# A cap counts too much
 
-**Found by** the simulator, whose checker then excused it. The effect is a false `period_limit_exceeded`.
+**Found by** the simulator, whose checker then excused it, by reading, and by an independent tester (a model; `old_period_spreads_spending`). The effect is a false
+`period_limit_exceeded`. The tests are in the protocol's `spending.rs` and the simulator's `bookkeeping.rs`.
 
-**Fixed: a damaged log.** A gap could hold the record that counted a vote's charge, while later totals included it. The charges before a gap are now dropped, and the peers'
-sums supply them. A restart also spread one executor's presumed spending to others, which it no longer does. The checker's excuses for both are gone, so random seeds test them, as does
-`replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted`.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a gap in the log, a landing counted twice. | The gap held the record that had counted a vote's charge, while later totals included it. | The charges before a gap are dropped, and the peers' sums supply them. | `replay_keeps_only_the_charge_of_a_vote_whose_landing_is_not_counted` |
+| A voter without an outcome at the end of the retention counted a refusal until the period ended. In seed 27018715, a rolled-back log restored the vote for a failed transaction whose outcome was dropped. | No store had the outcome any more, so the charge was presumed spent for good. | Presumed amounts are kept apart, and refunded once the counter covers every peer's report through the expiry. A landing has a voter that has counted it. | `voter_that_is_cut_off_for_the_whole_retention_counts_only_a_landing_once_all_peers_have_reported` |
+| In seed 27016993, one executor's presumed amounts spread to all five. | The counters included them, and a separate record said what to subtract. A gap took that record. | The counters no longer include them. | `gap_in_the_log_does_not_make_a_presumed_landing_one_that_peers_adopt` |
+| A landing that a node omits counted more than once, and the reports spread that. | An adoption subtracts only the reservation, which can be a rival's: smaller, or pinned after the report's slot. The outcome then added the whole charge. | The outcome adds at most what the adoption subtracted. | `landing_that_a_report_includes_counts_once_beside_the_reservation_of_a_rival` |
+| One executor with an earlier, longer `period_s` made all five refuse. | Its sum carried over into the short period, and peers adopted it from reports and in recoveries. | The log and the recovery name the period's length. A sum that began before the present period is not passed on. | `no_peer_adopts_the_sum_of_a_period_that_began_before_its_own` |
 
-**Open: the retention.** A voter that has no outcome when a slot-bound id leaves the retention counts its charge until the period ends, even if the id was refused. By then
-no store has the outcome. The peers' sums cannot prove a refund either: they are lower bounds, and all voters may have been cut off. Dropping the charge would
-exceed the cap instead. It affects only that executor, so refusals need three such executors.
+The checker no longer excuses a voter that lacked an outcome. It waits for the reports instead, and then permits only what has landed.
 
-**Open: damaged logs under a retention.** Of 10,000 seeds from 27010900, two count too much at one executor: 27016993 and 27018715. Both damage the logs of most
-executors under a retention of a few slots. The checker of 2571404 excused every run with a damaged log, and that excuse stays removed. The cause was not traced.
-`known_issue_damaged_logs_under_a_retention_count_too_much` runs the first seed.
+**What cannot be known.** While a peer is down, a presumed amount stays: that peer may be the only voter that saw the landing. It affects only its executor, so
+a refusal needs three of them (`presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down`).
 
-**Open: concurrent intents** that do not fit together can all be refused, for the reason in [bug-cap-under-concurrency.md](bug-cap-under-concurrency.md).
+**Cost.** Two new kinds of log record, in version 5. An executor with a cap sends its reports also while it has spent nothing.
 
-**Test.** `known_issue_voter_that_is_cut_off_for_the_whole_retention_counts_a_refusal`.
+Concurrent intents that were all refused are in [bug-cap-under-concurrency.md](bug-cap-under-concurrency.md).

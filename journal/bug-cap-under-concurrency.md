@@ -1,13 +1,24 @@
-# Up to 5/3 of a cap lands under faults or concurrency (open)
+# Up to 5/3 of a cap lands under concurrency (fixed) or faults (open)
 
-**Found by** the design itself ([spending-limits.md](spending-limits.md)). Each executor votes for at most one cap, and a landing needs three of five votes.
+**Found by** the design itself ([spending-limits.md](spending-limits.md)). Each executor votes for at most one cap, and a landing needs three of five votes. Each
+reserved concurrent intents in its own order, so their quorums could exceed the cap, or split so that all were refused.
 
-**Tried.** Notices and reports ([bug-cap-exceeded-without-fault.md](bug-cap-exceeded-without-fault.md)) end the cases of a backlog and of a healed fault. What remains are
-intents that pass different quorums before those hear of each other.
+**Fix.** Near a cap, an executor decides only after the sequencer has, which is the most central executor that it does not suspect. It thereby reserves what the
+sequencer has admitted. It still applies the cap to its own count, so the bound of 5/3 holds whatever the sequencer does. It stops waiting when its vote would be too late.
 
-**Why it stays.** Take a cap of 3, and five intents of 1, each voted by another three consecutive executors of a ring, whose other messages are late. Each executor sees three
-intents. It cannot tell this run from one in which the other two do not exist, and there its vote is needed for the third to land. So a protocol that votes in one step
-either exceeds the cap or refuses intents that fit it. Ordering all reservations takes another round between regions, which does not fit 150 ms. An operator who needs a hard
-limit can configure 3/5 of it.
+**Cost.** An intent is near a cap if it and the open reservations take over 1/16 of the remainder. Its votes then wait up to one more delay between regions, and
+in `global` it still lands within 150 ms. Any other intent with a charge takes the meter's lock once more, and one without a charge nothing.
 
-**Test.** `known_issue_changing_quorums_exceed_a_cap`.
+**Failed.**
+
+- Following the sequencer's refusal outright let one executor with a wrong count refuse for all. Its refusal now only delays a vote that the own count permits.
+- Taking any unreadable vote of the sequencer for its consent landed 33 of 30: a compact vote reaches every intent with the same key prefix.
+
+**What remains.** The order holds only while the executors agree on the sequencer and know its earlier votes. Take a cap of 3, and five intents of 1, each voted by another
+three consecutive executors of a ring while the other two are cut off. Each executor sees three intents. It cannot tell this run from one in which the other two do
+not exist, and there its vote is needed for the third to land. So a vote that rests on its executor's own count either exceeds the cap or refuses intents that fit it.
+
+A new quorum would have to merge its members' reservations and landings by key before it votes, since sums cannot be merged: a view change, with a log of
+all charges that some executor may lack. That was not built. An operator who needs a hard limit can configure 3/5 of it.
+
+**Tests.** The simulator's `sequencer.rs`, and `known_issue_changing_quorums_exceed_a_cap`.

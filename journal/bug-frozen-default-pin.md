@@ -15,3 +15,7 @@ each ingress had heard of its return ([restart-without-margin.md](restart-withou
 
 **Tests.** `ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin` in the simulator's `reads.rs`, `pin_of_an_isolated_executor_expires_with_time`, and
 `feed_of_a_recovering_peer_completes_a_quorum_for_the_pin_but_does_not_count_as_the_ledger`.
+
+**ledger_outage_uses_up_ids.** Another tester (a model) cut four or five executors off from the ledger, and ids were used up with an expired pin. The pin expired with
+time only if the quorum was missing too, but a quorum's slots can all be frozen. It now expires whenever the ledger does not reply and no known slot advances.
+`ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin` has both outages.

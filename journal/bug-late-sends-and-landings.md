@@ -6,10 +6,13 @@
 | --- | --- | --- |
 | A link's queue grows after the send ([ledger-link.md](ledger-link.md)) | The newest measurement is one round trip old. A margin for every possible growth is the whole window. | Up to 1.2% of an overload's landings were late. |
 | The thread or its vCPU stalls inside the send call ([stalled-threads.md](stalled-threads.md)) | Every check precedes the send. | 43 sends were up to 252 ms late under injected stalls. |
-| Two of three reachable executors have the same wrong clock | The mirror image is one wrong clock, which must be outvoted. | Late by the clocks' error. |
+| Two of three reachable executors have had the same wrong clock since the sender's start | The mirror image is one wrong clock, which must be outvoted. | Late by the clocks' error. |
 | A slew, or a request without `triggered_at_ms` that waited for a paused executor | The slew shows only with the next heartbeat. A request without a time has no age that any receiver could know: it may have waited in the network too. | 10 ms, or the length of the pause. |
 
 Only the ledger can end these, and its one limit is the blockhash's age, which counts whole slots. `lifetime_slots` therefore bounds how late bytes can land after their pin.
-No new attempt was made.
 
-**Tests.** `known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late` and `known_issue_two_wrong_clocks_among_three_executors_extend_a_deadline`.
+**Fixed: two clocks that step back.** Heartbeats carry each wall clock's distance from its monotonic clock, so a step does show. It is now undone until a quorum of clocks
+agrees on its result (`backward_step_of_two_clocks_among_three_executors_extends_no_deadline`). The cost: if all clocks were ahead and only two of three reachable ones are
+corrected, cluster time stays ahead until the third is. A slew moves the monotonic clock too, so it leaves no such trace.
+
+**Tests.** `known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late` and `known_issue_two_clocks_that_are_wrong_from_the_start_extend_a_deadline`.

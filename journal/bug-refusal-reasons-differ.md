@@ -1,11 +1,19 @@
-# Executors give different reasons for one refusal (open)
+# Executors give different reasons for one refusal (open under faults)
 
 **Found by** an independent tester (a model), for about 0.7% of refused ids. The outcome is the same everywhere; only `reason` differs.
 
-**Why it stays.** Two executors can prove a refusal at once from different quorums of closes, and neither may wait for all five, since two may be dead. The quorums share one
-close, but neither prover knows which. So no function of a quorum's closes gives both the same reason, unless it ignores them. Choosing one reason is another consensus: more
-synced rounds for every refusal, when an overload already makes refusals the main work, and a tie that one silent executor can keep open would withhold a proven refusal.
+**Cause.** Two executors can prove a refusal at once from different quorums of closes. Each chose the reason from its closes and from the votes that it happened to have.
+
+**Fix.** The reason follows from the closes alone, and a close now names a mismatch or a collision too. A reason that a quorum of closes has is the only such one, and
+decides at once. An executor that knows no cause repeats a peer's, so that is the usual case. Otherwise a prover waits for the closes of all healthy peers, which are
+the same for every prover.
+
+**Cost.** A refusal with mixed reasons waits for the most remote healthy executor, for at most its round trip and the suspicion timeout, or twice that at an executor that did not ask.
+
+**What remains.** Two provers that cannot reach each other share one close, but neither knows which, and neither may wait for all five. So no function of their closes
+gives both the same reason, unless it ignores them. Agreeing on one is another consensus, in which a tie that one silent executor keeps open would withhold a proven
+refusal. Replacing a stored reason would change an answer that a client may have got.
 
 Two tokens that send equal requests can likewise each be stored as the landing's token, by different executors.
 
-**Test.** `known_issue_two_provers_give_one_refusal_different_reasons`.
+**Tests.** The simulator's `refusal_reasons.rs`, with `known_issue_provers_that_cannot_reach_each_other_give_different_reasons`.

@@ -162,7 +162,7 @@ impl StatusSources<'_> {
     }
 }
 
-fn to_cap_status(CapUsage { cap, spent, reserved, period_end_s }: CapUsage) -> CapStatus {
+fn to_cap_status(CapUsage { cap, spent, reserved, period_end_s, .. }: CapUsage) -> CapStatus {
     CapStatus { name: cap.name, maximum: cap.maximum, spent, reserved, period_end_s }
 }
 

@@ -39,5 +39,7 @@ pub use shard::{
     BuildId, BuildResult, BuildResults, Delivery, Effects, Event, Landing, LedgerDelay, LogSequence, Lookup,
     MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, SharedQueries, UnfinishedIntent,
 };
-pub use spending::{CapUsage, Counter, Counters, LoggedSpending, SpendingMeter, SpendingReport, split_counters};
+pub use spending::{
+    CapUsage, Counter, Counters, Headroom, LoggedSpending, SpendingMeter, SpendingReport, split_counters,
+};
 pub use summary::{RequestSummary, SignatureHead};

@@ -6,7 +6,6 @@ use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, T
 
 use crate::history::{EPOCH_US, IntentHistory, StopEvent};
 use crate::ledger::LandedTransaction;
-use crate::transaction::read_transfer_amount;
 use crate::{History, MS, SECOND};
 
 /// Executors disagree about the period of a vote or a landing that is this close to its start.
@@ -79,11 +78,11 @@ pub(crate) fn check_cap_is_kept(history: &History) -> Result<(), String> {
     Ok(())
 }
 
-/// Once every intent has its outcome, nothing is reserved, and no executor counts more than it may.
+/// Once every intent has its outcome, nothing is reserved, and no executor counts more than has landed.
 pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
     let Some(cap) = history.cap else { return Ok(()) };
+    let max_spent = history.intents.keys().map(|&key| compute_charge(history, key, cap.token)).sum();
     for (executor, usage) in history.final_usage.iter().enumerate() {
-        let max_spent = history.intents.keys().map(|&key| compute_max_charge(history, key, executor, cap.token)).sum();
         if usage.reserved > 0 || usage.spent > max_spent {
             return Err(format!("executor={executor} has {usage:?}; max_spent={max_spent}"));
         }
@@ -91,20 +90,16 @@ pub(crate) fn check_cap_is_refunded(history: &History) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns what the intent has transferred for `token`. A voter that lacked the outcome at the end of the retention cannot
-/// prove a refund, and may count any of the token's requests instead.
-fn compute_max_charge(history: &History, key: IntentKey, executor: ExecutorIndex, token: TokenId) -> u64 {
+/// Returns what the intent has transferred for `token`.
+fn compute_charge(history: &History, key: IntentKey, token: TokenId) -> u64 {
     let intent = &history.intents[&key];
     let is_spent = |landing: &&LandedTransaction| {
         landing.execution.error.is_none() && list_tokens(intent, landing).contains(&Some(token))
     };
-    let transferred =
-        history.iter_landings(key).filter(is_spent).map(|landing| landing.transaction.get_transfer_amount());
-    let voters: ExecutorSet = intent.votes.iter().map(|vote| vote.voter).collect();
-    let late_voters = voters - intent.timely_holders;
-    let is_unresolved = history.retention_slots.is_some() && late_voters.contains(executor);
-    let requests = intent.calls.iter().filter(|call| !call.is_query).map(|call| &call.request);
-    let reserved =
-        requests.filter(|request| is_unresolved && request.flags.is_slot_bound && request.token == Some(token));
-    transferred.chain(reserved.map(read_transfer_amount)).max().unwrap_or(0)
+    history
+        .iter_landings(key)
+        .filter(is_spent)
+        .map(|landing| landing.transaction.get_transfer_amount())
+        .max()
+        .unwrap_or(0)
 }

@@ -108,11 +108,6 @@ fn compute_transfer_amount(pinned_slot: Slot, action_number: u8) -> u64 {
     1 + (pinned_slot + u64::from(action_number)) % 3
 }
 
-/// Returns the amount that any build of `request` transfers.
-pub(crate) fn read_transfer_amount(request: &Request) -> u64 {
-    compute_transfer_amount(request.pinned_slot, read_action_number(request))
-}
-
 /// The content of a simulated transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transaction {

@@ -10,6 +10,7 @@
 use smallvec::SmallVec;
 
 use super::heartbeat::ClockSample;
+use crate::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 
 /// Bounds widen by one microsecond per this many: 50 parts per million of drift.
 const DRIFT_DIVISOR: u64 = 20_000;
@@ -104,6 +105,40 @@ impl PeerClock {
         let uncertainty_us = width_us.saturating_sub(configured_round_trip_us) / 2;
         let estimate_us = self.estimate_wall_offset_us()?;
         Some((estimate_us.saturating_sub_unsigned(uncertainty_us), estimate_us.saturating_add_unsigned(uncertainty_us)))
+    }
+}
+
+/// Undoes a wall clock's backward step until a quorum of clocks agrees with its result. Two of three reachable clocks
+/// would otherwise move the median, and extend every deadline.
+#[derive(Default)]
+pub(super) struct BackwardSteps {
+    /// Each executor's wall clock minus its monotonic clock, when it last agreed with a quorum.
+    agreed_offsets_us: [Option<i64>; MAX_EXECUTOR_COUNT],
+}
+
+impl BackwardSteps {
+    /// Returns how far each executor's wall clock has stepped back since it last agreed with a quorum. The entry of
+    /// `own_index` in `peers` is ignored for `own_offset_us`, the local wall clock minus the monotonic one.
+    pub fn update_steps(
+        &mut self,
+        peers: [&PeerClock; MAX_EXECUTOR_COUNT],
+        (own_index, own_offset_us): (ExecutorIndex, i64),
+        quorum_size: usize,
+    ) -> [i64; MAX_EXECUTOR_COUNT] {
+        let mut clocks = peers.map(|peer| peer.estimate_wall_offset_us().map(|time_us| (time_us, peer.wall_offset_us)));
+        clocks[own_index] = Some((own_offset_us, own_offset_us));
+        std::array::from_fn(|index| {
+            let agreed_us = &mut self.agreed_offsets_us[index];
+            let Some((time_us, offset_us)) = clocks[index] else {
+                *agreed_us = None;
+                return 0;
+            };
+            let agreeing = clocks.iter().flatten().filter(|other| other.0.abs_diff(time_us) <= CLOCK_TOLERANCE_US);
+            if agreeing.count() >= quorum_size {
+                *agreed_us = Some(offset_us);
+            }
+            agreed_us.map_or(0, |agreed_us| agreed_us.saturating_sub(offset_us).max(0))
+        })
     }
 }
 

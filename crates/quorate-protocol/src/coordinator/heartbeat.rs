@@ -63,4 +63,6 @@ pub struct Heartbeat {
     pub ledger_id: u32,
     /// The sender's disk is no source for a recovery. Unlike the phase, this shows before the sender has an incarnation.
     pub is_disk_incomplete: bool,
+    /// See [`View::retention_floor`](super::View::retention_floor).
+    pub retention_floor: Slot,
 }

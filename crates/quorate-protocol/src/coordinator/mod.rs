@@ -25,7 +25,7 @@ pub use recovery::{CatchUpReply, CatchUpRequest, CatchUpScope};
 pub use recovery_wait::RecoveryWait;
 pub use view::{PeerStatus, View};
 
-use self::clock::PeerClock;
+use self::clock::{BackwardSteps, PeerClock};
 use self::heartbeat::ClockSample;
 use self::recovery::Recovery;
 use self::refusal_copies::RefusalCopies;
@@ -132,6 +132,7 @@ pub struct Coordinator {
     view: View,
     /// The last bounded value of cluster time minus the monotonic clock.
     clock_offset_us: Option<i64>,
+    backward_steps: BackwardSteps,
     effects: VecDeque<Effect>,
     appended_sequence: LogSequence,
     /// The incarnations of the newest progress record.
@@ -173,6 +174,7 @@ impl Coordinator {
             next_fee_payer_report_us: 0,
             peers: Default::default(),
             clock_offset_us: None,
+            backward_steps: BackwardSteps::default(),
             appended_sequence: 0,
             synced_sequence: 0,
             next_heartbeat_us: 0,
@@ -268,6 +270,7 @@ impl Coordinator {
         if heartbeat.phase != Phase::Starting && self.phase == Phase::Active {
             let position = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
             self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
+            self.adopt_majority_floor();
         }
         if let Some(seen_position) = heartbeat.seen_position {
             self.check_seen_position(seen_position);
@@ -316,6 +319,15 @@ impl Coordinator {
     pub fn raise_retention_floor(&mut self, slot: Slot) {
         self.progress.retention_floor = self.progress.retention_floor.max(slot);
         self.view.retention_floor = self.progress.retention_floor;
+    }
+
+    /// Raises the retention floor to that of a majority of the cluster, as far as the intents below it have expired here.
+    /// No quorum closes or denies those ids any more, so their callers would get `pending` forever.
+    fn adopt_majority_floor(&mut self) {
+        let mut floors = self.peers.each_ref().map(|peer| peer.heartbeat.retention_floor);
+        floors.sort_unstable();
+        let expired_slot = self.local.followed_slot.saturating_sub(self.cluster.settings.lifetime_slots);
+        self.raise_retention_floor(floors[MAX_EXECUTOR_COUNT - self.cluster.get_quorum_size()].min(expired_slot));
     }
 
     /// Appends the present progress to the log, and returns its sequence.
@@ -396,6 +408,7 @@ impl Coordinator {
             refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
             ledger_id: self.local.ledger_id,
             is_disk_incomplete: !self.progress.is_complete,
+            retention_floor: self.progress.retention_floor,
         }
     }
 
@@ -440,10 +453,16 @@ impl Coordinator {
             quorum_reply.map_or(0, |&(time_us, peer)| (time_us - get_round_trip_us(peer)) / 1000 * 1000)
         };
         let own_offset_us = self.local.wall_offset_us;
+        let (clocks, own_clock) = (peers.each_ref().map(|peer| &peer.clock), (settings.own_index, own_offset_us));
+        let steps_us = self.backward_steps.update_steps(clocks, own_clock, self.cluster.get_quorum_size());
         let find_offset_us = |contributors: ExecutorSet, select_bound: fn((i64, i64)) -> i64| {
-            let bounds_us =
-                contributors.iter().filter_map(|peer| peers[peer].clock.bound_wall_offset_us(get_round_trip_us(peer)));
-            let offsets_us = bounds_us.map(select_bound).chain([own_offset_us]);
+            let offsets_us = contributors.iter().filter_map(|peer| {
+                Some(
+                    select_bound(clocks[peer].bound_wall_offset_us(get_round_trip_us(peer))?)
+                        .saturating_add(steps_us[peer]),
+                )
+            });
+            let offsets_us = offsets_us.chain([own_offset_us.saturating_add(steps_us[settings.own_index])]);
             clock::find_cluster_offset_us(offsets_us, self.clock_offset_us, self.cluster.get_quorum_size())
         };
         let recent = all_peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));

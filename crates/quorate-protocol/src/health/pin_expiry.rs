@@ -23,7 +23,7 @@ impl PinExpiry {
     }
 
     /// Returns the time from which `pin_slot` is too old for a new intent, unless a later call says otherwise. With
-    /// `is_isolated`, neither the ledger nor a quorum replies.
+    /// `is_isolated`, the ledger does not reply, and the peers may have lost it too.
     pub fn update_expiry(&mut self, now_us: u64, pin_slot: Slot, ledger_slot: Slot, is_isolated: bool) -> u64 {
         // The peers supply the pin while this executor's ledger connection is down.
         let known_slot = ledger_slot.max(pin_slot);

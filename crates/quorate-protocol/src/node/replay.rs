@@ -39,7 +39,11 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
                 outcomes.push(outcome);
             }
             LogRecord::Progress(newer) => progress = *newer,
-            LogRecord::Spending(_) | LogRecord::UnconfirmedSpending(_) | LogRecord::Charge(..) => {}
+            LogRecord::Spending(_)
+            | LogRecord::UnconfirmedSpending(_)
+            | LogRecord::PresumedSpending(..)
+            | LogRecord::SpendingPeriod(_)
+            | LogRecord::Charge(..) => {}
         }
     }
     // The outcome of such an intent is lost, and must not count again.

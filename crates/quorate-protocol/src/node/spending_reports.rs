@@ -34,6 +34,7 @@ impl SpendingReporter {
         let report = spending.create_report(followed_slot.saturating_sub(REPORT_LAG_SLOTS), self.previous_budget);
         self.previous_budget = report.as_ref().and_then(|report| report.amounts.last()).map(|&(budget, _)| budget);
         self.next_report_us = Some(now_us + if report.is_some() { REPORT_INTERVAL_US } else { PASS_INTERVAL_US });
-        report
+        // After a recovery a report can end at a slot whose landings are not all counted yet.
+        report.filter(|report| report.slot <= followed_slot)
     }
 }

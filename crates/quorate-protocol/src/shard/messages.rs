@@ -91,12 +91,19 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
             }),
             // An outcome that the store has dropped would appear in its stream a second time.
             // The floor may come from a peer, and this store then still has the outcome and acknowledges it.
-            Message::Outcome { outcome, is_ingress, .. }
+            Message::Outcome { outcome, is_synced, is_ingress }
                 if !outcome.is_retained(self.shared.coverage.retention_floor) =>
             {
                 if is_ingress {
-                    self.load_and_update(outcome.key, |intent, _| intent.add_ingress_peer(sender));
+                    self.load_intent(outcome.key);
                 }
+                self.update_by_key(outcome.key, |intent, context| {
+                    if intent.get_voting().is_none() {
+                        intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress);
+                    } else if is_ingress {
+                        intent.add_ingress_peer(sender);
+                    }
+                });
             }
             Message::Outcome { outcome, is_synced, is_ingress } => {
                 self.load_and_update(outcome.key, |intent, context| {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Counters, SpendingMeter};
+use super::{Counters, PresumedSpending, SpendingMeter};
 use crate::IntentKey;
 use crate::wire::LogRecord;
 
@@ -23,6 +23,8 @@ pub fn split_counters(counters: &Counters) -> impl Iterator<Item = Counters> {
 pub struct LoggedSpending {
     pub(super) counters: Counters,
     pub(super) unconfirmed: Counters,
+    pub(super) presumed: PresumedSpending,
+    pub(super) counted_period_s: Option<u64>,
     /// The intents that are counted, but whose outcomes are not in the log.
     pub(super) counted_keys: BTreeSet<IntentKey>,
 }
@@ -32,6 +34,11 @@ impl LoggedSpending {
         match record {
             LogRecord::Spending(counters) => raise_counters(&mut self.counters, counters),
             LogRecord::UnconfirmedSpending(counters) => raise_counters(&mut self.unconfirmed, counters),
+            LogRecord::PresumedSpending(pinned_slot, counters) => {
+                self.presumed.pinned_slot = *pinned_slot;
+                self.presumed.counters.extend(counters);
+            }
+            LogRecord::SpendingPeriod(period_s) => self.counted_period_s = Some(*period_s),
             LogRecord::Charge(key, counters) => {
                 raise_counters(&mut self.counters, counters);
                 self.counted_keys.insert(*key);
@@ -73,7 +80,14 @@ impl SpendingMeter {
         for counters in [&mut state.counters, &mut state.unconfirmed] {
             counters.retain(|budget, counter| counter.updated_s >= start_s || state.capped_budgets.contains(budget));
         }
+        let PresumedSpending { counters, pinned_slot, .. } = &mut state.presumed;
+        counters.retain(|_, counter| counter.updated_s >= start_s && counter.spent > 0);
+        let to_record = |counters| LogRecord::PresumedSpending(*pinned_slot, counters);
+        state.queued_records.extend(split_counters(counters).map(to_record));
         state.queued_records.extend(split_counters(&state.unconfirmed).map(LogRecord::UnconfirmedSpending));
+        state
+            .queued_records
+            .extend(state.counted_period_s.filter(|_| !state.counters.is_empty()).map(LogRecord::SpendingPeriod));
         state.queued_records.extend(split_counters(&state.counters).map(LogRecord::Spending));
     }
 }

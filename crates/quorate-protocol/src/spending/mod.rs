@@ -9,22 +9,28 @@
 //! The log holds each charge with its vote, and each counter's value before the outcome that raised it.
 //! `journal/spending-limits.md` has the alternatives.
 
+mod headroom;
 mod logged;
+mod periods;
+mod presumed;
 mod reports;
+mod shared_counters;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::headroom::Headroom;
 pub use self::logged::{LoggedSpending, split_counters};
+use self::presumed::PresumedSpending;
 pub use self::reports::SpendingReport;
 use crate::wire::LogRecord;
 use crate::{
     Budget, Cap, IntentKey, MAX_WINDOW_MS, Outcome, OutcomeStatus, PeriodCaps, RequestSummary, Resource, Slot,
 };
 
-/// Past this many counters, a mint without a cap gets none. Every checkpoint writes all of them.
+/// Past this many counters, a mint without a cap gets none of its own. Every checkpoint writes all of them.
 const MAX_COUNTER_COUNT: usize = 32_768;
 /// The amounts of this many slots are kept apart for the reports.
 const RECENT_SLOT_COUNT: usize = 64;
@@ -44,6 +50,8 @@ pub type Counters = BTreeMap<Budget, Counter>;
 pub struct CapUsage {
     pub cap: Cap,
     pub spent: u64,
+    /// The part of `spent` for intents that left the retention without an outcome here, until all peers have reported.
+    pub presumed: u64,
     /// The charges of the votes and the announced transactions whose intents have no outcome yet.
     pub reserved: u64,
     pub period_end_s: u64,
@@ -64,8 +72,11 @@ struct State {
     /// The last Unix time on which a quorum's clocks agreed, so that one wrong clock cannot end a period.
     now_s: u64,
     counters: Counters,
-    /// The parts of `counters` that may not have landed, or not in this period. No peer adopts them.
+    /// The parts of `counters` that may have landed in an earlier period. No peer adopts them.
     unconfirmed: Counters,
+    presumed: PresumedSpending,
+    /// The `period_s` with which `counters` were summed. A log before version 5 does not name it.
+    counted_period_s: Option<u64>,
     /// See [`LoggedSpending::is_counted`].
     counted_keys: BTreeSet<IntentKey>,
     /// The charges of this executor's votes.
@@ -90,8 +101,21 @@ struct Reservation {
     pinned_slot: Slot,
     /// Unix time of the first reservation. The log does not hold it.
     reserved_s: Option<u64>,
-    /// [`State::adopted_slot`] at that time.
-    adopted_slot: Slot,
+    /// [`State::adopted_slot`] at each increase of `amounts`, and their values before it. An adoption through that slot
+    /// has subtracted no more than these.
+    earlier_amounts: Vec<(Slot, BTreeMap<Budget, u64>)>,
+}
+
+impl Reservation {
+    /// Returns the most of a landing in `slot` that an adopted report can have left uncounted, if one includes that slot.
+    fn find_withheld_amounts(mut self, slot: Slot, adopted_slot: Slot) -> Option<BTreeMap<Budget, u64>> {
+        // A report that ends before the pin subtracts nothing, and a rival request can have landed by then.
+        if slot < self.pinned_slot {
+            return (slot <= adopted_slot).then(BTreeMap::new);
+        }
+        self.earlier_amounts.push((adopted_slot, self.amounts));
+        self.earlier_amounts.into_iter().find(|entry| slot <= entry.0).map(|(_, amounts)| amounts)
+    }
 }
 
 /// Returns what `request` counts against the budgets of the cluster and of its token.
@@ -102,9 +126,10 @@ fn iter_amounts(request: &RequestSummary) -> impl Iterator<Item = (Budget, u64)>
 
 impl SpendingMeter {
     pub fn new(logged: LoggedSpending) -> Self {
-        let LoggedSpending { counters, unconfirmed, counted_keys } = logged;
+        let LoggedSpending { counters, unconfirmed, presumed, counted_period_s, counted_keys } = logged;
         let now_s = counters.values().map(|counter| counter.updated_s).max().unwrap_or(0);
-        let state = State { now_s, counters, unconfirmed, counted_keys, ..State::default() };
+        let state =
+            State { now_s, counters, unconfirmed, presumed, counted_period_s, counted_keys, ..State::default() };
         Self { state: Mutex::new(state), append_lock: Mutex::default() }
     }
 
@@ -112,6 +137,8 @@ impl SpendingMeter {
     pub fn set_caps(&self, settings: PeriodCaps) {
         let mut state = self.state.lock();
         state.capped_budgets = settings.caps.iter().map(|cap| cap.budget).collect();
+        settings.caps.iter().for_each(|cap| _ = state.open_counter(cap.budget));
+        state.change_period(settings.period_s);
         state.settings = settings;
     }
 
@@ -159,28 +186,28 @@ impl SpendingMeter {
         self.state.lock().reservations.contains_key(&key)
     }
 
-    /// Counts the votes' reservation of an intent that leaves without an outcome as spent, because it may have landed.
-    pub fn spend_reservation(&self, key: IntentKey) {
-        let mut state = self.state.lock();
-        let has_vote = state.reservations.contains_key(&key);
-        if let Some(reservation) = state.release_reservation(key).filter(|_| has_vote) {
-            state.count_amounts(key, reservation.amounts, None);
-        }
-    }
-
     /// Replaces the intent's reservation by what `outcome` has spent, if one of `requests` landed. The log must get the
     /// queued records before the outcome. `deadline_ms` is the intent's.
     pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary], deadline_ms: u64) {
         let mut state = self.state.lock();
         let reservation = state.release_reservation(outcome.key);
         let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return };
-        let adopted_slot = reservation.as_ref().map_or(state.adopted_slot, |reservation| reservation.adopted_slot);
-        let is_counted = state.counted_keys.remove(&outcome.key) || slot <= adopted_slot;
+        let is_counted = state.counted_keys.remove(&outcome.key);
         let landed = requests.iter().filter(|request| !is_counted && request.has_landed(outcome));
         // A transaction that fails pays only its fee.
         let is_spent = |budget: &Budget| budget.resource == Resource::Fee || outcome.details.execution.error.is_none();
-        let amounts = landed.flat_map(iter_amounts).filter(|(budget, _)| is_spent(budget)).collect();
-        let reserved_s = reservation.and_then(|reservation| reservation.reserved_s);
+        let mut amounts: BTreeMap<_, _> =
+            landed.flat_map(iter_amounts).filter(|(budget, _)| is_spent(budget)).collect();
+        let reserved_s = reservation.as_ref().and_then(|reservation| reservation.reserved_s);
+        let withheld = match reservation {
+            Some(reservation) => reservation.find_withheld_amounts(slot, state.adopted_slot),
+            None => (slot <= state.adopted_slot).then(BTreeMap::new),
+        };
+        if let Some(withheld) = withheld {
+            for (budget, amount) in &mut amounts {
+                *amount = withheld.get(budget).map_or(0, |&withheld_amount| withheld_amount.min(*amount));
+            }
+        }
         // An outcome can be learned any time after its landing, which is no earlier than the start of the window.
         let earliest_s = reserved_s.unwrap_or(deadline_ms.saturating_sub(MAX_WINDOW_MS.into()) / 1000);
         let is_confirmed = earliest_s.min(deadline_ms / 1000) >= state.get_period_start_s(state.now_s);
@@ -204,7 +231,10 @@ impl SpendingMeter {
             let own = state.counters.get(&budget).copied().unwrap_or_default();
             let updated_s = own.updated_s.max(other.updated_s);
             let spent = state.get_spent(&own, updated_s).max(state.get_spent(other, updated_s));
+            let earlier_amount = state.get_counted(budget);
             state.counters.insert(budget, Counter { updated_s, spent });
+            let adopted_amount = state.get_counted(budget).saturating_sub(earlier_amount);
+            state.reduce_presumed(budget, adopted_amount);
         }
     }
 
@@ -224,9 +254,14 @@ impl State {
         if counter.updated_s >= self.get_period_start_s(time_s) { counter.spent } else { 0 }
     }
 
+    /// Returns the amount that is known to have landed.
+    fn get_counted(&self, budget: Budget) -> u64 {
+        self.counters.get(&budget).map_or(0, |counter| self.get_spent(counter, self.now_s))
+    }
+
     /// Returns the amounts that are spent and reserved now.
     fn get_amounts(&self, budget: Budget) -> (u64, u64) {
-        let spent = self.counters.get(&budget).map_or(0, |counter| self.get_spent(counter, self.now_s));
+        let spent = self.get_counted(budget).saturating_add(self.get_presumed(budget));
         let reserved = self.reserved.get(&budget).map_or(0, |&sum| sum.try_into().unwrap_or(u64::MAX));
         (spent, reserved)
     }
@@ -238,7 +273,7 @@ impl State {
     fn get_usage(&self, cap: &Cap) -> CapUsage {
         let (spent, reserved) = self.get_amounts(cap.budget);
         let period_end_s = self.get_period_start_s(self.now_s).saturating_add(self.settings.period_s);
-        CapUsage { cap: cap.clone(), spent, reserved, period_end_s }
+        CapUsage { cap: cap.clone(), spent, presumed: self.get_presumed(cap.budget), reserved, period_end_s }
     }
 
     fn check_charge(&self, key: IntentKey, request: &RequestSummary) -> Result<(), String> {
@@ -275,9 +310,14 @@ impl State {
         request: &RequestSummary,
         reserved_s: Option<u64>,
     ) -> Reservation {
-        let (pinned_slot, adopted_slot) = (request.pinned_slot, self.adopted_slot);
-        let mut reservation =
-            earlier.unwrap_or(Reservation { amounts: BTreeMap::new(), pinned_slot, reserved_s, adopted_slot });
+        let (pinned_slot, (amounts, earlier_amounts)) = (request.pinned_slot, Default::default());
+        let mut reservation = earlier.unwrap_or(Reservation { amounts, pinned_slot, reserved_s, earlier_amounts });
+        // No report that ends before the earlier pins has subtracted their amounts.
+        if pinned_slot < reservation.pinned_slot {
+            let slot = self.adopted_slot.min(reservation.pinned_slot - 1);
+            reservation.earlier_amounts.insert(0, (slot, BTreeMap::new()));
+        }
+        reservation.earlier_amounts.push((self.adopted_slot, reservation.amounts.clone()));
         reservation.pinned_slot = reservation.pinned_slot.min(pinned_slot);
         for (budget, amount) in iter_amounts(request).filter(|&(_, amount)| amount > 0) {
             let own_amount = reservation.amounts.entry(budget).or_default();
@@ -304,7 +344,7 @@ impl State {
     fn count_amounts(&mut self, key: IntentKey, amounts: BTreeMap<Budget, u64>, slot: Option<Slot>) {
         let (mut changed, mut unconfirmed) = (Counters::new(), Counters::new());
         for (budget, amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
-            let Some(counter) = self.add_spending(budget, amount) else { continue };
+            let (budget, counter) = self.add_spending(budget, amount);
             changed.insert(budget, counter);
             if let Some(slot) = slot {
                 let sum = self.recent_amounts.entry(slot).or_default().entry(budget).or_default();
@@ -326,18 +366,15 @@ impl State {
         self.queued_records.push(LogRecord::Charge(key, changed));
     }
 
-    /// Returns the new value, unless the budget has no counter and gets none.
-    fn add_spending(&mut self, budget: Budget, amount: u64) -> Option<Counter> {
-        let (spent, _) = self.get_amounts(budget);
+    /// Returns the counter that has got `amount`, and the budget under which it is kept.
+    fn add_spending(&mut self, budget: Budget, amount: u64) -> (Budget, Counter) {
+        let budget = self.open_counter(budget);
+        let spent = self.get_counted(budget);
         if spent == 0 {
-            let is_optional = matches!(budget.resource, Resource::Mint(_)) && !self.capped_budgets.contains(&budget);
-            if is_optional && self.counters.len() >= MAX_COUNTER_COUNT {
-                return None;
-            }
             self.recent_amounts.values_mut().for_each(|amounts| _ = amounts.remove(&budget));
         }
         let counter = self.counters.entry(budget).or_default();
         *counter = Counter { updated_s: counter.updated_s.max(self.now_s), spent: spent.saturating_add(amount) };
-        Some(*counter)
+        (budget, *counter)
     }
 }

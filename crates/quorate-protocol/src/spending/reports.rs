@@ -10,7 +10,7 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Counters, SpendingMeter, State};
+use super::{Counters, MAX_COUNTER_COUNT, SpendingMeter, State};
 use crate::wire::LogRecord;
 use crate::{Budget, Slot};
 
@@ -41,7 +41,9 @@ impl SpendingMeter {
         let amounts = later.map(|(&budget, _)| {
             (budget, state.compute_spent_through(budget, slot).saturating_sub(state.get_unconfirmed(budget)))
         });
-        let amounts: Vec<_> = amounts.filter(|&(_, amount)| amount > 0).take(MAX_AMOUNT_COUNT).collect();
+        // A receiver's refund needs the amount of a cap even if that is zero.
+        let is_reported = |(budget, amount): &(Budget, u64)| *amount > 0 || state.capped_budgets.contains(budget);
+        let amounts: Vec<_> = amounts.filter(is_reported).take(MAX_AMOUNT_COUNT).collect();
         let period_start_s = state.get_period_start_s(state.now_s);
         (!amounts.is_empty()).then_some(SpendingReport { period_start_s, slot, amounts })
     }
@@ -67,9 +69,15 @@ impl SpendingMeter {
                 deficits.entry(budget).and_modify(|deficit| *deficit = deficit.saturating_sub(amount));
             }
         }
-        let deficits = deficits.into_iter().filter(|&(_, deficit)| deficit > 0);
-        let changed: Counters =
-            deficits.filter_map(|(budget, deficit)| Some((budget, state.add_spending(budget, deficit)?))).collect();
+        let mut changed = Counters::new();
+        for (budget, deficit) in deficits.into_iter().filter(|&(_, deficit)| deficit > 0) {
+            // A shared counter would get the same deficit with every report.
+            let is_full = state.counters.len() >= MAX_COUNTER_COUNT;
+            if !is_full || !state.is_optional(budget) || state.counters.contains_key(&budget) {
+                changed.extend([state.add_spending(budget, deficit)]);
+                state.reduce_presumed(budget, deficit);
+            }
+        }
         if !changed.is_empty() {
             state.adopted_slot = state.adopted_slot.max(report.slot);
             state.min_report_slot = state.min_report_slot.max(report.slot);
@@ -80,9 +88,9 @@ impl SpendingMeter {
 
 impl State {
     /// Returns the spent amount without the landings that are known to be after `slot`.
-    fn compute_spent_through(&self, budget: Budget, slot: Slot) -> u64 {
+    pub(super) fn compute_spent_through(&self, budget: Budget, slot: Slot) -> u64 {
         let later = self.recent_amounts.range((Bound::Excluded(slot), Bound::Unbounded));
         let amounts = later.filter_map(|(_, amounts)| amounts.get(&budget).copied());
-        amounts.fold(self.get_amounts(budget).0, u64::saturating_sub)
+        amounts.fold(self.get_counted(budget), u64::saturating_sub)
     }
 }

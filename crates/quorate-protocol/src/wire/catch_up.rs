@@ -22,8 +22,9 @@ pub enum CatchUpFrame {
     Reply(Box<CatchUpReply>),
     /// Some of the peer's refusals, or the keys whose `Outcomes` the requester needs.
     Keys(Vec<IntentKey>),
-    /// Some of the counters. They precede the `Reply` of a recovery, and count only landings that the `Outcomes` hold.
-    Spending(Counters),
+    /// Some of the counters, and their `period_s`. They precede the `Reply` of a recovery, and count only landings that
+    /// the `Outcomes` hold.
+    Spending(Counters, u64),
     /// Instead of `Request`: the key hashes of the sender's damaged records. The peer sends `Outcomes`, then the reply.
     RepairRequest(Vec<u64>),
     /// The peer has sent every outcome with one of `complete_hashes`, and has no unfinished intent with one. A peer whose

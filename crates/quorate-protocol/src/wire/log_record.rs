@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
 use crate::{
     Checkpoint, Counters, FeePayerTable, InheritedDamage, IntentKey, IntentKind, Outcome, Progress, Record,
-    RequestSummary,
+    RequestSummary, Slot,
 };
 
 pub const LOG_FORMAT_VERSION: u8 = 4;
@@ -29,6 +29,11 @@ pub enum LogRecord {
     Charge(IntentKey, Counters),
     /// The parts of the spending counters that no peer adopts.
     UnconfirmedSpending(Counters),
+    /// The newest pin of the intents that have left the retention without an outcome, and some sums of their charges. The
+    /// last value of each is the newest.
+    PresumedSpending(Slot, Counters),
+    /// The `period_s` of the spending counters.
+    SpendingPeriod(u64),
 }
 
 impl LogRecord {

@@ -126,7 +126,7 @@ pub fn list_frames() -> Vec<Frame> {
         .collect()
 }
 
-fn list_log_records() -> [LogRecord; 7] {
+fn list_log_records() -> [LogRecord; 9] {
     let progress = Progress {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -145,6 +145,8 @@ fn list_log_records() -> [LogRecord; 7] {
         LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
         LogRecord::Charge(KEY, [(Budget { token: None, resource: Resource::Fee }, Counter::default())].into()),
         LogRecord::UnconfirmedSpending([(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
+        LogRecord::PresumedSpending(300, [(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
+        LogRecord::SpendingPeriod(60),
     ]
 }
 

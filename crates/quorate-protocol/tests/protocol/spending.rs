@@ -82,11 +82,14 @@ fn take_records(meter: &SpendingMeter) -> Vec<LogRecord> {
     records
 }
 
+fn create_mint(number: u32) -> Resource {
+    Resource::Mint(std::array::from_fn(|index| number.to_le_bytes()[index % 4]))
+}
+
 /// Lands a transfer of one base unit of each mint with one of `numbers`.
 fn land_mint_transfers(meter: &SpendingMeter, numbers: std::ops::Range<u32>) {
     for number in numbers {
-        let mint = Resource::Mint(std::array::from_fn(|index| number.to_le_bytes()[index % 4]));
-        let request = RequestSummary { charge: vec![(mint, 1)], ..create_transfer("small", 0) };
+        let request = RequestSummary { charge: vec![(create_mint(number), 1)], ..create_transfer("small", 0) };
         meter.count_outcome(&create_landing(&number.to_string(), 0), &[request], DEADLINE_MS);
     }
     take_records(meter);
@@ -258,7 +261,7 @@ fn any_number_of_counters_fits_log_records_and_catch_up_frames() {
     land_transfer(&meter, "a", 7);
     meter.queue_checkpoint();
     let (records, counters) = (take_records(&meter), meter.get_counters());
-    assert!((32_768..32_780).contains(&counters.len()), "counter_count={}", counters.len());
+    assert!((32_768..=32_780 + 4_096).contains(&counters.len()), "counter_count={}", counters.len());
     for record in &records {
         let mut bytes = Vec::new();
         record.encode(&mut bytes);
@@ -269,8 +272,10 @@ fn any_number_of_counters_fits_log_records_and_catch_up_frames() {
     let recovered = create_meter(0);
     for chunk in split_counters(&counters) {
         let mut bytes = Vec::new();
-        CatchUpFrame::Spending(chunk).write_to(&mut bytes).unwrap();
-        let Ok(CatchUpFrame::Spending(chunk)) = CatchUpFrame::read_from(&mut &bytes[..]) else { panic!("no frame") };
+        CatchUpFrame::Spending(chunk, 60).write_to(&mut bytes).unwrap();
+        let Ok(CatchUpFrame::Spending(chunk, 60)) = CatchUpFrame::read_from(&mut &bytes[..]) else {
+            panic!("no frame")
+        };
         recovered.merge_counters(&chunk);
     }
     assert!(recovered.get_counters() == counters);
@@ -364,5 +369,81 @@ fn no_peer_adopts_a_logged_charge_whose_window_may_have_started_in_an_earlier_pe
             [10, expected],
             "deadline_ms={deadline_ms}"
         );
+    }
+}
+
+#[test]
+fn gap_in_the_log_does_not_make_a_presumed_landing_one_that_peers_adopt() {
+    let meter = create_meter(0);
+    check_reservations(&meter, &[("a", "small", 10, true)]);
+    meter.spend_reservation(IntentKey::from_intent_id("a"));
+    let mut records = land_transfer(&meter, "b", 20);
+    meter.queue_checkpoint();
+    records.extend(take_records(&meter));
+    for (start, end) in (0..records.len()).flat_map(|start| (start..=records.len()).map(move |end| (start, end))) {
+        let replay = replay_log([&records[..start], &records[end..]].concat(), true, 0);
+        let peer = create_meter(0);
+        peer.merge_counters(&restore_meter(replay.spending, 0).get_counters());
+        assert!(list_amounts(&peer)[1].0 <= 20, "gap={start}..{end}");
+    }
+}
+
+/// The receiver has voted for a rival of the request that landed, and learns the outcome only after a report of it.
+#[test]
+fn landing_that_a_report_includes_counts_once_beside_the_reservation_of_a_rival() {
+    let (landed, key) = (create_transfer("small", 30), IntentKey::from_intent_id("a"));
+    for (lamports, pinned_slot, has_late_vote) in [(10, 1, false), (10, 1, true), (40, 3, false), (40, 3, true)] {
+        let (sender, receiver) = (create_meter(0), create_meter(0));
+        receiver.reserve_charge(key, &RequestSummary { pinned_slot, ..create_transfer("small", lamports) }).unwrap();
+        land_transfer(&sender, "a", 30);
+        pass_reports(&sender, &receiver, 2);
+        if has_late_vote {
+            receiver.reserve_charge(key, &landed).unwrap();
+        }
+        land_transfer(&receiver, "a", 30);
+        pass_reports(&receiver, &sender, 2);
+        let amounts = [&sender, &receiver].map(|meter| list_amounts(meter)[1]);
+        assert_eq!(amounts, [(30, 0); 2], "pinned_slot={pinned_slot} has_late_vote={has_late_vote}");
+    }
+}
+
+#[test]
+fn cap_that_a_mint_gets_past_the_limit_of_counters_includes_its_earlier_landings() {
+    let meter = create_meter(0);
+    let create_mint_cap = |number| Cap {
+        name: "mint".into(),
+        budget: Budget { token: None, resource: create_mint(number) },
+        maximum: 100,
+    };
+    meter.set_caps(PeriodCaps { period_s: 60, caps: vec![create_mint_cap(30_000)] });
+    land_mint_transfers(&meter, 0..20_000);
+    (0..50).for_each(|_| land_mint_transfers(&meter, 19_999..20_000));
+    meter.queue_checkpoint();
+    let restored = SpendingMeter::new(replay_log(take_records(&meter), true, 0).spending);
+    restored.set_caps(PeriodCaps { period_s: 60, caps: [30_000, 0, 19_999].map(create_mint_cap).into() });
+    assert!(matches!(list_amounts(&restored)[..], [(0, 0), (1, 0), (51..60, 0)]), "{:?}", list_amounts(&restored));
+}
+
+#[test]
+fn no_peer_adopts_the_sum_of_a_period_that_began_before_its_own() {
+    for (old_period_s, expected) in [(3_600, 0), (20, 70)] {
+        let meter = create_meter(110);
+        meter.set_caps(create_caps(old_period_s));
+        land_transfer(&meter, "a", 70);
+        let recovering = create_meter(110);
+        recovering.merge_counters(&recovering.filter_peer_counters(meter.get_counters(), meter.get_period_s()));
+        assert_eq!(list_amounts(&recovering)[1].0, expected, "old_period_s={old_period_s}");
+        meter.queue_checkpoint();
+        let restarted = restore_meter(replay_log(take_records(&meter), true, 0).spending, 110);
+        meter.set_caps(create_caps(60));
+        for sender in [meter, restarted] {
+            let peer = create_meter(110);
+            pass_reports(&sender, &peer, 2);
+            assert_eq!(
+                [sender, peer].map(|meter| list_amounts(&meter)[1].0),
+                [70, expected],
+                "old_period_s={old_period_s}"
+            );
+        }
     }
 }

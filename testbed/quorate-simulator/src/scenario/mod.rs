@@ -114,6 +114,9 @@ impl Scenario {
         let trigger = Trigger { window_ms: 1000, ..Trigger::new(PROBE_INTENT_NUMBER, 0) };
         let call = world.fire_trigger(&trigger);
         world.await_quiescence()?;
+        // A charge that has outlasted the retention is refunded by the peers' reports, which end after its expiry.
+        let timeout_us = 2 * SECOND + world.get_history().ledger.get_max_settlement_us();
+        _ = world.wait_until(timeout_us, |world| world.list_cap_usage().iter().all(|usage| usage.presumed == 0));
         world.environment.history.final_usage = world.list_cap_usage();
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));

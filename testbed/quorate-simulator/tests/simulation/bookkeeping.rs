@@ -246,3 +246,37 @@ fn every_executor_counts_the_landings_that_it_missed_in_a_partition_once() {
     world.run_for(3 * SECOND);
     assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5]);
 }
+
+#[test]
+fn voter_that_is_cut_off_for_the_whole_retention_counts_only_a_landing_once_all_peers_have_reported() {
+    for (has_landed, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = start_world(Settings { retention_slots: Some(10), ..create_capped_settings(100) });
+        world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+        drop_messages(&mut world, &ALL, &[A]);
+        drop_messages(&mut world, &[A], if has_landed { &[] } else { &ALL });
+        let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+        world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
+        world.run_for(10 * SECOND);
+        assert_eq!(count_landings(&world), usize::from(has_landed));
+        if is_restarted {
+            restart_executor(&mut world, A, FaultKind::Kill);
+        }
+        assert!(matches!(list_usage(&world)[A], (1.., 0)), "{:?}", list_usage(&world));
+        finish_run(&mut world);
+        world.run_for(5 * SECOND);
+        assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5], "is_restarted={is_restarted}");
+    }
+}
+
+#[test]
+fn presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down() {
+    let mut world = start_world(Settings { retention_slots: Some(10), ..create_capped_settings(100) });
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
+    world.run_for(10 * SECOND);
+    world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.undo_fault(partition);
+    world.run_for(5 * SECOND);
+    assert!(matches!(list_usage(&world)[..], [(1.., 0), (0, 0), (0, 0), (0, 0)]), "{:?}", list_usage(&world));
+}

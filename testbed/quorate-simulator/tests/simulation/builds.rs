@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quorate_protocol::wire::LogRecord;
 use quorate_protocol::{BuildError, BuildId, MAX_BUILD_BATCH_COUNT, Request, Shard};
 
 use crate::fixture::{D, E, create_settings};
@@ -79,9 +80,11 @@ fn only_the_result_of_the_running_attempt_leads_to_a_vote() {
     shard.handle_builds(vec![(first_id, Err(BuildError::SlotUnavailable))]);
     shard.handle_new_slot();
     let [(second_id, _)] = take_builds(&mut shard).try_into().unwrap();
-    for (id, expected_record_count) in [(first_id, 0), (second_id, 1)] {
+    for (id, expected_vote_count) in [(first_id, 0), (second_id, 1)] {
         shard.handle_builds(vec![(id, Ok(build_transaction(&request)))]);
         shard.take_steps();
-        assert_eq!(shard.effects.log_records.len(), expected_record_count);
+        let is_vote =
+            |entry: &&LogRecord| matches!(entry, LogRecord::Intent { record, .. } if !record.ballots.is_empty());
+        assert_eq!(shard.effects.log_records.iter().filter(is_vote).count(), expected_vote_count);
     }
 }

@@ -59,3 +59,23 @@ fn known_issue_executor_that_hears_no_peer_after_such_a_pause_sends_late() {
     world.run_for(SECOND);
     finish_run(&mut world);
 }
+
+#[test]
+fn backward_step_of_two_clocks_among_three_executors_extends_no_deadline() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.apply_fault(FaultKind::ClockSkew { offset_us: -1_000_000 }.with_targets([A, B]));
+    world.run_for(15 * SECOND);
+    let call = world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(A) });
+    await_outcome(&mut world, call);
+    assert!(get_intent(&world).sends.is_empty(), "sent after the deadline");
+    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    // With the third clock a quorum agrees on the step.
+    world.apply_fault(FaultKind::ClockSkew { offset_us: -1_000_000 }.with_targets([C]));
+    world.run_for(SECOND);
+    for index in [A, B, C] {
+        let error_us = world.find_timestamp_error_us(index).unwrap();
+        assert!(error_us.abs_diff(-1_000_000) < 2 * MS, "index={index} error_us={error_us}");
+    }
+}

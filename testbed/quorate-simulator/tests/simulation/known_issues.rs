@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use quorate_protocol::{RequestFlags, TokenId};
+use quorate_protocol::TokenId;
 use quorate_simulator::load::LoadSettings;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World, run_seed};
+use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
@@ -13,10 +13,10 @@ use crate::load::{SETTINGS, run_seeded_timeline, run_timeline};
 
 const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 
-fn start_capped_world(maximum: u64, retention_slots: Option<u64>) -> (World, Trigger) {
+fn start_capped_world(maximum: u64) -> (World, Trigger) {
     let token = TokenId::from_name("capped");
     let cap = Some(CapSettings { token, maximum, period_s: 86_400 });
-    let world = start_world(Settings { cap, retention_slots, ..create_settings() });
+    let world = start_world(Settings { cap, ..create_settings() });
     (world, Trigger { token: Some(token), ..create_trigger(A) })
 }
 
@@ -24,7 +24,7 @@ fn start_capped_world(maximum: u64, retention_slots: Option<u64>) -> (World, Tri
 #[test]
 #[should_panic(expected = "more than the cap landed")]
 fn known_issue_changing_quorums_exceed_a_cap() {
-    let (mut world, trigger) = start_capped_world(30, None);
+    let (mut world, trigger) = start_capped_world(30);
     let sum_transfers = |world: &World| -> u64 {
         world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
     };
@@ -44,26 +44,14 @@ fn known_issue_changing_quorums_exceed_a_cap() {
     assert!(sum_transfers(&world) <= 30, "more than the cap landed: sum={}", sum_transfers(&world));
 }
 
-/// See `bug-cap-counts-too-much.md`.
-#[test]
-#[should_panic(expected = "a refusal counts as spent")]
-fn known_issue_voter_that_is_cut_off_for_the_whole_retention_counts_a_refusal() {
-    let (mut world, trigger) = start_capped_world(100, Some(10));
-    world.apply_fault(PARTITION.with_targets([A]));
-    world.fire_trigger(&Trigger { flags: RequestFlags { is_slot_bound: true, is_dry_run: false }, ..trigger });
-    world.run_for(10 * SECOND);
-    finish_run(&mut world);
-    assert_eq!(count_landings(&world), 0);
-    assert_eq!(world.list_cap_usage()[A].spent, 0, "a refusal counts as spent");
-}
-
 /// See `bug-late-sends-and-landings.md`.
 #[test]
 #[should_panic(expected = "sent after the deadline")]
-fn known_issue_two_wrong_clocks_among_three_executors_extend_a_deadline() {
+fn known_issue_two_clocks_that_are_wrong_from_the_start_extend_a_deadline() {
     let mut world = start_world(create_settings());
     world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     world.apply_fault(FaultKind::ClockSkew { offset_us: -1_000_000 }.with_targets([A, B]));
+    [A, B, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Kill));
     world.run_for(15 * SECOND);
     let call = world.fire_trigger(&Trigger { window_ms: 0, ..create_trigger(A) });
     await_outcome(&mut world, call);
@@ -81,26 +69,6 @@ fn known_issue_copy_that_is_delayed_after_the_deadline_check_lands_late() {
     await_outcome(&mut world, call);
     let mut landings = world.get_history().iter_landings(get_key());
     assert!(landings.all(|landing| landing.arrived_us <= deadline_us), "landed after the deadline");
-}
-
-/// See `bug-refusal-reasons-differ.md`.
-#[test]
-#[should_panic(expected = "the reasons differ")]
-fn known_issue_two_provers_give_one_refusal_different_reasons() {
-    let mut world = start_world(create_settings());
-    drop_messages(&mut world, &[A, B], &[C, D, E]);
-    for index in [A, B, C] {
-        world.fire_trigger(&Trigger {
-            settles: index != C,
-            window_ms: 0,
-            region_index: index,
-            ..create_trigger(index)
-        });
-    }
-    world.run_for(100 * MS);
-    finish_run(&mut world);
-    assert_eq!(count_landings(&world), 0);
-    assert_eq!(world.list_outcomes(A)[0].status, world.list_outcomes(C)[0].status, "the reasons differ");
 }
 
 /// See `bug-second-version-is-signed.md`.
@@ -171,11 +139,4 @@ fn known_issue_backups_do_not_stay_deferred_in_an_overload() {
     let figures = report.sum_figures();
     let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
     assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
-}
-
-/// `bug-cap-counts-too-much.md`
-#[test]
-#[should_panic(expected = "SpendingCaps")]
-fn known_issue_damaged_logs_under_a_retention_count_too_much() {
-    assert_eq!(run_seed(27_016_993).violations, []);
 }

@@ -62,6 +62,32 @@ fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged
 }
 
 #[test]
+fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
+    let (bare, complete) = (create_landing(None), create_landing(Some(ActionHash(1))));
+    let mut shard = create_shard(Some(bare));
+    for waiter in 0..4 {
+        shard.handle_client_query(get_key(), None, waiter, 0);
+        shard.take_steps();
+        match waiter {
+            0 => acknowledge_outcome(&mut shard),
+            2 => {
+                let is_asked = |(_, message, _): &(_, Message, _)| matches!(message, Message::Outcome { .. });
+                assert!(shard.effects.messages.iter().any(is_asked));
+                let outcome = Box::new(complete);
+                shard.handle_message(B, Message::Outcome { outcome, is_synced: true, is_ingress: false });
+            }
+            _ => {}
+        }
+        shard.effects.messages.clear();
+        shard.set_time((waiter + 1) * SECOND);
+        shard.take_steps();
+        assert!(!shard.has_intent(get_key()));
+    }
+    let expected = [bare, bare, complete].map(|outcome| Answer::Final { outcome, is_conflict: false });
+    assert_eq!(shard.answers[1..].iter().map(|answer| answer.1).collect::<Vec<_>>(), expected);
+}
+
+#[test]
 fn denial_answers_the_reads_before_its_query_and_no_later_one() {
     let mut shard = create_shard(None);
     // The ids of the queries wrap around.
@@ -103,10 +129,32 @@ fn intent_that_nobody_could_build_is_refused_although_its_ingress_has_crashed() 
     finish_run(&mut world);
 }
 
-/// The ingress loses power before its first sync. See `bug-callers-without-an-answer.md`.
 #[test]
-#[should_panic(expected = "no outcome is recorded: window_ms=0, has_power_loss=true")]
-fn known_issue_request_that_expired_on_arrival_is_refused_although_its_ingress_has_crashed() {
+fn intent_that_waits_for_its_pinned_slot_is_refused_after_a_power_loss_of_all() {
+    let mut world = start_world(create_settings());
+    world.fire_trigger(&Trigger { pin: Pin::Default(3), is_abandoned: true, ..create_trigger(A) });
+    world.run_for(100 * MS);
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets(ALL));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| ALL.iter().all(|&index| !world.list_outcomes(index).is_empty())));
+    finish_run(&mut world);
+}
+
+#[test]
+fn expired_copy_does_not_cut_short_the_request_of_another_ingress() {
+    let mut world = start_world(create_settings());
+    drop_messages(&mut world, &ALL, &[E]);
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 30 * MS }.with_targets(ALL));
+    let call = world.fire_trigger(&create_trigger(A));
+    world.run_for(10 * MS);
+    world.fire_trigger(&Trigger { window_ms: 0, region_index: E, ..create_trigger(E) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}
+
+/// The ingress loses power before its first sync.
+#[test]
+fn request_that_expired_on_arrival_is_refused_although_its_ingress_has_crashed() {
     for (window_ms, has_power_loss) in [(0, false), (1000, true), (0, true)] {
         let mut world = start_world(create_settings());
         let slow_disk = world.apply_fault(FaultKind::SlowDisk { delay_us: SECOND }.with_targets([A]));
@@ -143,7 +191,8 @@ fn dry_run_at_a_minority_stays_pending() {
 
 #[test]
 fn ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin() {
-    for fault in [PARTITION.with_targets([A]), FaultKind::Kill.with_targets([D, E])] {
+    let outages = [FaultKind::LedgerPartition.with_targets(ALL), FaultKind::LedgerPartition.with_targets([B, C, D])];
+    for fault in [PARTITION.with_targets([A]), FaultKind::Kill.with_targets([D, E])].into_iter().chain(outages) {
         let mut world = start_world(create_settings());
         world.apply_fault(FaultKind::LedgerPartition.with_targets([A]));
         world.apply_fault(fault);

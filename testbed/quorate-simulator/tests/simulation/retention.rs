@@ -1,16 +1,40 @@
 //! A retention that only some executors have.
 
-use quorate_protocol::RequestFlags;
-use quorate_simulator::{FaultKind, SECOND, Settings, Trigger};
+use quorate_protocol::{Answer, RequestFlags};
+use quorate_simulator::{ChainSettings, FaultKind, SECOND, Settings, Trigger};
 
 use crate::fixture::*;
+
+/// A ledger without receipts.
+const CHAIN: ChainSettings = ChainSettings {
+    skip_fraction: 0.0,
+    fork_fraction: 0.0,
+    finality_block_count: 2,
+    queued_fraction: 0.0,
+    failure_fraction: 0.0,
+    awaits_finality: true,
+};
+
+#[test]
+fn executor_without_a_retention_ends_a_settlement_that_is_past_the_retention_of_a_majority() {
+    let mut world =
+        start_world(Settings { retention_slots: Some(20), archiving_executors: to_set(&[A, B]), ..create_settings() });
+    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+    // This call only fixes the id's slot.
+    world.fire_trigger(&Trigger { flags, is_query: true, ..create_trigger(A) });
+    world.run_for(15 * SECOND);
+    let call = world.fire_trigger(&Trigger { flags, settles: true, ..create_trigger(A) });
+    world.run_for(SECOND);
+    assert_eq!(world.get_result(call), Some(Answer::OutsideRetention));
+    finish_run(&mut world);
+}
 
 #[test]
 fn retention_of_one_executor_deletes_nothing_at_the_others() {
     let others = [B, C, D, E];
-    for kind in [FaultKind::Kill, FaultKind::Wipe] {
+    for (kind, chain) in [(FaultKind::Kill, None), (FaultKind::Wipe, None), (FaultKind::Kill, Some(CHAIN))] {
         let settings =
-            Settings { retention_slots: Some(20), archiving_executors: to_set(&others), ..create_settings() };
+            Settings { chain, retention_slots: Some(20), archiving_executors: to_set(&others), ..create_settings() };
         let mut world = start_world(settings);
         let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
         let call = world.fire_trigger(&Trigger { flags, ..create_trigger(A) });

@@ -132,7 +132,9 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                     self.counts.unfinished_count += intents.len();
                 }
                 CatchUpFrame::Outcomes(outcomes) => self.import_outcomes(outcomes).await?,
-                CatchUpFrame::Spending(counters) => peer_counters.push(counters),
+                CatchUpFrame::Spending(counters, period_s) => {
+                    peer_counters.push(self.node.spending.filter_peer_counters(counters, period_s));
+                }
                 CatchUpFrame::Reply(reply) => {
                     self.fetch_unknown_outcomes(stream).await?;
                     let _import_guard = self.allow_import().await?;

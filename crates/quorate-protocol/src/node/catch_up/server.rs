@@ -52,7 +52,7 @@ impl<D: Driver> Node<D> {
         // The long part goes first, so that the state below is recent when it arrives.
         self.send_pages(stream, &request, &mut position).await?;
         let reply = self.create_reply(peer, request.scope).await?;
-        let counters = self.spending.get_counters();
+        let (counters, period_s) = (self.spending.get_counters(), self.spending.get_period_s());
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
         self.send_pages(stream, &request, &mut position).await?;
@@ -61,7 +61,7 @@ impl<D: Driver> Node<D> {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
         }
         for chunk in crate::split_counters(&counters) {
-            stream.send_frame(CatchUpFrame::Spending(chunk)).await?;
+            stream.send_frame(CatchUpFrame::Spending(chunk, period_s)).await?;
         }
         stream.send_frame(CatchUpFrame::Reply(Box::new(reply))).await?;
         // From here on the requester ends the stream as soon as it needs nothing more.

@@ -10,7 +10,8 @@ use crate::shard::voting::Voting;
 use crate::shard::{Delivery, OutcomeSource};
 use crate::wire::Message;
 use crate::{
-    Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, is_answer_durable, is_intent_unknown,
+    Answer, ExecutorSet, IntentKind, Outcome, OutcomeStatus, PendingReason, RefusalReason, is_answer_durable,
+    is_intent_unknown,
 };
 
 impl<W> Intent<W> {
@@ -29,7 +30,8 @@ impl<W> Intent<W> {
         if let Stage::Finished(finished) = &self.stage
             && !is_retained
             && self.has_missed_answer
-            && is_answer_durable(self.synced_peers, &context.shared.cluster.quorums)
+            && (is_answer_durable(self.synced_peers, &context.shared.cluster.quorums)
+                || context.shared.confirmed.find_outcome(context.header.key).is_some())
         {
             context.shared.confirmed.insert(finished.outcome);
         }
@@ -55,8 +57,11 @@ impl<W> Intent<W> {
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
         let is_refused = voting.get_tally().has_refusal_proof(&context.shared.cluster.quorums);
-        if is_refused && kind != IntentKind::DryRun {
-            let outcome = create_refusal(context, voting);
+        if is_refused
+            && kind != IntentKind::DryRun
+            && let Some(reason) = voting.poll_refusal_reason(context)
+        {
+            let outcome = create_refusal(context, voting, reason);
             self.learn_outcome(context, outcome, OutcomeSource::RefusalProof);
             return true;
         }
@@ -74,7 +79,10 @@ impl<W> Intent<W> {
             let is_over = is_refused || !context.is_open();
             let has_quorum = context.get_reachable_peers().len() + 1 >= context.shared.cluster.get_quorum_size();
             let create_answer = || match is_refused || has_quorum {
-                true => Answer::Final { outcome: create_refusal(context, voting), is_conflict: false },
+                true => Answer::Final {
+                    outcome: create_refusal(context, voting, voting.choose_dry_run_reason()),
+                    is_conflict: false,
+                },
                 false => Answer::Pending(PendingReason::NoQuorum),
             };
             if let Some(answer) = voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)) {
@@ -117,9 +125,14 @@ impl<W> Intent<W> {
 
     /// Returns the final answer once it is durable.
     fn advance_finished(&mut self, context: &mut Context) -> Option<Answer> {
-        let Stage::Finished(finished) = &self.stage else { return None };
+        let Stage::Finished(finished) = &mut self.stage else { return None };
         if !finished.is_synced(context) {
             return None;
+        }
+        if !self.clients.is_empty()
+            && let Some(&confirmed) = context.shared.confirmed.find_outcome(context.header.key)
+        {
+            finished.merge_outcome(context, &confirmed);
         }
         let mut querying_peers = std::mem::take(&mut self.querying_peers);
         // Without receipts nobody announces a landing, and the node of a peer with a client may omit it.
@@ -141,10 +154,8 @@ impl<W> Intent<W> {
         }
         let shared = &context.shared;
         let is_outside_retention = shared.coverage.is_outside_retention(context.header.kind);
-        if let Some(&outcome) = shared.confirmed.find_outcome(context.header.key) {
-            return Some(Answer::Final { outcome, is_conflict: false });
-        }
-        let is_durable = is_answer_durable(self.synced_peers, &shared.cluster.quorums);
+        let is_confirmed = shared.confirmed.find_outcome(context.header.key).is_some();
+        let is_durable = is_confirmed || is_answer_durable(self.synced_peers, &shared.cluster.quorums);
         // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
         let awaits_action =
             finished.lacks_action() && !(shared.cluster.peers - shared.view.inactive - self.reporting_peers).is_empty();
@@ -169,22 +180,20 @@ impl<W> Intent<W> {
     }
 
     fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Answer)>) {
-        for Client { waiter, action_hashes, .. } in self.clients.drain(..) {
-            let mut answer = *answer;
-            if let Answer::Final { outcome, is_conflict } = &mut answer {
-                *is_conflict = action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
-            }
-            answers.push((waiter, answer));
-        }
+        answers.extend(self.clients.drain(..).map(|client| client.create_answer(*answer)));
     }
 
     /// Gives `Pending` to the clients whose wait has ended.
     fn expire_clients(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
         for index in (0..self.clients.len()).rev() {
             if self.clients[index].expiry_us <= context.now_us {
-                let answer = Answer::Pending(self.get_pending_reason(context));
+                // A confirmed outcome waits only for its action.
+                let answer = match context.shared.confirmed.find_outcome(context.header.key) {
+                    Some(&outcome) if self.get_voting().is_none() => Answer::Final { outcome, is_conflict: false },
+                    _ => Answer::Pending(self.get_pending_reason(context)),
+                };
                 self.has_missed_answer |= self.get_voting().is_none();
-                answers.push((self.clients.swap_remove(index).waiter, answer));
+                answers.push(self.clients.swap_remove(index).create_answer(answer));
             }
         }
         let expiry_us = self.clients.iter().map(|client| client.expiry_us).min();
@@ -207,12 +216,22 @@ impl<W> Intent<W> {
     }
 }
 
-fn create_refusal(context: &Context, voting: &Voting) -> Outcome {
+impl<W> Client<W> {
+    /// Returns the waiter, and `answer` with the conflict of this client's request.
+    fn create_answer(self, mut answer: Answer) -> (W, Answer) {
+        if let Answer::Final { outcome, is_conflict } = &mut answer {
+            *is_conflict = self.action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
+        }
+        (self.waiter, answer)
+    }
+}
+
+fn create_refusal(context: &Context, voting: &Voting, reason: RefusalReason) -> Outcome {
     let bound_slot = context.header.kind.get_bound_slot();
     let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
     Outcome {
         key: context.header.key,
-        status: OutcomeStatus::Refused { reason: voting.choose_refusal_reason() },
+        status: OutcomeStatus::Refused { reason },
         pinned_slot: bound_slot.or(first_pin),
         action_hash: None,
         voters: ExecutorSet::EMPTY,

@@ -15,7 +15,8 @@ pub struct Records {
     /// When each executor's newest ballot arrived.
     arrival_times_us: [u64; MAX_EXECUTOR_COUNT],
     unsynced: UnsyncedRecord,
-    /// The log epoch of this executor's newest record.
+    has_own_record: bool,
+    /// The log epoch of this executor's newest log record of the intent.
     log_epoch: Option<u64>,
     /// The token that this executor's close names: that of a logged request, a client's call or a peer's close.
     close_token: Option<TokenId>,
@@ -39,7 +40,7 @@ impl Records {
     }
 
     pub fn has_own_record(&self) -> bool {
-        self.log_epoch.is_some()
+        self.has_own_record
     }
 
     pub fn is_awaiting_sync(&self) -> bool {
@@ -166,7 +167,16 @@ impl Records {
         }
     }
 
+    /// Logs the requests of an intent that has no log record, and can get no vote yet. A restart then closes the intent,
+    /// instead of forgetting it.
+    pub fn log_requests(&mut self, context: &mut Context, candidates: &Candidates) {
+        if self.log_epoch.is_none() {
+            self.append_record(context, candidates, Record::default());
+        }
+    }
+
     fn write_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) {
+        self.has_own_record = true;
         self.unsynced = UnsyncedRecord::new(self.append_record(context, candidates, record.clone()), record);
     }
 

@@ -4,6 +4,19 @@ use crate::shard::context::Context;
 use crate::wire::Message;
 use crate::{ExecutorIndex, Request};
 
+/// Behind this many terminations an expired request is not forwarded, because its holders would start further ones.
+const MAX_TERMINATION_BACKLOG_COUNT: usize = 64;
+
+/// Gives a request that has expired on its arrival to the nearest quorum, which records the refusal if this executor fails
+/// before its close is synced. Its send does not wait for a disk.
+pub fn forward_expired_request(context: &mut Context, request: &Request) {
+    if !request.flags.is_dry_run && context.shared.termination_queue.len() < MAX_TERMINATION_BACKLOG_COUNT {
+        let cluster = &context.shared.cluster;
+        let receivers = cluster.iter_nearest_peers(context.get_reachable_peers()).take(cluster.get_quorum_size() - 1);
+        context.send_message(receivers.collect(), Message::Request { request: request.clone(), is_ingress: false });
+    }
+}
+
 /// Forwards `request` to each peer that suspects its `ingress`, if this executor is in that peer's region or is its best
 /// relay.
 pub fn relay_request(context: &mut Context, ingress: ExecutorIndex, request: &Request) {

@@ -1,10 +1,12 @@
 //! The collision policy: when to vote, for which request, and whom to exclude. Nothing here affects safety.
 
 mod exclusions;
+mod sequencer;
 
 use std::cmp::Reverse;
 
 use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
+pub use self::sequencer::poll_sequencer;
 use super::candidates::{Candidate, Candidates};
 use super::exchange::Exchange;
 use super::records::Records;

@@ -1,0 +1,36 @@
+//! Sums from periods of another length. One that may hold landings from before the present period stays at its executor.
+
+use super::{Counter, Counters, SpendingMeter, State};
+use crate::wire::LogRecord;
+
+/// Returns whether the period of `counter`, which lasts `counted_period_s`, began before the one of `period_s`.
+fn has_earlier_start(counter: &Counter, counted_period_s: u64, period_s: u64) -> bool {
+    counter.updated_s.checked_rem(counted_period_s).is_none_or(|age_s| age_s > counter.updated_s % period_s)
+}
+
+impl SpendingMeter {
+    pub fn get_period_s(&self) -> u64 {
+        self.state.lock().settings.period_s
+    }
+
+    /// Returns those `counters` of a peer with `peer_period_s` that hold only landings of this executor's period.
+    pub fn filter_peer_counters(&self, mut counters: Counters, peer_period_s: u64) -> Counters {
+        let period_s = self.get_period_s();
+        counters.retain(|_, counter| !has_earlier_start(counter, peer_period_s, period_s));
+        counters
+    }
+}
+
+impl State {
+    /// Marks the sums that carry over into a period of `period_s` as unconfirmed.
+    pub(super) fn change_period(&mut self, period_s: u64) {
+        let Some(counted_period_s) = self.counted_period_s.replace(period_s).filter(|&old_s| old_s != period_s) else {
+            return;
+        };
+        let carried =
+            self.counters.iter().filter(|(_, counter)| has_earlier_start(counter, counted_period_s, period_s));
+        self.unconfirmed.extend(carried);
+        self.queued_records.extend(super::split_counters(&self.unconfirmed).map(LogRecord::UnconfirmedSpending));
+        self.queued_records.push(LogRecord::SpendingPeriod(period_s));
+    }
+}

@@ -1,0 +1,80 @@
+//! Concurrent intents near a cap.
+
+use quorate_protocol::{ExecutorIndex, TokenId};
+use quorate_simulator::{CapSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
+
+use crate::fixture::*;
+
+fn get_token() -> TokenId {
+    TokenId::from_name("capped")
+}
+
+/// A transaction transfers 1 to 3.
+fn start_capped_world(settings: Settings, maximum: u64) -> World {
+    start_world(Settings { cap: Some(CapSettings { token: get_token(), maximum, period_s: 86_400 }), ..settings })
+}
+
+fn create_capped_trigger(world: &World, intent_number: u64, ingress: ExecutorIndex) -> Trigger {
+    let region_index = world.get_settings().topology.get_region_index(ingress);
+    Trigger { intent_number, region_index, token: Some(get_token()), pin: Pin::Default(-1), ..create_trigger(ingress) }
+}
+
+fn sum_transfers(world: &World) -> u64 {
+    world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
+}
+
+#[test]
+fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
+    for (seed, maximum) in (0..).zip([3, 3, 9, 9, 30, 30, 90, 90]) {
+        for dead in [&[][..], &[A], &[A, C]] {
+            let settings = if seed % 2 == 0 { create_settings() } else { Settings::from_built_in(1, "global") };
+            let mut world = start_capped_world(Settings { seed, ..settings }, maximum);
+            world.apply_fault(FaultKind::Kill.with_targets(dead.iter().copied()));
+            world.run_for(SECOND);
+            let ingresses = ALL.into_iter().filter(|index| !dead.contains(index)).cycle();
+            for (intent_number, ingress) in (0..5 + 2 * maximum).zip(ingresses) {
+                world.fire_trigger(&Trigger {
+                    window_ms: 1_000,
+                    ..create_capped_trigger(&world, intent_number, ingress)
+                });
+            }
+            world.run_for(2 * SECOND);
+            let sum = sum_transfers(&world);
+            assert!(
+                (maximum * 9 / 10..=maximum).contains(&sum),
+                "sum={sum} maximum={maximum} seed={seed} dead={dead:?}"
+            );
+            finish_run(&mut world);
+        }
+    }
+}
+
+#[test]
+fn intent_near_a_cap_lands_within_150_ms_from_every_ingress() {
+    for ingress in ALL {
+        let mut world = start_capped_world(Settings::from_built_in(1, "global"), 3);
+        world.fire_trigger(&create_capped_trigger(&world, 0, ingress));
+        world.run_for(150 * MS);
+        assert_eq!(count_landings(&world), 1, "ingress={ingress}");
+    }
+}
+
+#[test]
+fn intent_near_a_cap_lands_although_the_sequencer_has_just_failed() {
+    let faults = [
+        FaultKind::Kill,
+        FaultKind::Pause,
+        FaultKind::DivergentBuild,
+        FaultKind::SlowDisk { delay_us: SECOND },
+        FaultKind::Partition { is_one_way: false },
+        FaultKind::Partition { is_one_way: true },
+    ];
+    for (kind, ingress) in faults.into_iter().flat_map(|kind| [B, C, E].map(|ingress| (kind, ingress))) {
+        let mut world = start_capped_world(Settings::from_built_in(1, "global"), 3);
+        world.apply_fault(kind.with_targets([A]));
+        world.fire_trigger(&create_capped_trigger(&world, 0, ingress));
+        world.run_for(300 * MS);
+        assert_eq!(count_landings(&world), 1, "kind={kind:?} ingress={ingress}");
+        finish_run(&mut world);
+    }
+}
