@@ -21,8 +21,9 @@ pub mod wire;
 
 pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
 pub use coordinator::{
-    CLOCK_TOLERANCE_US, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Coordinator, Effect, Heartbeat,
-    InheritedDamage, LocalStatus, LogPosition, PeerStatus, Phase, Progress, RecoveryWait, StorePosition, View,
+    Anomalies, CLOCK_TOLERANCE_US, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Coordinator, Effect,
+    Heartbeat, InheritedDamage, LocalStatus, LogPosition, PeerStatus, Phase, Progress, RecoveryWait, StopId, StopIds,
+    StorePosition, UnvotedLanding, View,
 };
 pub use health::{
     Condition, Conditions, HealthInput, HealthMonitor, HealthReport, HealthStatus, IntentCounts, MAX_FEED_LAG_SLOTS,

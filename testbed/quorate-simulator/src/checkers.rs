@@ -31,8 +31,8 @@ pub enum Guarantee {
     NoSpuriousOutcome,
     /// A sender has heard from a quorum since the trigger.
     SilentMinority,
-    /// A stopped executor neither sends nor contributes a vote. Once a majority has confirmed a stop, no executor that
-    /// hears it sends.
+    /// A stopped executor neither sends nor contributes a vote. Once a majority has confirmed a stop, no executor
+    /// sends.
     FinalStop,
     /// A recovered executor holds every landing through its followed slot, on which each refusal relies.
     GaplessScan,
@@ -228,9 +228,8 @@ fn check_final_stop(history: &History, _: IntentKey, intent: &IntentHistory) -> 
     {
         let times_us = find_stop_times_us(history, send.time_us);
         let is_stopped = |executor: usize, time_us| times_us[executor].is_some_and(|stopped_us| stopped_us < time_us);
-        let is_undisturbed = history.disturbed_us.is_none_or(|time_us| time_us > send.time_us);
         let stopped_count = (0..MAX_EXECUTOR_COUNT).filter(|&executor| is_stopped(executor, send.time_us)).count();
-        if is_stopped(send.executor, send.time_us) || is_undisturbed && stopped_count >= history.quorum_size {
+        if is_stopped(send.executor, send.time_us) || stopped_count >= history.quorum_size {
             return Err(format!("{send:?} after stop_times_us={times_us:?}"));
         }
         let votes = intent.votes.iter().filter(|vote| vote.digest == send.transaction.to_digest());

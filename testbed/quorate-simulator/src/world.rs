@@ -264,9 +264,6 @@ impl World {
     /// Applies `fault`. A target keeps its data if the loss would leave fewer than a quorum of disks, or an outcome without a copy.
     pub fn apply_fault(&mut self, fault: Fault) -> FaultId {
         self.environment.print_trace("world", format_args!("apply {fault:?}"));
-        if fault.kind.disturbs_heartbeats() {
-            self.environment.history.disturbed_us.get_or_insert(self.environment.now_us);
-        }
         for target in fault.targets.iter() {
             if fault.kind.kills_targets() {
                 self.stop_process(target, fault.kind == FaultKind::PowerLoss);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::LogPosition;
+use super::{LogPosition, StopId, UnvotedLanding};
 use crate::{ExecutorSet, HealthReport, Slot};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,8 +61,25 @@ pub struct Heartbeat {
     pub refusal_end: u64,
     /// See [`LocalStatus::ledger_id`](super::LocalStatus::ledger_id).
     pub ledger_id: u32,
-    /// The sender's disk is no source for a recovery. Unlike the phase, this shows before the sender has an incarnation.
-    pub is_disk_incomplete: bool,
+    /// `None` stands for the default, so that the heartbeat of a healthy executor needs only one byte for these.
+    pub anomalies: Option<Anomalies>,
     /// See [`View::retention_floor`](super::View::retention_floor).
     pub retention_floor: Slot,
+}
+
+impl Heartbeat {
+    pub fn get_anomalies(&self) -> Anomalies {
+        self.anomalies.unwrap_or_default()
+    }
+}
+
+/// The fields of a heartbeat that are usually empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anomalies {
+    /// The sender's disk is no source for a recovery. Unlike the phase, this shows before the sender has an incarnation.
+    pub is_disk_incomplete: bool,
+    /// The id of the sender's own emergency stop.
+    pub stop_id: Option<StopId>,
+    /// The newest landing that the sender did not vote for, since it was last in contact with more than a quorum.
+    pub unvoted_landing: Option<UnvotedLanding>,
 }

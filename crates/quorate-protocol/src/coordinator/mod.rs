@@ -10,6 +10,8 @@ mod progress;
 mod recovery;
 mod recovery_wait;
 mod refusal_copies;
+mod second_quorum;
+mod send_lease;
 mod stop;
 mod view;
 
@@ -19,16 +21,21 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 pub use clock::CLOCK_TOLERANCE_US;
-pub use heartbeat::{Heartbeat, Phase};
+pub use heartbeat::{Anomalies, Heartbeat, Phase};
 pub use progress::{Checkpoint, InheritedDamage, LogPosition, Progress, StorePosition};
 pub use recovery::{CatchUpReply, CatchUpRequest, CatchUpScope};
 pub use recovery_wait::RecoveryWait;
+pub use second_quorum::UnvotedLanding;
+pub(crate) use send_lease::MAX_LEASE_US;
+pub use stop::{StopId, StopIds};
 pub use view::{PeerStatus, View};
 
 use self::clock::{BackwardSteps, PeerClock};
 use self::heartbeat::ClockSample;
 use self::recovery::Recovery;
 use self::refusal_copies::RefusalCopies;
+use self::second_quorum::SecondQuorum;
+use self::send_lease::SendLease;
 use self::view::Peer;
 use crate::{
     Cluster, ExecutorIndex, ExecutorSet, FeePayerLists, FeePayerReport, HealthReport, Incarnation, Incarnations,
@@ -129,6 +136,8 @@ pub struct Coordinator {
     relayed_stops: [ExecutorSet; MAX_EXECUTOR_COUNT],
     /// The heartbeats from this time on have the present state of this executor's stop.
     stop_changed_us: u64,
+    send_lease: SendLease,
+    second_quorum: SecondQuorum,
     view: View,
     /// The last bounded value of cluster time minus the monotonic clock.
     clock_offset_us: Option<i64>,
@@ -158,6 +167,8 @@ impl Coordinator {
             stopped_peers: ExecutorSet::EMPTY,
             relayed_stops: Default::default(),
             stop_changed_us: 0,
+            send_lease: SendLease::default(),
+            second_quorum: SecondQuorum::default(),
             view: View::default(),
             cluster,
             phase: Phase::Starting,
@@ -216,6 +227,7 @@ impl Coordinator {
                 self.peers[sender].heartbeat_due_us = now_us + 2 * HEARTBEAT_INTERVAL_US;
             }
             self.peers[sender].heard_us = Some(now_us);
+            self.peers[sender].has_same_incarnations = *incarnations == self.progress.incarnations;
             self.peers[sender].knows_own_incarnation =
                 self.incarnation == Some(incarnations.0[self.cluster.get_own_index()]);
         }
@@ -223,6 +235,7 @@ impl Coordinator {
     }
 
     fn merge_incarnations(&mut self, incarnations: &Incarnations) {
+        self.check_known_incarnation(incarnations.0[self.cluster.get_own_index()]);
         let superseded = self.progress.incarnations.merge(incarnations);
         if superseded.is_empty() {
             return;
@@ -236,6 +249,7 @@ impl Coordinator {
                 return self.effects.push_front(Effect::Exit);
             }
         }
+        self.peers.iter_mut().for_each(|peer| peer.has_same_incarnations = false);
         (superseded & self.cluster.peers).iter().for_each(|peer| self.peers[peer] = Peer::default());
         self.effects.push_back(Effect::MergeIncarnations(self.progress.incarnations));
     }
@@ -260,6 +274,8 @@ impl Coordinator {
             }
             self.peers[sender].clock.add_sample(now_us, &sample, round_trip_us);
             self.note_stop(sender, heartbeat);
+            self.note_grant(sender, heartbeat, echo.map(|(echoed_us, _)| echoed_us));
+            self.note_unvoted_landing(sender, heartbeat.get_anomalies().unvoted_landing);
         }
         let incarnation = self.progress.incarnations.0[sender];
         if heartbeat.phase == Phase::Active {
@@ -374,6 +390,8 @@ impl Coordinator {
         }
         if now_us >= self.next_heartbeat_us {
             self.next_heartbeat_us = now_us + HEARTBEAT_INTERVAL_US;
+            self.record_grants(now_us);
+            self.ensure_stop_id();
             self.advance_fee_payers(now_us);
             for peer in self.cluster.peers.iter() {
                 self.effects.push_back(Effect::SendHeartbeat { peer, heartbeat: self.create_heartbeat(now_us, peer) });
@@ -383,6 +401,11 @@ impl Coordinator {
 
     fn create_heartbeat(&self, now_us: u64, receiver: ExecutorIndex) -> Heartbeat {
         let peer = &self.peers[receiver];
+        let anomalies = Anomalies {
+            is_disk_incomplete: !self.progress.is_complete,
+            stop_id: self.progress.stop_ids[self.cluster.get_own_index()].filter(|_| self.local.is_stopped),
+            unvoted_landing: self.second_quorum.own_landing,
+        };
         Heartbeat {
             phase: self.phase,
             clock: ClockSample {
@@ -395,7 +418,10 @@ impl Coordinator {
             backlog_us: self.local.backlog_us,
             disk_backlog_us: self.local.disk_backlog_us,
             ledger_backlog_us: self.local.ledger_backlog_us,
-            can_submit: self.local.is_ledger_reachable && self.view.is_clock_bounded && !self.local.is_stopped,
+            can_submit: self.local.is_ledger_reachable
+                && self.view.is_clock_bounded
+                && !self.local.is_stopped
+                && now_us < self.view.lease_end_us,
             health: self.health,
             suspected: self.view.suspected,
             silent: self.silent,
@@ -407,7 +433,7 @@ impl Coordinator {
             highest_outcome_slot: self.local.highest_outcome_slot,
             refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
             ledger_id: self.local.ledger_id,
-            is_disk_incomplete: !self.progress.is_complete,
+            anomalies: (anomalies != Anomalies::default()).then_some(anomalies),
             retention_floor: self.progress.retention_floor,
         }
     }
@@ -417,8 +443,10 @@ impl Coordinator {
             let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
             self.peers[peer].update_excess(now_us, round_trip_us, self.cluster.settings.suspicion_timeout_us);
         }
+        let timeout_us = self.cluster.settings.suspicion_timeout_us;
+        self.silent = self.cluster.peers.filter(|peer| !self.peers[peer].is_heard_within(now_us, timeout_us));
+        self.update_second_quorum();
         let (settings, all_peers, peers) = (&self.cluster.settings, self.cluster.peers, &self.peers);
-        self.silent = all_peers.filter(|peer| !peers[peer].is_heard_within(now_us, settings.suspicion_timeout_us));
         let reached = (all_peers - self.silent).filter(|peer| peers[peer].is_active());
         let unmeasured = all_peers.filter(|peer| {
             now_us < peers[peer].heartbeat_due_us && peers[peer].has_old_heartbeat(settings.suspicion_timeout_us)
@@ -498,7 +526,9 @@ impl Coordinator {
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
             is_clock_bounded: bounded_offset_us.is_some(),
             is_majority_stopped: self.is_majority_stopped(inactive),
-            acknowledged_stop: self.find_acknowledged_stop(reached),
+            acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
+            lease_end_us: self.find_lease_end_us(),
+            has_second_quorum: self.second_quorum.is_detected,
         };
     }
 

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FeePayerTable, Incarnation, Incarnations, MAX_EXECUTOR_COUNT, Slot};
+use super::StopIds;
+use crate::{ExecutorSet, FeePayerTable, Incarnation, Incarnations, MAX_EXECUTOR_COUNT, Slot};
 
 /// How many of its own starts an executor remembers. A peer that was away for more copies every outcome.
-const MAX_START_COUNT: usize = 32;
+pub(super) const MAX_START_COUNT: usize = 32;
 
 /// A point in an executor's log. A peer that has seen a later one than the disk holds proves the disk old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub struct Progress {
     /// The disk has completed `init` or a recovery, and no peer has proven it old.
     pub is_complete: bool,
     /// The disk may be stale: recovery met a landing that the replying peers did not know either, or the log has a
-    /// gap. A cold start then needs every peer's reply.
+    /// gap. A cold start then needs every peer's reply, and at least a quorum of them.
     pub has_unknown_landing: bool,
     pub incarnations: Incarnations,
     /// The position of this record, or of the last one written after a recovery.
@@ -70,6 +71,12 @@ pub struct Progress {
     /// Another disk has run as this executor since this one's last recovery, or may have. A cold start then needs every
     /// peer's reply, and at least a quorum of them.
     pub is_possibly_old: bool,
+    /// The id of each executor's newest known stop, whether or not it is still applied.
+    pub stop_ids: StopIds,
+    /// What `stop_ids` held at the last resume.
+    pub revoked_stop_ids: StopIds,
+    /// The peers that had replied when a recovery met an unknown landing. One of their disks may be the stale one.
+    pub suspect_sources: ExecutorSet,
 }
 
 impl Progress {

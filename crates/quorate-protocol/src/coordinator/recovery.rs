@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase, Progress, RecoveryWait, StorePosition};
+use super::progress::MAX_START_COUNT;
+use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase, Progress, RecoveryWait, StopIds, StorePosition};
 use crate::{
     ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus,
     Slot,
@@ -18,6 +19,8 @@ const BULK_TIMEOUT_US: u64 = 500_000;
 const MAX_BULK_DOUBLING_COUNT: u32 = 5;
 /// A cold start begins if the normal rule depends on a source whose copies have failed for this long.
 const SOURCE_TIMEOUT_US: u64 = 3_000_000;
+/// A slot that is further ahead of the ledger nodes of a whole quorum is not from their ledger. It is an hour on Solana.
+const MAX_NODE_LAG_SLOTS: Slot = 9_000;
 /// TCP, TLS and the request take one round trip each.
 const SETUP_ROUND_TRIP_COUNT: u64 = 3;
 
@@ -69,6 +72,8 @@ pub struct CatchUpReply {
     pub retention_floor: Slot,
     /// For each executor, a position in its store before which the requester now has every refusal.
     pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
+    /// See [`Progress::revoked_stop_ids`].
+    pub revoked_stop_ids: StopIds,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -115,6 +120,8 @@ pub(super) struct Recovery {
     pub is_cold_start: bool,
     /// The newest slot of the first sources that sufficed for a cold start. A later source does not prolong the wait.
     pub cold_start_slot: Option<Slot>,
+    /// The newest slot on the state feed when the incarnation was chosen.
+    pub feed_slot: Slot,
     pub is_scanning: bool,
     /// The log sequence that marks the recovery complete.
     pub completion_sequence: Option<LogSequence>,
@@ -128,7 +135,7 @@ impl Recovery {
     pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
         self.ledger_ids[sender] = Some(heartbeat.ledger_id);
         self.incomplete_peers.remove(sender);
-        if heartbeat.is_disk_incomplete {
+        if heartbeat.get_anomalies().is_disk_incomplete {
             self.incomplete_peers.insert(sender);
         }
     }
@@ -159,6 +166,7 @@ impl Coordinator {
             followed_slot: self.progress.followed_slot,
             retention_floor: self.progress.retention_floor,
             refusal_positions,
+            revoked_stop_ids: self.progress.revoked_stop_ids,
         }
     }
 
@@ -223,18 +231,40 @@ impl Coordinator {
         self.recovery.has_disk_moved = true;
     }
 
+    /// Returns whether the disk shows a sign of being stale, short of a proof.
+    pub(super) fn is_disk_suspect(&self) -> bool {
+        self.progress.has_unknown_landing || self.progress.is_possibly_old || self.recovery.has_disk_moved
+    }
+
+    /// Returns whether the retention may have dropped the outcome of a landing in `slot`. It drops an outcome by its pin,
+    /// which can be a whole lifetime older than the landing.
+    pub(super) fn may_have_dropped(&self, slot: Slot) -> bool {
+        let floor = self.progress.retention_floor;
+        floor > 0 && slot < floor + self.cluster.settings.lifetime_slots
+    }
+
+    /// Marks the disk as possibly old if a peer knows a start of this executor, since the disk's last recovery, that the
+    /// disk has not recorded. An incarnation is synced before it is announced, so that start ran on another disk. It may
+    /// have voted, even if no peer that is heard has seen it active.
+    pub(super) fn check_known_incarnation(&mut self, known: Incarnation) {
+        let Progress { starts, log_position, is_possibly_old, .. } = &mut self.progress;
+        let may_be_truncated = starts.len() == MAX_START_COUNT && known < starts[0].incarnation;
+        *is_possibly_old |= self.recovery.completion_sequence.is_none()
+            && known > log_position.incarnation
+            && !may_be_truncated
+            && starts.iter().all(|start| start.incarnation != known);
+    }
+
     /// Reports an [`Event::UnknownLanding`](crate::Event::UnknownLanding).
     pub fn handle_unknown_landing(&mut self, slot: Slot) {
         let is_before_start = self.incarnation.is_some_and(|incarnation| slot <= incarnation.slot);
-        // The retention drops an outcome by its pin, which can be a whole lifetime older than the landing.
-        let floor = self.progress.retention_floor;
-        let may_be_dropped = floor > 0 && slot < floor + self.cluster.settings.lifetime_slots;
         if self.phase != Phase::Active
             && self.recovery.completion_sequence.is_none()
             && is_before_start
-            && !may_be_dropped
+            && !self.may_have_dropped(slot)
             && !std::mem::replace(&mut self.progress.has_unknown_landing, true)
         {
+            self.progress.suspect_sources = self.cluster.peers.filter(|peer| self.get_reply(peer).is_some());
             self.append_progress();
         }
     }
@@ -252,7 +282,8 @@ impl Coordinator {
             if self.phase == Phase::Recovering {
                 self.phase = Phase::Rebuilding;
             }
-        } else if !std::mem::replace(&mut self.progress.has_unknown_landing, true) {
+        } else if !self.progress.has_unknown_landing || !self.progress.suspect_sources.is_empty() {
+            (self.progress.has_unknown_landing, self.progress.suspect_sources) = (true, ExecutorSet::EMPTY);
             self.append_progress();
         }
     }
@@ -319,18 +350,24 @@ impl Coordinator {
             // Whatever this executor voted for before its start has then landed or expired.
             // The peers' slots count too, because this executor's own ledger node may have fallen behind its votes.
             let source_slot = replied.iter().map(|peer| self.recovery.sources[peer].newest_slot).fold(0, Slot::max);
-            let start_slot = incarnation.slot.max(*self.recovery.cold_start_slot.get_or_insert(source_slot));
+            let source_slot = *self.recovery.cold_start_slot.get_or_insert(source_slot);
+            let node_slot = source_slot.max(self.recovery.feed_slot);
+            // The incarnation inherits the slot of every earlier one, which before version 4 could be another ledger's.
+            let is_foreign = incarnation.slot > node_slot + MAX_NODE_LAG_SLOTS;
+            let start_slot = if is_foreign { node_slot } else { incarnation.slot.max(source_slot) };
             let end_slot = start_slot + self.cluster.settings.lifetime_slots;
-            // An unknown landing calls for every reply that can be had. A rebuilding peer has none to give.
-            // A copy needs a quorum of replies even so. Two such peers may be the other holders of a refusal that it lacks.
-            let is_possibly_old = self.progress.is_possibly_old || self.recovery.has_disk_moved;
-            let awaited = match is_possibly_old && replied.len() < quorum_size {
+            // A suspect disk calls for every reply that can be had. A rebuilding peer has none to give, but a quorum of
+            // replies is needed even so: two such peers may be the other holders of a refusal that this disk lacks.
+            // A source that explains an unknown landing by proving stale has already given what it had.
+            let is_own_disk_old = self.progress.is_possibly_old || self.recovery.has_disk_moved;
+            let copied = if is_own_disk_old { replied } else { replied | self.progress.suspect_sources };
+            let awaited = match copied.len() < quorum_size {
                 true => missing,
                 false => missing - (reachable & self.recovery.incomplete_peers),
             };
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
             let has_replies = active.len() < quorum_size || replied.len() >= quorum_size;
-            if (self.progress.has_unknown_landing || is_possibly_old) && !awaited.is_empty() {
+            if self.is_disk_suspect() && !awaited.is_empty() {
                 self.recovery.wait = Some(RecoveryWait::EveryPeer { missing: awaited });
             } else if self.local.followed_slot < end_slot {
                 let followed_slot = self.local.followed_slot;
@@ -344,11 +381,6 @@ impl Coordinator {
     /// Chooses an incarnation above all that the disk and enough peers know. It is announced only after its sync.
     fn choose_incarnation(&mut self, now_us: u64) {
         let known = self.progress.incarnations.0[self.cluster.get_own_index()];
-        // An incarnation is synced before it is announced, so a later one than this disk's last start ran on another disk.
-        // That process may have voted, even if no peer that is heard has seen it active.
-        if known > self.progress.starts.last().map_or_else(Incarnation::default, |start| start.incarnation) {
-            self.progress.is_possibly_old = true;
-        }
         let Some(newest_slot) = self.local.newest_slot else {
             return self.recovery.wait = Some(RecoveryWait::Ledger);
         };
@@ -360,6 +392,7 @@ impl Coordinator {
         let incarnation =
             Incarnation { slot: newest_slot.max(known.slot), counter: known.counter + 1, nonce: self.recovery.nonce };
         self.incarnation = Some(incarnation);
+        self.recovery.feed_slot = newest_slot;
         self.progress.record_start(StorePosition { incarnation, outcome_count: self.recovery.initial_outcome_count });
         self.recovery.incarnation_record = Some((self.append_progress(), now_us));
     }
@@ -373,8 +406,10 @@ impl Coordinator {
         // An empty directory may stand in for an unmounted volume, which an incarnation would make look stale. It
         // therefore takes none before it can recover.
         let active = (heard - self.silent).filter(|peer| self.peers[peer].is_active());
+        // An empty disk knows no earlier incarnation of this executor, and is no source either.
+        let informed = heard - self.recovery.incomplete_peers;
         let wait = match self.progress.is_complete {
-            true if heard.len() + 1 < quorum_size => RecoveryWait::Heartbeats { missing: peers - heard },
+            true if informed.len() + 1 < quorum_size => RecoveryWait::Heartbeats { missing: peers - informed },
             false if active.len() < quorum_size => RecoveryWait::ActivePeers { missing: peers - active },
             _ => return None,
         };
@@ -437,7 +472,10 @@ impl Coordinator {
             self.remove_unheard_reporters();
         }
         (self.progress.has_unknown_landing, self.progress.is_possibly_old) = (false, false);
-        self.progress.has_new_stop = false;
+        (self.progress.has_new_stop, self.progress.suspect_sources) = (false, ExecutorSet::EMPTY);
+        for reply in self.recovery.sources.map(|source| source.reply).iter().flatten() {
+            self.inherit_revocations(&reply.revoked_stop_ids);
+        }
         self.progress.log_position = LogPosition { incarnation, sequence: self.appended_sequence + 1 };
         self.recovery.completion_sequence = Some(self.append_progress());
     }

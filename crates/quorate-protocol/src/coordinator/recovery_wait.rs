@@ -9,7 +9,7 @@ pub enum RecoveryWait {
     Ledger,
     /// The ledger of these peers has another genesis hash, and too few other peers are heard.
     SameLedger { foreign: ExecutorSet },
-    /// Too few peers have been heard to choose an incarnation.
+    /// Too few peers with a complete disk have been heard to choose an incarnation.
     Heartbeats { missing: ExecutorSet },
     /// The disk is incomplete, and fewer than a quorum of peers are active.
     ActivePeers { missing: ExecutorSet },
@@ -31,7 +31,10 @@ impl RecoveryWait {
             Self::SameLedger { foreign } => {
                 format!("the ledger of {} has another genesis hash than this executor's", join_names(foreign))
             }
-            Self::Heartbeats { missing } => format!("waiting for more peers; not heard: {}", join_names(missing)),
+            Self::Heartbeats { missing } => format!(
+                "waiting for more peers; not heard, or with an empty or damaged data directory: {}",
+                join_names(missing)
+            ),
             Self::ActivePeers { missing } => format!(
                 "the data directory is empty, damaged or old, and needs a quorum of active peers; not active: {}",
                 join_names(missing)

@@ -1,13 +1,19 @@
 //! What an executor knows of its peers' emergency stops, and when a recovery adopts one.
 
+use super::view::Peer;
 use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase};
-use crate::{ExecutorIndex, ExecutorSet};
+use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+
+/// Identifies one stop command at one executor. An adopted stop keeps its id.
+pub type StopId = u64;
+pub type StopIds = [Option<StopId>; MAX_EXECUTOR_COUNT];
 
 impl Coordinator {
     /// A peer that has lost its disk reports no stop until its recovery adopts one, so only an active peer revokes it.
     pub(super) fn note_stop(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
         if heartbeat.stopped.contains(sender) {
             self.stopped_peers.insert(sender);
+            self.progress.stop_ids[sender] = heartbeat.get_anomalies().stop_id;
         } else if heartbeat.phase == Phase::Active {
             self.stopped_peers.remove(sender);
             self.relayed_stops.iter_mut().for_each(|stopped| stopped.remove(sender));
@@ -29,39 +35,67 @@ impl Coordinator {
         if self.local.is_stopped { self.stopped_peers | own } else { self.stopped_peers }
     }
 
-    /// Returns whether this executor is stopped, once each of `active` has reported the same. A
-    /// peer that has contact only with other peers learns of the stop from them, and cannot acknowledge it.
-    pub(super) fn find_acknowledged_stop(&self, active: ExecutorSet) -> Option<bool> {
-        let own_index = self.cluster.get_own_index();
-        let heard = self.cluster.peers - self.silent;
-        let is_indirect = |peer: ExecutorIndex| match heard.contains(peer) {
-            true => active.contains(peer) && self.peers[peer].heartbeat.silent.contains(own_index),
-            false => active.iter().any(|other| !self.peers[other].heartbeat.silent.contains(peer)),
-        };
-        if self.cluster.peers.iter().any(is_indirect) {
-            return None;
-        }
-        let mut heartbeats = active.iter().map(|peer| &self.peers[peer].heartbeat);
-        heartbeats
+    /// Returns whether this executor is stopped, once each of `active` has reported the same. A stop needs that report
+    /// from exactly the peers that may still hold this executor's grant of their lease.
+    pub(super) fn find_acknowledged_stop(&self, now_us: u64, active: ExecutorSet) -> Option<bool> {
+        let is_stopped = self.local.is_stopped;
+        let awaited =
+            if is_stopped { self.cluster.peers.filter(|peer| !self.has_grant_expired(now_us, peer)) } else { active };
+        let has_acknowledged = |peer: &Peer| {
             // An older heartbeat may acknowledge an earlier stop, whose end the peer has yet to hear of.
-            .all(|heartbeat| {
-                heartbeat.clock.echo.is_some_and(|(sent_us, _)| sent_us >= self.stop_changed_us)
-                    && heartbeat.stopped.contains(own_index) == self.local.is_stopped
-            })
-            .then_some(self.local.is_stopped)
+            peer.has_current_heartbeat
+                && peer.heartbeat.clock.echo.is_some_and(|(sent_us, _)| sent_us >= self.stop_changed_us)
+                && peer.heartbeat.stopped.contains(self.cluster.get_own_index()) == is_stopped
+        };
+        awaited.iter().all(|peer| has_acknowledged(&self.peers[peer])).then_some(is_stopped)
     }
 
-    /// Reports that an operator has stopped this executor.
-    pub fn handle_stop_command(&mut self) {
-        if self.recovery.completion_sequence.is_none() && !std::mem::replace(&mut self.progress.has_new_stop, true) {
+    /// Reports that an operator has stopped or resumed this executor, and appends the progress. A stop gets a new id even
+    /// if one was applied, so that no earlier resume covers it.
+    pub fn handle_stop_command(&mut self, is_stopped: bool) {
+        if is_stopped {
+            self.progress.has_new_stop |= self.recovery.completion_sequence.is_none();
+            self.renew_stop_id();
+        } else {
+            self.progress.revoked_stop_ids = self.progress.stop_ids;
             self.append_progress();
+        }
+    }
+
+    /// Gives an id to a stop that has none yet: one of an earlier version, or one whose command has not completed.
+    pub(super) fn ensure_stop_id(&mut self) {
+        let id = self.progress.stop_ids[self.cluster.get_own_index()];
+        if self.local.is_stopped && (id.is_none() || self.is_stop_revoked(id)) {
+            self.renew_stop_id();
+        }
+    }
+
+    fn renew_stop_id(&mut self) {
+        let id = self.recovery.nonce.wrapping_add(self.appended_sequence);
+        self.progress.stop_ids[self.cluster.get_own_index()] = Some(id);
+        self.append_progress();
+    }
+
+    fn is_stop_revoked(&self, id: Option<StopId>) -> bool {
+        id.is_some() && self.progress.revoked_stop_ids.contains(&id)
+    }
+
+    /// Takes over the revocations of a recovery's source that this disk has missed or lost.
+    pub(super) fn inherit_revocations(&mut self, source_ids: &StopIds) {
+        for (index, &id) in source_ids.iter().enumerate().filter(|(_, id)| id.is_some() && !self.local.is_stopped) {
+            let own_id = &mut self.progress.revoked_stop_ids[index];
+            if own_id.is_none() || id == self.progress.stop_ids[index] {
+                *own_id = id;
+            }
         }
     }
 
     /// Adopts a peer's stop, unless a quorum of peers is active without one. This disk may have lost its part in a
     /// majority's stop, and only such a quorum rules that out. Returns false while the decision needs more heartbeats.
     ///
-    /// Such a quorum also lifts the stop of a disk that is proven old, as if the disk were empty. A resume may have followed it.
+    /// A disk without a sign of staleness passes over the stops that its own resume has revoked.
+    ///
+    /// A running quorum also lifts the stop of a disk that is proven old, as if the disk were empty. A resume may have followed it.
     pub(super) fn decide_stop(&mut self, sources: ExecutorSet, is_discovery_over: bool) -> bool {
         let current = self.cluster.peers.filter(|peer| self.peers[peer].has_current_heartbeat);
         let running = (current - self.stopped_peers).filter(|peer| self.peers[peer].is_active());
@@ -76,11 +110,14 @@ impl Coordinator {
         if self.local.is_stopped || running.len() >= self.cluster.get_quorum_size() {
             return true;
         }
-        if self.stopped_peers.is_empty() {
+        let trusts_revocations = self.progress.is_complete && !self.is_disk_suspect();
+        let mut stop_ids = self.stopped_peers.iter().map(|peer| self.progress.stop_ids[peer]);
+        let Some(id) = stop_ids.find(|&id| !(trusts_revocations && self.is_stop_revoked(id))) else {
             return (sources - current).is_empty();
-        }
+        };
         if is_discovery_over {
             self.local.is_stopped = true;
+            self.progress.stop_ids[self.cluster.get_own_index()] = id;
             self.effects.push_back(Effect::SetEmergencyStop { is_stopped: true });
         }
         is_discovery_over

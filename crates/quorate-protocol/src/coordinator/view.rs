@@ -55,8 +55,12 @@ pub struct View {
     pub earliest_offset_us: i64,
     pub is_clock_bounded: bool,
     pub is_majority_stopped: bool,
-    /// Whether this executor has an emergency stop. It is `None` while a reachable peer reports the opposite.
+    /// Whether this executor has an emergency stop. It is `None` while a peer may still rely on the opposite.
     pub acknowledged_stop: Option<bool>,
+    /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.
+    pub lease_end_us: u64,
+    /// The blocks show that another quorum is voting. This executor then exchanges no message about an intent.
+    pub has_second_quorum: bool,
 }
 
 /// One peer's health, for operators.
@@ -79,6 +83,8 @@ pub(super) struct Peer {
     pub heard_us: Option<u64>,
     /// Whether that packet carried this process's incarnation.
     pub knows_own_incarnation: bool,
+    /// Whether it carried every incarnation that this executor knows.
+    pub has_same_incarnations: bool,
     pub heartbeat: Heartbeat,
     /// Whether `heartbeat` was sent after the peer learned of this process.
     pub has_current_heartbeat: bool,

@@ -37,6 +37,7 @@ macro_rules! define_conditions {
 define_conditions! {
     Unreachable, NoVote, "unreachable", "Heartbeats do not pass in both directions.";
     Recovering, NoVote, "recovering", "The executor is recovering or shutting down.";
+    SecondQuorum, NoVote, "second_quorum", "A landing has no voter in the bare quorum that it hears, as with a clone across a partition. It waits for a further executor.";
     Stopped, NoVote, "stopped", "The emergency stop is applied.";
     LedgerUnreachable, NoSend, "ledger_unreachable", "The ledger does not reply.";
     SubmissionsLost, NoSend, "submissions_lost", "The ledger replies, but submissions do not reach it.";

@@ -136,6 +136,7 @@ impl HealthMonitor {
         // Without a quorum of peers no clock has a bound, and the clocks are not the cause.
         let has_quorum = cluster.find_quorum_delay_us(view.inactive).is_some();
         report.conditions.insert_if(has_quorum && !view.is_clock_bounded, Condition::ClockUnbounded);
+        report.conditions.insert_if(view.has_second_quorum, Condition::SecondQuorum);
         coordinator.set_health_report(report);
         members[own_index] = MemberHealth {
             report,

@@ -1,7 +1,7 @@
 //! Decides how far a starting executor trusts a disk that has lost data. Every intact record is kept.
 
-use crate::Progress;
 use crate::wire::LogRecord;
+use crate::{ExecutorSet, Progress};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskDamage {
@@ -39,7 +39,13 @@ pub fn assess_disk_damage(
     let (damage, progress) = match (newest, positions) {
         (Some(newest), Some((followed_slot, copy_positions))) if is_store_whole => (
             DiskDamage::LogGap,
-            Progress { followed_slot, copy_positions, has_unknown_landing: true, ..newest.clone() },
+            Progress {
+                followed_slot,
+                copy_positions,
+                has_unknown_landing: true,
+                suspect_sources: ExecutorSet::EMPTY,
+                ..newest.clone()
+            },
         ),
         _ => (DiskDamage::UnknownLoss, Progress::default()),
     };

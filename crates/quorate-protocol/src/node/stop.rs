@@ -3,15 +3,14 @@
 use std::io;
 
 use super::{ControlInput, Driver, Node};
+use crate::coordinator::MAX_LEASE_US;
 use crate::wire::Message;
 
-/// A change waits at most this long for the peers to acknowledge it.
-const ACKNOWLEDGEMENT_TIMEOUT_US: u64 = 1_000_000;
 const POLL_INTERVAL_US: u64 = 2_000;
 
 impl<D: Driver> Node<D> {
-    /// Applies or lifts this executor's stop, and waits until the reachable peers know of it. Once this has returned on
-    /// a majority, a peer that missed the stop sends nothing either.
+    /// Applies or lifts this executor's stop, and waits until the peers know of it, or for the length of a lease. Once
+    /// this has returned on a majority, a peer that missed the stop sends nothing either.
     ///
     /// A resume fails with [`io::ErrorKind::ResourceBusy`] during the recovery, which may still adopt a peer's stop.
     pub async fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
@@ -20,13 +19,13 @@ impl<D: Driver> Node<D> {
             return Err(io::Error::new(io::ErrorKind::ResourceBusy, "an executor resumes only after its recovery"));
         }
         self.driver.store_stop(is_stopped)?;
+        let end_us = self.driver.get_monotonic_us() + MAX_LEASE_US;
+        self.ask_control(|reply| ControlInput::NoteStopCommand { is_stopped, reply }).await;
         if is_recovering {
-            // Until the control knows of this command, the recovery may lift the stop as that of an old disk.
-            self.ask_control(ControlInput::NoteStopCommand).await;
+            // Until the control knew of this command, the recovery could lift the stop as that of an old disk.
             self.driver.store_stop(true)?;
-            self.driver.sync_log().await;
         }
-        let end_us = self.driver.get_monotonic_us() + ACKNOWLEDGEMENT_TIMEOUT_US;
+        self.driver.sync_log().await;
         while self.get_view().acknowledged_stop != Some(self.driver.is_stopped())
             && self.driver.get_monotonic_us() < end_us
         {
@@ -35,9 +34,11 @@ impl<D: Driver> Node<D> {
         Ok(())
     }
 
-    /// Returns whether a stop forbids sending to the ledger.
+    /// Returns whether a stop, the lack of a lease or a second quorum forbids sending to the ledger.
     pub fn is_submission_stopped(&self) -> bool {
-        self.driver.is_stopped() || self.view.load().is_majority_stopped
+        let view = self.view.load();
+        let may_have_stopped = view.is_majority_stopped || self.driver.get_monotonic_us() >= view.lease_end_us;
+        self.driver.is_stopped() || may_have_stopped || view.has_second_quorum
     }
 
     /// Returns whether the stop forbids sending `message`, because that could help an intent to land.

@@ -106,7 +106,7 @@ mod tests {
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("19000000040201{}0101ac020900", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("19000000050201{}0101ac020900", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

@@ -5,11 +5,11 @@ use smallvec::SmallVec;
 
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
 use crate::{
-    Checkpoint, Counters, FeePayerTable, InheritedDamage, IntentKey, IntentKind, Outcome, Progress, Record,
-    RequestSummary, Slot,
+    Checkpoint, Counters, ExecutorSet, FeePayerTable, InheritedDamage, IntentKey, IntentKind, Outcome, Progress,
+    Record, RequestSummary, Slot, StopIds,
 };
 
-pub const LOG_FORMAT_VERSION: u8 = 4;
+pub const LOG_FORMAT_VERSION: u8 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -46,6 +46,7 @@ impl LogRecord {
             [1, rest @ ..] => Self::decode_version_1(rest),
             [2, rest @ ..] => Self::decode_version_2(rest),
             [3, rest @ ..] => Self::decode_version_3(rest),
+            [4, rest @ ..] => Self::decode_version_4(rest),
             _ => {
                 check_version(&mut input, LOG_FORMAT_VERSION)?;
                 decode_value(&mut input)
@@ -53,12 +54,20 @@ impl LogRecord {
         }
     }
 
-    /// In version 3 the progress ends before its checkpoint.
-    fn decode_version_3(mut input: &[u8]) -> Result<Self, DecodeError> {
+    /// In version 4 the progress ends before the ids of the stops.
+    fn decode_version_4(mut input: &[u8]) -> Result<Self, DecodeError> {
         let [2, ..] = input else { return decode_value(&mut input) };
         let mut bytes = input.to_vec();
-        encode_value(&(None::<Checkpoint>, false, InheritedDamage::new(), false), &mut bytes);
+        encode_value(&([StopIds::default(); 2], ExecutorSet::EMPTY), &mut bytes);
         decode_value(&mut &bytes[..])
+    }
+
+    /// In version 3 the progress ends before its checkpoint.
+    fn decode_version_3(input: &[u8]) -> Result<Self, DecodeError> {
+        let [2, ..] = input else { return Self::decode_version_4(input) };
+        let mut bytes = input.to_vec();
+        encode_value(&(None::<Checkpoint>, false, InheritedDamage::new(), false), &mut bytes);
+        Self::decode_version_4(&bytes)
     }
 
     /// In version 2 an intent has no requests either.

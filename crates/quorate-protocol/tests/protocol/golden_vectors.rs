@@ -6,10 +6,10 @@ use quorate_protocol::wire::{
     Frame, HeaderCodec, IntentTerms, LandingReport, LogRecord, Message, VoteCheck, decode_frame, encode_value,
 };
 use quorate_protocol::{
-    ActionHash, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Execution, ExecutionError,
-    ExecutorSet, FeePayerId, FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey, IntentKind, LogPosition,
-    Outcome, OutcomeDetails, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request, RequestFlags,
-    RequestSummary, Resource, Signature, SpendingReport, StorePosition, TokenId,
+    ActionHash, Anomalies, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Execution,
+    ExecutionError, ExecutorSet, FeePayerId, FeePayerReport, Heartbeat, Incarnation, Incarnations, IntentKey,
+    IntentKind, LogPosition, Outcome, OutcomeDetails, OutcomeStatus, Phase, Progress, Record, RefusalReason, Request,
+    RequestFlags, RequestSummary, Resource, Signature, SpendingReport, StopIds, StorePosition, TokenId,
 };
 
 use crate::packet::record_dictionary_exchange;
@@ -56,6 +56,8 @@ fn create_request() -> Request {
 fn create_record() -> Record {
     Record::default().with_ballot(1, create_vote(2, &[4])).with_close(RefusalReason::QuorumTimeout)
 }
+
+const STOP_IDS: StopIds = [Some(26), None, None, None, None, None, None];
 
 fn create_summary() -> RequestSummary {
     RequestSummary {
@@ -113,6 +115,7 @@ pub fn list_frames() -> Vec<Frame> {
         outcome_count: 10,
         highest_outcome_slot: 11,
         ledger_id: 23,
+        anomalies: Some(Anomalies { is_disk_incomplete: false, stop_id: Some(26), unvoted_landing: Some((27, KEY)) }),
         ..Heartbeat::default()
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
@@ -169,7 +172,12 @@ fn encodings_match_the_golden_vectors() {
         encodings.push(("frame", bytes));
     }
     let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
-    let progress = Progress { checkpoint: Some(checkpoint), ..Progress::default() };
+    let progress = Progress {
+        checkpoint: Some(checkpoint),
+        stop_ids: [Some(28); 7],
+        revoked_stop_ids: STOP_IDS,
+        ..Progress::default()
+    };
     for record in list_log_records().into_iter().chain([LogRecord::Progress(Box::new(progress))]) {
         let bytes = collect_bytes(|bytes| record.encode(bytes));
         assert_eq!(LogRecord::decode(&bytes), Ok(record));
@@ -192,6 +200,7 @@ fn encodings_match_the_golden_vectors() {
         followed_slot: 299,
         retention_floor: 17,
         refusal_positions: [STORE_POSITION; 7],
+        revoked_stop_ids: STOP_IDS,
     };
     let (request_hash, action_hash) = create_request().compute_hashes();
     encodings.extend([
@@ -241,4 +250,12 @@ fn log_records_of_format_version_2_decode() {
 #[test]
 fn log_records_of_format_version_3_decode() {
     assert_eq!(decode_log_records(include_str!("version_3_log_records.txt")), list_log_records()[..6]);
+}
+
+#[test]
+fn log_records_of_format_version_4_decode() {
+    let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
+    let progress = LogRecord::Progress(Box::new(Progress { checkpoint: Some(checkpoint), ..Progress::default() }));
+    let expected = Vec::from_iter(list_log_records().into_iter().take(7).chain([progress]));
+    assert_eq!(decode_log_records(include_str!("version_4_log_records.txt")), expected);
 }

@@ -1,7 +1,7 @@
 //! The number of replies with which a recovery ends.
 
 use quorate_protocol::{
-    CatchUpReply, CatchUpScope, Coordinator, Effect, ExecutorIndex, ExecutorSet, FeePayerReport, Heartbeat,
+    Anomalies, CatchUpReply, CatchUpScope, Coordinator, Effect, ExecutorIndex, ExecutorSet, FeePayerReport, Heartbeat,
     Incarnation, LocalStatus, LogPosition, Phase, Progress, RecoveryWait, StorePosition,
 };
 
@@ -12,12 +12,18 @@ struct Fixture {
     coordinator: Coordinator,
     now_us: u64,
     peer_ledger_id: u32,
+    /// These peers run on an empty disk.
+    empty_peers: ExecutorSet,
 }
 
 impl Fixture {
+    fn new(coordinator: Coordinator) -> Self {
+        Self { coordinator, now_us: 0, peer_ledger_id: 0, empty_peers: ExecutorSet::EMPTY }
+    }
+
     /// Returns an executor that found too few active peers, and has the replies of two.
     fn from_cold_start() -> Self {
-        let mut fixture = Self { coordinator: create_coordinator(5), now_us: 0, peer_ledger_id: 0 };
+        let mut fixture = Self::new(create_coordinator(5));
         fixture.run_for_one_second(Phase::Recovering);
         fixture.receive_reply(1, Phase::Recovering);
         fixture.receive_reply(2, Phase::Recovering);
@@ -39,6 +45,8 @@ impl Fixture {
                 let mut heartbeat =
                     Heartbeat { phase: peer_phase, ledger_id: self.peer_ledger_id, ..Heartbeat::default() };
                 (heartbeat.clock.sent_us, heartbeat.outcome_count, heartbeat.refusal_end) = (self.now_us, 1, 1);
+                heartbeat.anomalies =
+                    Some(Anomalies { is_disk_incomplete: self.empty_peers.contains(peer), ..Anomalies::default() });
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
                 self.coordinator.handle_fee_payer_report(peer, &FeePayerReport::default());
             }
@@ -62,6 +70,7 @@ impl Fixture {
             followed_slot: 0,
             retention_floor: 0,
             refusal_positions: Default::default(),
+            revoked_stop_ids: Default::default(),
         };
         self.coordinator.handle_catch_up_result(self.now_us, peer, Some(reply));
     }
@@ -94,7 +103,7 @@ fn reply_of_a_rebuilding_peer_does_not_count() {
 
 #[test]
 fn executor_on_another_ledger_takes_no_incarnation() {
-    let mut fixture = Fixture { coordinator: create_coordinator(5), now_us: 0, peer_ledger_id: 7 };
+    let mut fixture = Fixture { peer_ledger_id: 7, ..Fixture::new(create_coordinator(5)) };
     fixture.run_for_one_second(Phase::Active);
     assert_eq!(fixture.coordinator.get_progress().incarnations, Default::default());
     assert_eq!(
@@ -103,20 +112,19 @@ fn executor_on_another_ledger_takes_no_incarnation() {
     );
 }
 
-/// The ledger is at slot 100. 2571404 has stored a start in `slot`. See `bug-wrong-ledger-blocks-cold-start.md`.
+/// The ledger is at slot 100. The disk has a start in `slot`, of a node that was ahead or of another ledger.
 #[test]
-#[should_panic(expected = "the cold start has not ended: slot=400000000")]
-fn known_issue_stored_slot_of_another_ledger_does_not_block_a_cold_start() {
-    for slot in [50, 400_000_000] {
+fn stored_slot_delays_a_cold_start_unless_it_is_of_another_ledger() {
+    for (slot, expected) in [(50, Phase::Active), (5_000, Phase::Recovering), (400_000_000, Phase::Active)] {
         let (incarnation, mut progress) = (Incarnation { slot, counter: 1, nonce: 0 }, Progress::from_init());
         progress.incarnations.0[0] = incarnation;
         progress.starts.push(StorePosition { incarnation, outcome_count: 0 });
         let coordinator = Coordinator::new(create_cluster(5).into(), progress, 0, 1);
-        let mut fixture = Fixture { coordinator, now_us: 0, peer_ledger_id: 0 };
+        let mut fixture = Fixture::new(coordinator);
         fixture.run_for_one_second(Phase::Recovering);
-        (1..5).for_each(|peer| fixture.receive_reply(peer, Phase::Recovering));
+        (1..3).for_each(|peer| fixture.receive_reply(peer, Phase::Recovering));
         fixture.run_for_one_second(Phase::Recovering);
-        assert_eq!(fixture.coordinator.get_phase(), Phase::Active, "the cold start has not ended: slot={slot}");
+        assert_eq!(fixture.coordinator.get_phase(), expected, "slot={slot}");
     }
 }
 
@@ -136,7 +144,7 @@ fn disk_that_was_declared_old_starts_with_the_reply_of_every_peer() {
     let log_position = LogPosition { sequence: 9, ..LogPosition::default() };
     let coordinator =
         Coordinator::new(create_cluster(5).into(), Progress { log_position, ..Progress::default() }, 0, 1);
-    let mut fixture = Fixture { coordinator, now_us: 0, peer_ledger_id: 0 };
+    let mut fixture = Fixture::new(coordinator);
     for peer in 1..5 {
         fixture.run_for_one_second(Phase::Recovering);
         assert_eq!(fixture.coordinator.get_phase(), Phase::Recovering, "peer={peer}");
@@ -159,8 +167,7 @@ fn lasting_backlog_does_not_stop_the_comparison_of_refusals() {
 
 #[test]
 fn bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times() {
-    let (mut fixture, mut bulk_count) =
-        (Fixture { coordinator: create_coordinator(5), now_us: 0, peer_ledger_id: 0 }, 0);
+    let (mut fixture, mut bulk_count) = (Fixture::new(create_coordinator(5)), 0);
     for stored_count in 0..20 {
         let scopes =
             fixture.list_copies_of_one_second(Phase::Active, LocalStatus { stored_count, ..LocalStatus::default() });
@@ -171,4 +178,46 @@ fn bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times() {
         }
     }
     assert!(bulk_count <= 3, "bulk_count={bulk_count}");
+}
+
+#[test]
+fn peers_with_empty_disks_do_not_count_toward_the_choice_of_an_incarnation() {
+    let mut coordinator = create_coordinator(5);
+    for peer in 1..4 {
+        coordinator.handle_packet(0, peer, &Default::default());
+        let anomalies = Some(Anomalies { is_disk_incomplete: peer > 1, ..Anomalies::default() });
+        coordinator.handle_heartbeat(0, peer, &Heartbeat { anomalies, ..Heartbeat::default() });
+    }
+    coordinator.take_steps(0, &LocalStatus { newest_slot: Some(100), ..LocalStatus::default() });
+    assert_eq!(coordinator.get_recovery_wait(), Some(RecoveryWait::Heartbeats { missing: ExecutorSet(0b11100) }));
+}
+
+#[test]
+fn forgotten_start_that_is_heard_of_after_the_choice_of_an_incarnation_needs_every_reply() {
+    let mut fixture = Fixture::from_cold_start();
+    let mut incarnations = fixture.coordinator.get_progress().incarnations;
+    incarnations.0[0] = Incarnation { slot: 50, counter: 1, nonce: 9 };
+    fixture.coordinator.handle_packet(fixture.now_us, 3, &incarnations);
+    fixture.run_for_one_second(Phase::Recovering);
+    assert_eq!(
+        fixture.coordinator.get_recovery_wait(),
+        Some(RecoveryWait::EveryPeer { missing: ExecutorSet(0b11000) })
+    );
+}
+
+/// Peers 1 and 2 did not know a landing either. If one of them has since proven stale, this disk may be intact.
+#[test]
+fn unknown_landing_beside_two_empty_disks_ends_a_cold_start_only_if_one_of_them_was_a_source() {
+    for (sources, expected) in [([1, 2], Phase::Recovering), ([2, 3], Phase::Active)] {
+        let mut fixture = Fixture::from_cold_start();
+        fixture.coordinator.handle_unknown_landing(90);
+        let progress = fixture.coordinator.get_progress().clone();
+        let coordinator = Coordinator::new(create_cluster(5).into(), progress, 0, 2);
+        let empty_peers = ExecutorSet(0b11110) - sources.into_iter().collect();
+        let mut fixture = Fixture { empty_peers, ..Fixture::new(coordinator) };
+        fixture.run_for_one_second(Phase::Recovering);
+        sources.into_iter().for_each(|peer| fixture.receive_reply(peer, Phase::Recovering));
+        fixture.run_for_one_second(Phase::Recovering);
+        assert_eq!(fixture.coordinator.get_phase(), expected, "sources={sources:?}");
+    }
 }

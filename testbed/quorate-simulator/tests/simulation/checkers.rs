@@ -65,15 +65,12 @@ fn send_by_a_minority_is_reported() {
 
 #[test]
 fn send_or_vote_after_a_stop_is_reported() {
-    for disturbed_us in [None, Some(0)] {
-        let guarantees = check_falsified(|history| {
-            let sender = history.intents[&get_key()].sends[0].executor;
-            let others = ALL.into_iter().filter(|&index| index != sender);
-            history.stop_events.extend(others.map(|index| (0, index, StopEvent::Confirmed)));
-            history.disturbed_us = disturbed_us;
-        });
-        assert_eq!(guarantees, [Guarantee::FinalStop], "disturbed_us={disturbed_us:?}");
-    }
+    let guarantees = check_falsified(|history| {
+        let sender = history.intents[&get_key()].sends[0].executor;
+        let others = ALL.into_iter().filter(|&index| index != sender);
+        history.stop_events.extend(others.map(|index| (0, index, StopEvent::Confirmed)));
+    });
+    assert_eq!(guarantees, [Guarantee::FinalStop]);
 }
 
 #[test]

@@ -126,6 +126,7 @@ fn known_issue_two_log_gaps_wait_for_a_dead_machine() {
     check_service(&mut world, &[A, B, C, D], outcome);
 }
 
+/// Neither side lands anything before both get the id, so the blocks show nothing. See `second_quorum.rs` for the other cases.
 #[test]
 #[should_panic(expected = "the id has landed twice")]
 fn known_issue_identical_clone_across_a_partition_lands_an_id_twice() {
@@ -250,8 +251,7 @@ fn known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine() {
 
 /// A, B and C refuse the id. A gap then erases the refusal at A, and B and C start on empty disks.
 #[test]
-#[should_panic(expected = "the refused id has landed")]
-fn known_issue_log_gap_beside_two_empty_disks_forgets_a_refusal() {
+fn log_gap_beside_two_empty_disks_forgets_no_refusal() {
     let mut world = start_world(create_settings());
     let first_outage = kill_executors(&mut world, &[D, E]);
     world.run_for(SECOND);

@@ -152,8 +152,22 @@ fn recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down()
     let (mut world, outage) = damage_expired_outcome(true);
     world.apply_fault(FaultKind::Kill.with_targets([E]));
     world.undo_fault(outage);
-    assert!(!world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+    // B and C are two witnesses. D would be the third, but its slow disk keeps it in recovery.
+    let slow_disk = world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([D]));
+    let is_recovering = |world: &World| world.find_coordinator(D).unwrap().get_phase() == Phase::Recovering;
+    assert!(world.wait_until(TIMEOUT_US, is_recovering));
+    let start_us = world.get_time_us();
+    while is_recovering(&world) {
+        // The count includes the hash that D inherits from A.
+        let inherited_count = world.find_coordinator(D).unwrap().get_progress().inherited_damage.len();
+        assert_eq!(world.count_damaged_outcomes() - inherited_count, 1, "A has dropped its damaged record");
+        assert!(world.get_time_us() < start_us + 3 * TIMEOUT_US, "D has not recovered");
+        world.run_for(10 * MS);
+    }
+    assert!(world.get_time_us() > start_us + 3 * SECOND, "D was in recovery for too few rounds of the repair");
+    world.undo_fault(slow_disk);
     finish_run(&mut world);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
 }
 
 /// Lands an intent that A and B learn of from its block alone. They are the nearest peers of every other executor.

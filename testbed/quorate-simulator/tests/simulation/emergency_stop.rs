@@ -11,7 +11,7 @@ fn stop_executors(world: &mut World, targets: &[ExecutorIndex]) {
         |world: &World| world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed).count();
     let expected_count = count_confirmations(world) + targets.len();
     world.set_stopped(to_set(targets), true);
-    assert!(world.wait_until(2 * SECOND, |world| count_confirmations(world) == expected_count));
+    assert!(world.wait_until(3 * SECOND, |world| count_confirmations(world) == expected_count));
 }
 
 #[test]
@@ -137,9 +137,46 @@ fn executor_with_cut_links_learns_of_the_stop_from_its_other_peers() {
 }
 
 #[test]
-#[should_panic(expected = "a cut-off executor has sent")]
-fn known_issue_cut_off_executor_sends_after_the_stop() {
+fn cut_off_executor_sends_nothing_after_the_stop() {
     assert_eq!(count_sends_after_stop(&[A, B, C, D]), 0, "a cut-off executor has sent");
+}
+
+#[test]
+fn paused_executor_sends_nothing_after_the_stop() {
+    let mut world = start_world(create_settings());
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&Trigger { window_ms: 3_000, ..create_trigger(A) });
+    world.run_for(100 * MS);
+    let pause = world.apply_fault(FaultKind::Pause.with_targets([A]));
+    stop_executors(&mut world, &[C, D, E]);
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([A]));
+    [failure, pause].into_iter().for_each(|fault| world.undo_fault(fault));
+    world.run_for(3 * SECOND);
+    assert_eq!(get_intent(&world).sends.len(), 0);
+    finish_run(&mut world);
+}
+
+#[test]
+fn stop_does_not_wait_for_an_executor_that_has_been_down_for_a_lease() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.run_for(2 * SECOND);
+    let start_us = world.get_time_us();
+    stop_executors(&mut world, &[A, B, C, D]);
+    assert!(world.get_time_us() < start_us + 100 * MS, "elapsed_us={}", world.get_time_us() - start_us);
+}
+
+#[test]
+fn intent_lands_although_its_other_voters_fail_after_the_certificate() {
+    let mut world = start_world(create_settings());
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&Trigger { window_ms: 1_500, ..create_trigger(A) });
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::Kill.with_targets([B, C, D, E]));
+    world.run_for(300 * MS);
+    world.undo_fault(failure);
+    assert!(world.wait_until(2 * SECOND, |world| count_landings(world) == 1));
+    finish_run(&mut world);
 }
 
 #[test]
@@ -155,17 +192,58 @@ fn recovering_executor_rejects_a_resume() {
     finish_run(&mut world);
 }
 
-#[test]
-#[should_panic(expected = "the stop has spread")]
-fn known_issue_missed_resume_stops_the_cluster_again_at_a_cold_start() {
+/// Stops all five, and resumes all but E, which is down meanwhile if `is_down`.
+fn start_world_with_missed_resume(is_down: bool) -> World {
     let mut world = start_world(create_settings());
     stop_executors(&mut world, &ALL);
+    world.run_for(SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets(is_down.then_some(E)));
+    restart_executor(&mut world, A, FaultKind::PowerLoss);
+    await_activation(&mut world, A);
     world.set_stopped(to_set(&[A, B, C, D]), false);
     world.run_for(SECOND);
-    let outage = world.apply_fault(FaultKind::Kill.with_targets(ALL));
+    world.undo_fault(outage);
+    world
+}
+
+/// Restarts all five, and returns those that are then stopped.
+fn restart_cluster(world: &mut World) -> ExecutorSet {
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets(ALL));
     world.undo_fault(outage);
     assert!(world.wait_until(TIMEOUT_US, World::is_ready));
-    assert_eq!(world.find_stopped_executors(), to_set(&[E]), "the stop has spread");
+    world.find_stopped_executors()
+}
+
+#[test]
+fn missed_resume_does_not_stop_the_cluster_again_at_a_cold_start() {
+    for is_down in [false, true] {
+        let mut world = start_world_with_missed_resume(is_down);
+        assert_eq!(restart_cluster(&mut world), to_set(&[E]), "is_down={is_down}");
+        restart_executor(&mut world, B, FaultKind::Wipe);
+        await_activation(&mut world, B);
+        assert_eq!(restart_cluster(&mut world), to_set(&[E]), "is_down={is_down}, after the replacement of a disk");
+    }
+}
+
+#[test]
+fn resume_does_not_revoke_a_later_stop_of_the_executor_that_missed_it() {
+    let mut world = start_world_with_missed_resume(false);
+    stop_executors(&mut world, &[E]);
+    assert_eq!(restart_cluster(&mut world), to_set(&ALL));
+}
+
+#[test]
+fn lost_disks_adopt_a_revoked_stop_that_has_become_part_of_a_majority() {
+    for kind in [FaultKind::Wipe, to_rollback(0)] {
+        let mut world = start_world_with_missed_resume(false);
+        world.take_snapshot();
+        stop_executors(&mut world, &[A, B]);
+        world.run_for(SECOND);
+        let fault = world.apply_fault(kind.with_targets([A, B]));
+        world.undo_fault(fault);
+        assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+        assert_eq!(world.find_stopped_executors(), to_set(&[A, B, E]), "kind={kind:?}");
+    }
 }
 
 /// Restores backups of C and D from during a stop that all five have lifted since.

@@ -24,6 +24,7 @@ mod refusal_reasons;
 mod regressions;
 mod restarts;
 mod retention;
+mod second_quorum;
 mod seeds;
 mod sequencer;
 mod submission;

@@ -80,9 +80,12 @@ impl Submission {
             }
         };
         let Some(kind) = due_kind else { return };
+        let view = &context.shared.view;
+        // The driver checks the end of the lease with the deadline, so a pause cannot carry a send past it.
+        let lease_end_ms = view.lease_end_us.saturating_add_signed(view.clock_offset_us) / 1000;
         let window = SendWindow {
             time_us: context.shared.view.is_clock_bounded.then(|| context.get_cluster_time_us()),
-            deadline_ms: context.header.get_terms().deadline_ms,
+            deadline_ms: context.header.get_terms().deadline_ms.min(lease_end_ms + get_one_way_us(context) / 1000),
             // This margin does not advance the turns, or every holder would send a first copy.
             transit_us: compute_transit_us(context, kind)
                 + context.shared.ledger_link.compute_backlog_margin_us(self.was_held),
