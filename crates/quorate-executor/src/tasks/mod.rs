@@ -69,6 +69,9 @@ impl Tasks {
         });
         tasks.spawn("location", Placement::Any, |tasks| tasks.node.get_driver().disk.watch_location());
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
+        tasks.spawn("landing-compare", Placement::Idle, |tasks| {
+            block_on(tasks.node.run_landing_comparisons(async |peer| tasks.connect(peer)))
+        });
         tasks.spawn("annotations", Placement::Any, |tasks| {
             tasks.copy_annotations();
             Ok(())

@@ -314,6 +314,11 @@ impl Coordinator {
         self.progress.checkpoint = Some(checkpoint);
     }
 
+    /// See [`Progress::uncompared_start`].
+    pub fn set_uncompared_start(&mut self, start: Option<Checkpoint>) {
+        self.progress.uncompared_start = start;
+    }
+
     fn get_scanned_slot(&self) -> Slot {
         self.progress.checkpoint.map_or(0, |checkpoint| checkpoint.scanned_slot)
     }

@@ -77,6 +77,8 @@ pub struct Progress {
     pub revoked_stop_ids: StopIds,
     /// The peers that had replied when a recovery met an unknown landing. One of their disks may be the stale one.
     pub suspect_sources: ExecutorSet,
+    /// The progress from which too few peers have compared their landings with this executor's, if a comparison has failed.
+    pub uncompared_start: Option<Checkpoint>,
 }
 
 impl Progress {

@@ -120,6 +120,8 @@ pub(super) struct Recovery {
     pub is_cold_start: bool,
     /// The newest slot of the first sources that sufficed for a cold start. A later source does not prolong the wait.
     pub cold_start_slot: Option<Slot>,
+    /// The slot through which a cold start reads the blocks.
+    pub end_slot: Option<Slot>,
     /// The newest slot on the state feed when the incarnation was chosen.
     pub feed_slot: Slot,
     pub is_scanning: bool,
@@ -229,6 +231,12 @@ impl Coordinator {
     /// original may be running, so a cold start needs every peer's reply.
     pub fn mark_disk_moved(&mut self) {
         self.recovery.has_disk_moved = true;
+    }
+
+    /// Returns the slot after which a cold start counts as a long wait. Its log cannot be truncated, so it must not take
+    /// every landing of the executors that serve meanwhile.
+    pub fn get_last_logged_slot(&self) -> Slot {
+        self.recovery.end_slot.map_or(Slot::MAX, |slot| slot + self.cluster.settings.lifetime_slots)
     }
 
     /// Returns whether the disk shows a sign of being stale, short of a proof.
@@ -356,6 +364,7 @@ impl Coordinator {
             let is_foreign = incarnation.slot > node_slot + MAX_NODE_LAG_SLOTS;
             let start_slot = if is_foreign { node_slot } else { incarnation.slot.max(source_slot) };
             let end_slot = start_slot + self.cluster.settings.lifetime_slots;
+            self.recovery.end_slot = Some(end_slot);
             // A suspect disk calls for every reply that can be had. A rebuilding peer has none to give, but a quorum of
             // replies is needed even so: two such peers may be the other holders of a refusal that this disk lacks.
             // A source that explains an unknown landing by proving stale has already given what it had.

@@ -51,6 +51,16 @@ pub enum CatchUpFrame {
     },
     /// The key hashes of outcomes that the peer's pages lack because of damage. It precedes any position after them.
     DamagedHashes(Vec<u64>),
+    /// Instead of `Request`: asks what the peer's scanner saw after `start_slot` through `end_slot`.
+    DigestRequest {
+        start_slot: Slot,
+        end_slot: Slot,
+    },
+    /// The digest is `None` if the peer's scan began after `start_slot`.
+    Digest {
+        scanned_slot: Slot,
+        digest: Option<u64>,
+    },
 }
 
 impl CatchUpFrame {

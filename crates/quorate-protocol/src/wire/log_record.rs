@@ -58,7 +58,7 @@ impl LogRecord {
     fn decode_version_4(mut input: &[u8]) -> Result<Self, DecodeError> {
         let [2, ..] = input else { return decode_value(&mut input) };
         let mut bytes = input.to_vec();
-        encode_value(&([StopIds::default(); 2], ExecutorSet::EMPTY), &mut bytes);
+        encode_value(&([StopIds::default(); 2], ExecutorSet::EMPTY, None::<Checkpoint>), &mut bytes);
         decode_value(&mut &bytes[..])
     }
 

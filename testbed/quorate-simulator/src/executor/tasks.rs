@@ -56,6 +56,7 @@ impl Process {
 
     pub(super) fn start_repairs(&self) {
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
+        self.spawn(async |node| node.run_landing_comparisons(async |peer| connect_to_peer(&node, peer).await).await);
     }
 
     pub(super) fn open_connection(&self, environment: &mut Environment, peer: ExecutorIndex) -> Option<Socket> {

@@ -214,12 +214,51 @@ fn backup_from_before_a_new_fee_payer_signs_with_it_while_a_peer_is_down() {
 
 #[test]
 fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
+    for delay_us in [6 * SECOND, 12 * SECOND, 600 * SECOND] {
+        let (mut world, outcome) = start_world_with_landing();
+        world.apply_fault(FaultKind::SlowDisk { delay_us }.with_targets([A]));
+        kill_executors(&mut world, &[E]);
+        restart_executor(&mut world, C, FaultKind::Kill);
+        assert!(world.wait_until(40 * SECOND, |world| world.find_coordinator(A).is_none()), "delay_us={delay_us}");
+        check_service(&mut world, &[B, C, D], outcome);
+    }
+}
+
+#[test]
+fn long_pause_of_a_source_is_no_stall_of_its_log() {
     let (mut world, outcome) = start_world_with_landing();
-    world.apply_fault(FaultKind::SlowDisk { delay_us: 600 * SECOND }.with_targets([A]));
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 300 * MS }.with_targets([A]));
     kill_executors(&mut world, &[E]);
-    restart_executor(&mut world, C, FaultKind::Kill);
-    assert!(world.wait_until(40 * SECOND, |world| world.find_coordinator(A).is_none()));
-    check_service(&mut world, &[B, C, D], outcome);
+    world.run_for(SECOND);
+    let pause = world.apply_fault(FaultKind::Pause.with_targets([A]));
+    restart_executor(&mut world, B, FaultKind::Wipe);
+    world.run_for(33 * SECOND);
+    // A sync that ends during the pause must not clear the backlog before B's request arrives.
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 500 * MS }.with_targets([A]));
+    world.undo_fault(pause);
+    check_service(&mut world, &[A, B, C, D], outcome);
+}
+
+#[test]
+fn recovery_that_waits_beside_a_serving_quorum_does_not_log_its_landings() {
+    const LANDING_COUNT: u64 = 100;
+    let (mut world, _) = start_world_with_landing();
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([A]));
+    let outage = kill_executors(&mut world, &[A]);
+    world.move_disk(A);
+    world.undo_fault(outage);
+    world.run_for(10 * SECOND);
+    let record_count = world.count_log_records(A);
+    for intent_number in 1..=LANDING_COUNT {
+        world.fire_trigger(&Trigger { intent_number, ..create_trigger(D) });
+    }
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(A).len() as u64 > LANDING_COUNT));
+    assert_eq!(get_wait(&world, A), Some(RecoveryWait::EveryPeer { missing: to_set(&[D, E]) }));
+    let appended_count = world.count_log_records(A) - record_count;
+    assert!(appended_count < 10, "appended_count={appended_count}");
+    restart_executor(&mut world, A, FaultKind::PowerLoss);
+    finish_run(&mut world);
+    assert_eq!(world.list_outcomes(A).len() as u64, LANDING_COUNT + 1);
 }
 
 #[test]

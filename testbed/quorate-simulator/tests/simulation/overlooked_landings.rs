@@ -185,14 +185,60 @@ fn two_peers_that_omit_a_landing_take_nobody_past_a_gap_while_other_nodes_are_un
     assert!(await_outcome(&mut world, call).get_signature().is_some());
 }
 
+fn await_stored_landing(world: &mut World, index: ExecutorIndex) {
+    assert!(get_intent(world).overlooked_by.contains(index) && world.list_outcomes(index).is_empty());
+    world.undo_all_faults();
+    assert!(
+        world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(index).is_empty()),
+        "the store lacks the landing"
+    );
+}
+
 #[test]
-#[should_panic(expected = "the store lacks the landing")]
-fn known_issue_omitted_landing_is_missing_from_the_outcome_stream() {
+fn omitted_landing_reaches_the_outcome_stream() {
+    for (cut_us, restarts) in [(3 * SECOND, false), (20 * SECOND, false), (20 * SECOND, true)] {
+        let mut world = start_world(create_settings());
+        cut_from_peers(&mut world, E);
+        world.apply_fault(FaultKind::OmittedLandings.with_targets([E]));
+        let call = world.fire_trigger(&create_trigger(A));
+        await_outcome(&mut world, call);
+        world.run_for(cut_us);
+        world.apply_fault(FaultKind::PowerLoss.with_targets(restarts.then_some(E)));
+        world.undo_all_faults();
+        assert!(get_intent(&world).overlooked_by.contains(E));
+        let is_stored = world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty());
+        assert!(is_stored, "the store lacks the landing: cut_us={cut_us}, restarts={restarts}");
+        finish_run(&mut world);
+    }
+}
+
+/// A and B are each other's nearest peers, and their digests are equal.
+#[test]
+fn landing_that_two_connected_executors_overlook_reaches_their_outcome_streams() {
     let mut world = start_world(create_settings());
-    let faults = [cut_from_peers(&mut world, E), world.apply_fault(FaultKind::OmittedLandings.with_targets([E]))];
-    let call = world.fire_trigger(&create_trigger(A));
+    drop_messages(&mut world, &ALL, &[A, B]);
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([A, B]));
+    let call = world.fire_trigger(&create_trigger(C));
     await_outcome(&mut world, call);
+    world.run_for(SECOND);
+    await_stored_landing(&mut world, A);
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(B).is_empty()));
+    finish_run(&mut world);
+}
+
+#[test]
+fn landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream() {
+    let mut world = start_world(create_settings());
+    cut_from_peers(&mut world, E);
+    // The new disks do not wait for E to confirm the fee payer.
+    for index in [A, B, C] {
+        restart_executor(&mut world, index, FaultKind::Wipe);
+        await_activation(&mut world, index);
+    }
+    world.apply_fault(FaultKind::SecondFeePayer.with_targets([A, B, C, D]));
+    world.run_for(SECOND);
+    let call = world.fire_trigger(&Trigger { action: ActionKind::SecondFeePayer, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
     world.run_for(3 * SECOND);
-    faults.into_iter().for_each(|fault| world.undo_fault(fault));
-    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()), "the store lacks the landing");
+    await_stored_landing(&mut world, E);
 }

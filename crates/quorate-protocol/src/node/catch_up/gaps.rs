@@ -8,7 +8,7 @@ use std::io;
 use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{ExecutorIndex, ExecutorSet, Phase, Slot};
+use crate::{CatchUpReply, CatchUpRequest, ExecutorIndex, ExecutorSet, Phase, Slot};
 
 /// The blocks that this executor has read from a node that others may share.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,12 +48,7 @@ impl<D: Driver> Node<D> {
         let mut followers = Vec::new();
         for peer in self.cluster.peers.iter() {
             let request = self.ask_control(|reply| ControlInput::CreateGapRequest(peer, reply)).await;
-            let copy = async {
-                let mut stream = connect(peer).await?;
-                stream.send_frame(CatchUpFrame::Request(Box::new(request), Vec::new())).await?;
-                self.copy_missing_outcomes(peer, &mut stream).await
-            };
-            if let Ok((reply, _)) = copy.await
+            if let Ok(reply) = self.copy_gap(&connect, peer, request).await
                 && reply.phase == Phase::Active
             {
                 followers.push((peer, reply.followed_slot));
@@ -64,6 +59,18 @@ impl<D: Driver> Node<D> {
         self.driver.sync_log().await;
         self.broadcast_input(|| ShardInput::Block { slot });
         Some(slot)
+    }
+
+    /// Copies the outcomes that `request` names and this store lacks.
+    pub(super) async fn copy_gap<S: CatchUpStream>(
+        &self,
+        connect: &impl AsyncFn(ExecutorIndex) -> io::Result<S>,
+        peer: ExecutorIndex,
+        request: CatchUpRequest,
+    ) -> io::Result<CatchUpReply> {
+        let mut stream = connect(peer).await?;
+        stream.send_frame(CatchUpFrame::Request(Box::new(request), Vec::new())).await?;
+        Ok(self.copy_missing_outcomes(peer, &mut stream).await?.0)
     }
 }
 

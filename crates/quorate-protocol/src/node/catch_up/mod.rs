@@ -5,13 +5,16 @@ mod comparison;
 mod details;
 mod gaps;
 mod inherited_damage;
+mod overlooked;
 mod repair;
 mod server;
+mod stalled_log;
 
 use std::io;
 
 pub use client::CopyCounts;
 pub use gaps::FallbackCoverage;
+pub(super) use overlooked::LandingDigests;
 
 use crate::wire::CatchUpFrame;
 

@@ -10,11 +10,6 @@ use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey
 /// After its reply, the source of the bulk sends its new outcomes at this interval, for at most that time.
 const FOLLOW_INTERVAL_US: u64 = 10_000;
 const MAX_FOLLOW_TIME_US: u64 = 5_000_000;
-/// The requester times out before a log with this backlog has synced, and each of its attempts would hold a connection.
-const MAX_LOG_BACKLOG_US: u64 = 5_000_000;
-/// An executor whose log has stalled for this long exits if a recovery asks for it. It cannot vote, and for as long as it
-/// looks active, that recovery needs one more source.
-const FATAL_LOG_BACKLOG_US: u64 = 30_000_000;
 
 fn create_source_error() -> io::Error {
     io::Error::other("this executor's disk is no source")
@@ -27,6 +22,9 @@ impl<D: Driver> Node<D> {
             CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
             CatchUpFrame::DetailRequest(keys) => return self.serve_details(stream, keys).await,
+            CatchUpFrame::DigestRequest { start_slot, end_slot } => {
+                return stream.send_frame(self.create_digest_frame(start_slot, end_slot)).await;
+            }
             _ => return Err(io::Error::other("expected a request frame")),
         };
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
@@ -37,13 +35,7 @@ impl<D: Driver> Node<D> {
         if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
             return self.serve_comparison(peer, stream, position.outcome_count, &request).await;
         }
-        let backlog_us = self.driver.get_log_backlog_us();
-        if backlog_us > MAX_LOG_BACKLOG_US {
-            let kind =
-                if backlog_us > FATAL_LOG_BACKLOG_US { io::ErrorKind::ResourceBusy } else { io::ErrorKind::Other };
-            return Err(io::Error::new(kind, format!("this executor's log has stalled: backlog_us={backlog_us}")));
-        }
-        self.driver.sync_log().await;
+        self.sync_log_for_peer().await?;
         // An outcome that resolves one of these later is among the pages, or is found by the requester's repair.
         let inherited_hashes = self.list_inherited_hashes();
         if !inherited_hashes.is_empty() {
