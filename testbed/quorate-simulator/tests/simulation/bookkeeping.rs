@@ -181,7 +181,13 @@ fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
     world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets([B]));
     drop_messages(&mut world, &ALL, &[B]);
     world.fire_trigger(&create_capped_trigger(0, B));
-    world.run_for(5 * SECOND);
+    // B syncs a followed slot past the landing, and restarts before its comparison of landings can find that.
+    let has_passed_landing = |world: &World| {
+        let followed_slot = world.find_coordinator(B).unwrap().get_progress().followed_slot;
+        world.get_history().ledger.landings.first().is_some_and(|landing| landing.slot <= followed_slot)
+    };
+    assert!(world.wait_until(TIMEOUT_US, has_passed_landing));
+    world.run_for(500 * MS);
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
     restart_executor(&mut world, B, FaultKind::Kill);
     await_activation(&mut world, B);
