@@ -161,8 +161,8 @@ impl Engine for ExecutorEngine {
     }
 
     fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
-        futures::executor::block_on(self.node.set_stopped(is_stopped))?;
+        let result = futures::executor::block_on(self.node.set_stopped(is_stopped));
         self.state_sender.send_modify(|state| state.is_stopped = self.node.get_driver().disk.stop.is_applied());
-        Ok(())
+        result
     }
 }

@@ -532,6 +532,7 @@ impl Coordinator {
             is_clock_bounded: bounded_offset_us.is_some(),
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
+            may_be_temporary_disk: self.may_be_temporary_disk(),
             lease_end_us: self.find_lease_end_us(),
             has_second_quorum: self.second_quorum.is_detected,
         };

@@ -50,6 +50,15 @@ impl Coordinator {
         awaited.iter().all(|peer| has_acknowledged(&self.peers[peer])).then_some(is_stopped)
     }
 
+    /// Returns whether the data directory may stand in for another, such as an unmounted volume, that could later start
+    /// without this one's stop. It cannot once a quorum of peers knows this incarnation.
+    pub(super) fn may_be_temporary_disk(&self) -> bool {
+        let informed = self.cluster.peers.filter(|peer| self.peers[peer].has_current_heartbeat);
+        (!self.progress.is_complete || self.recovery.has_disk_moved)
+            && self.recovery.completion_sequence.is_none()
+            && informed.len() < self.cluster.get_quorum_size()
+    }
+
     /// Reports that an operator has stopped or resumed this executor, and appends the progress. A stop gets a new id even
     /// if one was applied, so that no earlier resume covers it.
     pub fn handle_stop_command(&mut self, is_stopped: bool) {

@@ -57,6 +57,8 @@ pub struct View {
     pub is_majority_stopped: bool,
     /// Whether this executor has an emergency stop. It is `None` while a peer may still rely on the opposite.
     pub acknowledged_stop: Option<bool>,
+    /// A stop on this disk may not bind the executor's next start, and so does not count toward a majority.
+    pub may_be_temporary_disk: bool,
     /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.
     pub lease_end_us: u64,
     /// The blocks show that another quorum is voting. This executor then exchanges no message about an intent.

@@ -12,7 +12,8 @@ impl<D: Driver> Node<D> {
     /// Applies or lifts this executor's stop, and waits until the peers know of it, or for the length of a lease. Once
     /// this has returned on a majority, a peer that missed the stop sends nothing either.
     ///
-    /// A resume fails with [`io::ErrorKind::ResourceBusy`] during the recovery, which may still adopt a peer's stop.
+    /// A resume fails with [`io::ErrorKind::ResourceBusy`] during the recovery, which may still adopt a peer's stop. A stop
+    /// takes effect, but fails in the same way, if another data directory may replace this one unnoticed.
     pub async fn set_stopped(&self, is_stopped: bool) -> io::Result<()> {
         let is_recovering = !self.is_ready();
         if !is_stopped && is_recovering {
@@ -30,6 +31,11 @@ impl<D: Driver> Node<D> {
             && self.driver.get_monotonic_us() < end_us
         {
             self.driver.sleep(POLL_INTERVAL_US).await;
+        }
+        if self.get_view().may_be_temporary_disk {
+            let message = "the stop is applied, but the data directory is empty, damaged or a copy, and too few peers \
+                           know of it; repeat the stop after the recovery";
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
         }
         Ok(())
     }

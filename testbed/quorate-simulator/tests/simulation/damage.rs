@@ -306,3 +306,15 @@ fn refill_waits_for_the_details_that_only_a_paused_source_has() {
     finish_run(&mut world);
     assert_eq!(find_detailed_stores(&world), to_set(&[C, D, E]));
 }
+
+/// Neither new disk can witness that no refusal is lost, so the id stays quarantined. It blocks nothing else.
+#[test]
+fn two_empty_disks_recover_beside_a_damaged_outcome_that_has_expired() {
+    let (mut world, outage) = damage_expired_outcome(false);
+    [D, E].into_iter().for_each(|index| _ = world.unmount_disk(index));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(D) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}

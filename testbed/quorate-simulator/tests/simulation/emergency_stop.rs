@@ -270,3 +270,28 @@ fn restore_stopped_backups(stops_again: bool) -> ExecutorSet {
 fn restored_backup_keeps_only_a_stop_from_after_the_restore() {
     assert_eq!([false, true].map(restore_stopped_backups), [ExecutorSet::EMPTY, to_set(&[C, D])]);
 }
+
+#[test]
+fn executor_without_its_data_volume_applies_a_stop_but_does_not_confirm_it() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Kill.with_targets([A, B]));
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.unmount_disk(E);
+    world.undo_fault(outage);
+    world.run_for(SECOND);
+    world.set_stopped(to_set(&[C, D, E]), true);
+    world.run_for(3 * SECOND);
+    let confirmations = world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed);
+    assert_eq!(confirmations.map(|event| event.1).collect::<ExecutorSet>(), to_set(&[C, D]));
+    assert_eq!(world.find_stopped_executors(), to_set(&[C, D, E]));
+}
+
+#[test]
+fn executor_that_is_refilling_its_disk_confirms_a_stop() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([A, B]));
+    restart_executor(&mut world, E, FaultKind::Wipe);
+    world.run_for(SECOND);
+    stop_executors(&mut world, &[E]);
+    assert!(!world.find_active_executors().contains(E));
+}
