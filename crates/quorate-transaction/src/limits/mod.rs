@@ -98,6 +98,18 @@ impl Policy {
         Ok(())
     }
 
+    /// Fails if a bot may not send the compute-budget instruction that its option `name` stands for.
+    pub fn check_option(&self, name: &str, tag: u8, value: &[u8]) -> Result<(), ValidationError> {
+        if !self.limits.allowed_instructions.contains_key(&COMPUTE_BUDGET_PROGRAM) {
+            return Ok(());
+        }
+        let instruction = Instruction::new_with_bytes(COMPUTE_BUDGET_PROGRAM, &[&[tag], value].concat(), Vec::new());
+        self.check_instruction(&instruction, &[], &|_| false).map_err(|cause| {
+            let message = format!("{name} adds an instruction of {COMPUTE_BUDGET_PROGRAM}: {cause}");
+            ValidationError::new(RefusalReason::ProgramNotAllowed, message)
+        })
+    }
+
     pub fn check_authority(&self, address: &Address) -> Result<(), ValidationError> {
         if self.limits.allowed_authorities.as_ref().is_some_and(|allowed| !allowed.contains(address)) {
             let message = format!("the action needs a signature of {address}, which is not in allowed_authorities");

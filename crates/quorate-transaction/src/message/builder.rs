@@ -7,7 +7,7 @@ use solana_address::Address;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::compiler::MessageCompiler;
-use super::compute_budget::cover_frame_cost;
+use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost};
 use super::intent_address::reject_intent_addresses;
 use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
@@ -282,6 +282,12 @@ impl MessageBuilder {
         budget: &ComputeBudget,
         signer_count: usize,
     ) -> Result<Spending, ValidationError> {
+        if let Some(limit) = resolved.options.compute_unit_limit {
+            resolved.policy.check_option("compute_unit_limit", SET_COMPUTE_UNIT_LIMIT_TAG, &limit.to_le_bytes())?;
+        }
+        if let Some(price) = resolved.options.compute_unit_price {
+            resolved.policy.check_option("compute_unit_price", SET_COMPUTE_UNIT_PRICE_TAG, &price.to_le_bytes())?;
+        }
         resolved.policy.check_transaction(instructions, budget, signer_count, &|key| self.signers.is_own_key(key))
     }
 }

@@ -102,14 +102,25 @@ fn instructions_of_the_compute_budget_program_can_be_restricted() {
 }
 
 #[test]
-#[should_panic(expected = "the price is permitted")]
-fn known_issue_price_option_obeys_the_prefixes_of_the_compute_budget_program() {
-    let allowed_instructions = [(COMPUTE_BUDGET_PROGRAM, vec![DataPrefix(vec![2])])].into();
-    let builder = create_builder(Limits { allowed_instructions, ..Limits::default() });
-    let options = TransactionOptions { compute_unit_price: Some(1), ..Default::default() };
+fn options_obey_the_prefixes_of_the_compute_budget_program() {
     let action = wrap_instructions(vec![create_call(LENDING_PROGRAM, &[], &[])]);
-    let result = builder.get_validator().validate_request(&action, &options, INTENT_ID, TokenId::from_name("bot"));
-    assert!(result.is_err(), "the price is permitted");
+    let limit = TransactionOptions { compute_unit_limit: Some(5_000), ..Default::default() };
+    let price = TransactionOptions { compute_unit_price: Some(1), ..Default::default() };
+    for (tag, expected) in [(2, [None, None, Some(ProgramNotAllowed)]), (3, [None, Some(ProgramNotAllowed), None])] {
+        let allowed_instructions = [(COMPUTE_BUDGET_PROGRAM, vec![DataPrefix(vec![tag])])].into();
+        let validator = create_builder(Limits { allowed_instructions, ..Limits::default() }).get_validator().clone();
+        let find_code = |options| {
+            validator
+                .validate_request(&action, &options, INTENT_ID, TokenId::from_name("bot"))
+                .err()
+                .map(|error| error.code)
+        };
+        assert_eq!(
+            [TransactionOptions::default(), limit, price].map(find_code),
+            expected.map(|reason| reason.map(RefusalReason::to_code)),
+            "tag={tag}"
+        );
+    }
 }
 
 #[test]
