@@ -187,8 +187,8 @@ impl Client {
             let unix_time_us = now_us.saturating_add_signed(wall_clock.find_offset_us(intent.triggered_at_ms));
             let local_time_ms = intent.triggered_at_ms.unwrap_or(unix_time_us / 1_000);
             let age_us = unix_time_us.saturating_sub(local_time_ms.saturating_mul(1_000));
-            let triggered_at_ms =
-                local_time_ms.saturating_add_signed(router.get_clock_correction_ms(unix_time_us, now_us));
+            let correction_ms = router.get_clock_correction_ms(unix_time_us - age_us, now_us as i64 - age_us as i64);
+            let triggered_at_ms = local_time_ms.saturating_add_signed(correction_ms);
             // Protobuf reads concatenated messages as one.
             proto::Intent { triggered_at_ms: Some(triggered_at_ms), ..Default::default() }.encode_raw(&mut bytes);
             let deadline_us = now_us + (u64::from(intent.window_ms) * 1_000).saturating_sub(age_us);

@@ -12,8 +12,8 @@ const MONOTONIC_CLOCK: ClockId = cfg_select! {
 };
 /// A smaller change of the offset is no step.
 const STEP_THRESHOLD_US: u64 = 10_000;
-/// A step is remembered for the longest window.
-const HISTORY_US: i64 = 60_000_000;
+/// The longest window. After a longer backward step, a stamp that would be older than this counts as a fresh one.
+const MAX_WINDOW_US: i64 = 60_000_000;
 const MAX_SEGMENT_COUNT: usize = 64;
 
 #[derive(Clone, Copy)]
@@ -54,15 +54,18 @@ impl WallClock {
         }
     }
 
-    /// A step happened at an unknown time since the previous reading, so both of its segments cover that time.
-    pub fn record_reading(&mut self, reading: Reading) {
+    /// Returns whether the clock has stepped. That happened at an unknown time since the previous reading, so both
+    /// segments cover that time.
+    pub fn record_reading(&mut self, reading: Reading) -> bool {
         let Segment { offset_us, end_us, .. } = Self::new(reading).current;
-        if offset_us.abs_diff(self.current.offset_us) > STEP_THRESHOLD_US {
+        let has_stepped = offset_us.abs_diff(self.current.offset_us) > STEP_THRESHOLD_US;
+        if has_stepped {
             self.earlier.truncate(MAX_SEGMENT_COUNT - 1);
             self.earlier.push_front(Segment { end_us, ..self.current });
             self.current.start_us = self.current.end_us;
         }
         self.current = Segment { offset_us, end_us, ..self.current };
+        has_stepped
     }
 
     /// Returns the offset at the earliest time at which the clock may have shown `stamp_ms`, or the present one.
@@ -75,8 +78,9 @@ impl WallClock {
         // A stamp is rounded down to a millisecond.
         let is_after = |segment: &Segment, start_us: i64| get_time_us(segment).saturating_add(1_000) >= start_us;
         let earlier = self.earlier.iter().filter(|segment| {
-            is_after(segment, segment.start_us.max(current.end_us - HISTORY_US))
-                && get_time_us(segment) <= segment.end_us
+            let is_plausible = segment.offset_us - current.offset_us <= MAX_WINDOW_US
+                || is_after(segment, current.end_us - MAX_WINDOW_US);
+            is_plausible && is_after(segment, segment.start_us) && get_time_us(segment) <= segment.end_us
         });
         let segments = earlier.chain(is_after(&current, current.start_us).then_some(&current));
         segments.map(|segment| segment.offset_us).max().unwrap_or(current.offset_us)
@@ -106,6 +110,7 @@ mod tests {
     fn stamp_gets_the_earliest_time_at_which_the_clock_showed_it() {
         let cases = [
             ("before a backward step", -2_000, 900, 2_900, 0),
+            ("long before its submission and a backward step", -30_000, 900, 63_000, 0),
             ("after the repeated times", -2_000, 1_500, 3_500, -2_000),
             ("after a backward step beyond the longest window", -3_600_000, -3_598_000, 2_000, -3_600_000),
             ("before a forward step", 2_000, 900, 1_500, 0),

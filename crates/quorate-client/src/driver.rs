@@ -118,8 +118,10 @@ impl Driver {
         let mut guard = self.state.lock();
         let State { router, wall_clock, timer, timer_at_us } = &mut *guard;
         let reading = read_clocks();
-        wall_clock.record_reading(reading);
         let now_us = reading.monotonic_us;
+        if wall_clock.record_reading(reading) {
+            router.handle_clock_step(now_us);
+        }
         let result = operation(router, wall_clock, now_us);
         self.pin_slot.store(router.get_pin_slot(), Relaxed);
         let (endpoints, events) = (router.take_endpoints_with_output(), std::mem::take(&mut router.events));

@@ -5,6 +5,8 @@ import time
 import pytest
 from quorate.driver import get_time_ms
 from quorate.routing.clock import ClockOffset
+from quorate.routing.link import Link
+from quorate.v1.executor_pb2 import ServerState
 from quorate.wall_clock import WallClock
 
 TIME_MS = 1_800_000_000_000
@@ -42,6 +44,25 @@ def test_minority_of_executors_changes_no_deadline(endpoint_count: int, errors_m
     assert clock.get_correction_ms(TIME_MS, 0) == 0
 
 
+def test_stamp_from_before_an_uncounted_pause_is_not_corrected_by_it() -> None:
+    clock = ClockOffset(5)
+    record_round(clock, 0, [0] * 3)
+    record_round(clock, 2_000, [10_000] * 3)
+    assert [clock.get_correction_ms(TIME_MS + time_ms, time_ms) for time_ms in (1_000, 3_000)] == [0, 9_960]
+
+
+@pytest.mark.parametrize("is_ping_under_way", [False, True])
+def test_pings_restart_at_once_after_a_step(is_ping_under_way) -> None:
+    link = Link(0, ServerState(), 1, has_datagrams=False)
+    for _ in range(4):
+        link.record_pong(0, 2_000, 1)
+    assert link.handle_timer(2_001 if is_ping_under_way else 2_000) == is_ping_under_way
+    link.restart_pings(2_000)
+    if is_ping_under_way:
+        link.record_pong(0, 2_000, 2_000)
+    assert link.handle_timer(2_000)
+
+
 def test_old_lower_bound_does_not_outlast_a_drift_within_the_round_trip() -> None:
     clock = ClockOffset(3)
     record_round(clock, 0, [0] * 3)
@@ -53,6 +74,7 @@ def test_old_lower_bound_does_not_outlast_a_drift_within_the_round_trip() -> Non
     ("step_ms", "stamp_ms", "now", "expected_error_ms"),
     [
         pytest.param(-2_000, 900, 2_900, 0, id="before a backward step"),
+        pytest.param(-30_000, 900, 63_000, 0, id="long before its submission and a backward step"),
         pytest.param(-2_000, 1_500, 3_500, -2_000, id="after the repeated times"),
         pytest.param(-3_600_000, -3_598_000, 2_000, -3_600_000, id="after a backward step beyond the longest window"),
         pytest.param(2_000, 900, 1_500, 0, id="before a forward step"),

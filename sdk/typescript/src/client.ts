@@ -82,10 +82,11 @@ export class Client {
       const localTimeMs = Number(checkUint64("triggeredAtMs", intent.triggeredAtMs ?? readingMs));
       const hasStamp = intent.triggeredAtMs !== undefined;
       const unixTimeMs = hasStamp ? now + this.#driver.wallClock.findOffsetMs(localTimeMs) : readingMs;
-      const triggeredAtMs = Math.max(0, localTimeMs + clockOffset.getCorrectionMs(unixTimeMs, now));
+      const ageMs = Math.max(0, unixTimeMs - localTimeMs);
+      const triggeredAtMs = Math.max(0, localTimeMs + clockOffset.getCorrectionMs(unixTimeMs - ageMs, now - ageMs));
       const namedSlot = intent.pinnedSlot ?? boundSlot;
       const encoded = encodeSubmit(tag, intent, triggeredAtMs, namedSlot === undefined ? table.pinSlot : undefined);
-      const deadline = now + (intent.windowMs ?? DEFAULT_WINDOW_MS) - Math.max(0, unixTimeMs - localTimeMs);
+      const deadline = now + (intent.windowMs ?? DEFAULT_WINDOW_MS) - ageMs;
       // The router never ends an intent with `pending`.
       const onFinish = (result: Answer | Error) =>
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);

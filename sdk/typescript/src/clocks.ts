@@ -4,8 +4,8 @@ import { uptime } from "node:os";
 
 /** A smaller change of the offset is no step. */
 const STEP_THRESHOLD_MS = 10;
-/** A step is remembered for the longest window. */
-const HISTORY_MS = 60_000;
+/** The longest window. After a longer backward step, a stamp that would be older than this counts as a fresh one. */
+const MAX_WINDOW_MS = 60_000;
 const MAX_SEGMENT_COUNT = 64;
 /** Two readings of the uptime, which has a resolution of 10 ms, may differ by this much without a suspension. */
 const UPTIME_ERROR_MS = 20;
@@ -54,15 +54,20 @@ export class WallClock {
     this.#current = { offsetMs: unixTimeMs - now, start: -Infinity, end: now };
   }
 
-  /** A step happened at an unknown time since the previous reading, so both of its segments cover that time. */
-  recordReading(unixTimeMs: number, now: number): void {
+  /**
+   * Returns whether the clock has stepped. That happened at an unknown time since the previous reading, so both
+   * segments cover that time.
+   */
+  recordReading(unixTimeMs: number, now: number): boolean {
     const current = this.#current;
-    if (Math.abs(unixTimeMs - now - current.offsetMs) > STEP_THRESHOLD_MS) {
+    const hasStepped = Math.abs(unixTimeMs - now - current.offsetMs) > STEP_THRESHOLD_MS;
+    if (hasStepped) {
       this.#earlier = [...this.#earlier, { ...current, end: now }].slice(-MAX_SEGMENT_COUNT);
       current.start = current.end;
     }
     current.offsetMs = unixTimeMs - now;
     current.end = now;
+    return hasStepped;
   }
 
   /** Returns the offset at the earliest time at which the clock may have shown `stampMs`, or the present one. */
@@ -72,7 +77,8 @@ export class WallClock {
     const isAfter = ({ offsetMs }: Segment, start: number) => stampMs - offsetMs + 1 >= start;
     const segments = this.#earlier.filter(
       (segment) =>
-        isAfter(segment, Math.max(segment.start, current.end - HISTORY_MS)) &&
+        (segment.offsetMs - current.offsetMs <= MAX_WINDOW_MS || isAfter(segment, current.end - MAX_WINDOW_MS)) &&
+        isAfter(segment, segment.start) &&
         stampMs - segment.offsetMs <= segment.end,
     );
     if (segments.length === 0 || isAfter(current, current.start)) segments.push(current);

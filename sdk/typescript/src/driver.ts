@@ -52,7 +52,10 @@ export class Driver extends EventEmitter<{ change: [] }> {
   /** Returns the wall clock and the monotonic clock, and records any step between them. */
   readClocks(): { unixTimeMs: number; now: number } {
     const [unixTimeMs, now] = [Date.now(), monotonicClock.getTimeMs()];
-    this.wallClock.recordReading(unixTimeMs, now);
+    if (this.wallClock.recordReading(unixTimeMs, now)) {
+      this.router.handleClockStep(now);
+      this.#updateTimer();
+    }
     return { unixTimeMs, now };
   }
 

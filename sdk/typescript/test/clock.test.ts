@@ -5,6 +5,7 @@ import { test } from "node:test";
 
 import { MonotonicClock, WallClock } from "../src/clocks.js";
 import { ClockOffset } from "../src/routing/clock.js";
+import { Link } from "../src/routing/link.js";
 
 const TIME_MS = 1_800_000_000_000;
 
@@ -38,6 +39,27 @@ test("a minority of executors changes no deadline", () => {
   }
 });
 
+test("a stamp from before an uncounted pause is not corrected by it", () => {
+  const clock = new ClockOffset(5);
+  recordRound(clock, 0, [0, 0, 0]);
+  recordRound(clock, 2_000, [10_000, 10_000, 10_000]);
+  const getCorrectionMs = (timeMs: number) => clock.getCorrectionMs(TIME_MS + timeMs, timeMs);
+  assert.deepEqual([1_000, 3_000].map(getCorrectionMs), [0, 9_960]);
+});
+
+test("pings restart at once after a step", () => {
+  const link = new Link(0, 1, false);
+  const exchangePing = (now: number) => link.takeBatch(now) && link.recordPong(0, 2_000, now);
+  const countPings = (now: number) => {
+    let pingCount = 0;
+    for (link.handleTimer(now); exchangePing(now) !== undefined; link.handleTimer(now)) pingCount++;
+    return pingCount;
+  };
+  assert.deepEqual([countPings(0), countPings(10)], [3, 0]);
+  link.restartPings(20);
+  assert.equal(countPings(20), 3);
+});
+
 test("an old lower bound does not outlast a drift within the round trip", () => {
   const clock = new ClockOffset(3);
   recordRound(clock, 0, [0, 0, 0]);
@@ -47,6 +69,7 @@ test("an old lower bound does not outlast a drift within the round trip", () => 
 
 for (const [name, stepMs, stampMs, now, expectedErrorMs] of [
   ["before a backward step", -2_000, 900, 2_900, 0],
+  ["long before its submission and a backward step", -30_000, 900, 63_000, 0],
   ["after the repeated times", -2_000, 1_500, 3_500, -2_000],
   ["after a backward step beyond the longest window", -3_600_000, -3_598_000, 2_000, -3_600_000],
   ["before a forward step", 2_000, 900, 1_500, 0],

@@ -1,9 +1,12 @@
 //! The offset of the cluster's clock from the client's.
 
+use std::collections::VecDeque;
+
 /// A wall clock that may be this close to the cluster's is not corrected.
 const TOLERANCE_US: i64 = 10_000;
 /// Bounds widen by one microsecond per this many, because clocks drift and are slewed.
 const DRIFT_DIVISOR: u64 = 1_000;
+const MAX_EARLIER_BOUNDS_COUNT: usize = 64;
 
 /// Bounds on a remote clock minus the monotonic clock. A step of the local wall clock does not affect them.
 #[derive(Clone, Copy)]
@@ -20,11 +23,19 @@ pub(super) struct ClockOffset {
     widened_at_us: u64,
     /// Each of these bounds holds for a majority of the executors, and never for only one.
     cluster: Bounds,
+    /// Values of `cluster` with the time at which its lower bound jumped ahead, the newest first. A pause of the bot's
+    /// machine that its clocks do not count causes such a jump.
+    earlier: VecDeque<(i64, Bounds)>,
 }
 
 impl ClockOffset {
     pub fn new(endpoint_count: usize) -> Self {
-        Self { executors: vec![UNBOUNDED; endpoint_count], widened_at_us: 0, cluster: UNBOUNDED }
+        Self {
+            executors: vec![UNBOUNDED; endpoint_count],
+            widened_at_us: 0,
+            cluster: UNBOUNDED,
+            earlier: VecDeque::new(),
+        }
     }
 
     /// The executor at `index` read `time_ms` between `sent_at_us` and `now_us`. A sample that contradicts that
@@ -41,18 +52,28 @@ impl ClockOffset {
             *bounds = sample;
         }
         let (endpoint_count, majority_count) = (self.executors.len(), self.executors.len() / 2 + 1);
+        let previous = self.cluster;
         if majority_count > 1 {
             self.cluster.lower_us = self.sort_bounds(|bounds| bounds.lower_us)[endpoint_count - majority_count];
             self.cluster.upper_us = self.sort_bounds(|bounds| bounds.upper_us)[majority_count - 1];
         }
+        // Widening leaves an unknown bound at `i64::MIN`.
+        if previous.lower_us != i64::MIN && self.cluster.lower_us > previous.lower_us + TOLERANCE_US {
+            self.earlier.truncate(MAX_EARLIER_BOUNDS_COUNT - 1);
+            self.earlier.push_front((now_us as i64, previous));
+        }
     }
 
-    /// Uses the lower bound, which cannot extend a deadline.
-    pub fn get_correction_ms(&self, unix_time_us: u64, now_us: u64) -> i64 {
-        let Bounds { lower_us, upper_us } = self.cluster;
-        let wall_offset_us = unix_time_us as i64 - now_us as i64;
-        let is_wrong = wall_offset_us + TOLERANCE_US < lower_us || wall_offset_us - TOLERANCE_US > upper_us;
-        if is_wrong { (lower_us - wall_offset_us).div_euclid(1_000) } else { 0 }
+    /// Returns what to add to `stamp_us`, which the wall clock showed at the monotonic time `stamped_at_us`. It uses the
+    /// lowest bound since then, which cannot extend a deadline.
+    pub fn get_correction_ms(&self, stamp_us: u64, stamped_at_us: i64) -> i64 {
+        let wall_offset_us = stamp_us as i64 - stamped_at_us;
+        let compute_correction_ms = |Bounds { lower_us, upper_us }| {
+            let is_wrong = wall_offset_us + TOLERANCE_US < lower_us || wall_offset_us - TOLERANCE_US > upper_us;
+            if is_wrong { (lower_us - wall_offset_us).div_euclid(1_000) } else { 0 }
+        };
+        let earlier = self.earlier.iter().take_while(|(end_us, _)| stamped_at_us <= *end_us);
+        earlier.map(|(_, bounds)| compute_correction_ms(*bounds)).fold(compute_correction_ms(self.cluster), i64::min)
     }
 
     fn widen_bounds(&mut self, now_us: u64) {
@@ -112,6 +133,16 @@ mod tests {
             record_round(&mut clock, 0, errors_ms);
             assert_eq!(get_correction_ms(&clock, 0), 0, "endpoint_count={endpoint_count}, errors_ms={errors_ms:?}");
         }
+    }
+
+    #[test]
+    fn stamp_from_before_an_uncounted_pause_is_not_corrected_by_it() {
+        let mut clock = ClockOffset::new(5);
+        record_round(&mut clock, 0, &[0; 3]);
+        record_round(&mut clock, 2_000, &[10_000; 3]);
+        let get_correction_ms =
+            |time_ms: u64| clock.get_correction_ms((TIME_MS + time_ms) * 1_000, time_ms as i64 * 1_000);
+        assert_eq!([1_000, 3_000].map(get_correction_ms), [0, 9_960]);
     }
 
     #[test]

@@ -127,13 +127,15 @@ class Client:
         if intent.triggered_at_ms is not None:
             local_time_ms = check_unsigned("triggered_at_ms", intent.triggered_at_ms, 63)
             unix_time_ms = now + self._driver.wall_clock.find_offset_ms(local_time_ms)
-        triggered_at_ms = max(0, local_time_ms + router.clock_offset.get_correction_ms(unix_time_ms, now))
+        age_ms = max(0, unix_time_ms - local_time_ms)
+        correction_ms = router.clock_offset.get_correction_ms(unix_time_ms - age_ms, now - age_ms)
+        triggered_at_ms = max(0, local_time_ms + correction_ms)
         bound_slot = parse_intent_id(intent.intent_id)
         named_slot = bound_slot if intent.pinned_slot is None else intent.pinned_slot
         default_pin_slot = router.table.pin_slot if named_slot is None else None
         encoded = encode_submit(tag, intent, triggered_at_ms, default_pin_slot)
         window_ms = DEFAULT_WINDOW_MS if intent.window_ms is None else intent.window_ms
-        deadline = now + window_ms - max(0, unix_time_ms - local_time_ms)
+        deadline = now + window_ms - age_ms
         on_finish = partial(resolve_future, future)
         call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
         if bound_slot in (None, named_slot):

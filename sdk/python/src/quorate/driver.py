@@ -65,7 +65,9 @@ class Driver:
     def read_clocks(self) -> tuple[float, float]:
         """Returns the wall clock and the monotonic clock, and records any step between them."""
         unix_time_ms, now = time.time() * 1000, get_time_ms()
-        self.wall_clock.record_reading(unix_time_ms, now)
+        if self.wall_clock.record_reading(unix_time_ms, now):
+            self.router.handle_clock_step(now)
+            self._update_timer()
         return unix_time_ms, now
 
     def start_call(self, call: Call, now: float) -> None:

@@ -6,8 +6,8 @@ from math import inf
 
 # A smaller change of the offset is no step.
 STEP_THRESHOLD_MS = 10
-# A step is remembered for the longest window.
-HISTORY_MS = 60_000
+# The longest window. After a longer backward step, a stamp that would be older than this counts as a fresh one.
+MAX_WINDOW_MS = 60_000
 MAX_SEGMENT_COUNT = 64
 
 
@@ -25,13 +25,18 @@ class WallClock:
         self._current = Segment(unix_time_ms - now, -inf, now)
         self._earlier: deque[Segment] = deque(maxlen=MAX_SEGMENT_COUNT)
 
-    def record_reading(self, unix_time_ms: float, now: float) -> None:
-        """A step happened at an unknown time since the previous reading, so both of its segments cover that time."""
+    def record_reading(self, unix_time_ms: float, now: float) -> bool:
+        """Returns whether the clock has stepped.
+
+        That happened at an unknown time since the previous reading, so both segments cover that time.
+        """
         current = self._current
-        if abs(unix_time_ms - now - current.offset_ms) > STEP_THRESHOLD_MS:
+        has_stepped = abs(unix_time_ms - now - current.offset_ms) > STEP_THRESHOLD_MS
+        if has_stepped:
             self._earlier.append(Segment(current.offset_ms, current.start, now))
             current.start = current.end
         current.offset_ms, current.end = unix_time_ms - now, now
+        return has_stepped
 
     def find_offset_ms(self, stamp_ms: float) -> float:
         """Returns the offset at the earliest time at which the clock may have shown `stamp_ms`, or the present one."""
@@ -39,7 +44,8 @@ class WallClock:
         offsets_ms = [
             segment.offset_ms
             for segment in self._earlier
-            if max(segment.start, current.end - HISTORY_MS) <= stamp_ms - segment.offset_ms + 1 <= segment.end + 1
+            if segment.start <= (stamped_at := stamp_ms - segment.offset_ms + 1) <= segment.end + 1
+            and min(segment.offset_ms - current.offset_ms, current.end - stamped_at) <= MAX_WINDOW_MS
         ]
         if not offsets_ms or stamp_ms - current.offset_ms + 1 >= current.start:
             offsets_ms.append(current.offset_ms)

@@ -4,11 +4,17 @@
 const TOLERANCE_MS = 10;
 /** Bounds widen by one millisecond per this many, because clocks drift and are slewed. */
 const DRIFT_DIVISOR = 1_000;
+const MAX_EARLIER_BOUNDS_COUNT = 64;
 
 /** Bounds on a remote clock minus the monotonic clock. A step of the local wall clock does not affect them. */
 interface Bounds {
   lowerMs: number;
   upperMs: number;
+}
+
+function computeCorrectionMs(wallOffsetMs: number, { lowerMs, upperMs }: Bounds): number {
+  const isWrong = wallOffsetMs < lowerMs - TOLERANCE_MS || wallOffsetMs > upperMs + TOLERANCE_MS;
+  return isWrong ? Math.floor(lowerMs - wallOffsetMs) : 0;
 }
 
 export class ClockOffset {
@@ -17,6 +23,11 @@ export class ClockOffset {
   #widenedAt = 0;
   /** Each of these bounds holds for a majority of the executors, and never for only one. */
   readonly #cluster: Bounds = { lowerMs: -Infinity, upperMs: Infinity };
+  /**
+   * Earlier values of `#cluster` with the time at which its lower bound jumped ahead, the newest first. A pause of the
+   * bot's machine that its clocks do not count causes such a jump.
+   */
+  #earlier: (Bounds & { end: number })[] = [];
 
   constructor(endpointCount: number) {
     this.#executors = Array.from({ length: endpointCount }, () => ({ ...this.#cluster }));
@@ -33,18 +44,28 @@ export class ClockOffset {
     const upperMs = Math.min(this.#executors[index]!.upperMs, sample.upperMs);
     this.#executors[index] = lowerMs <= upperMs ? { lowerMs, upperMs } : sample;
     const majorityCount = Math.floor(this.#executors.length / 2) + 1;
+    const previous = { ...this.#cluster, end: now };
     if (majorityCount > 1) {
       this.#cluster.lowerMs = this.#sortBounds("lowerMs").at(-majorityCount)!;
       this.#cluster.upperMs = this.#sortBounds("upperMs")[majorityCount - 1]!;
     }
+    if (previous.lowerMs !== -Infinity && this.#cluster.lowerMs > previous.lowerMs + TOLERANCE_MS) {
+      this.#earlier = [previous, ...this.#earlier].slice(0, MAX_EARLIER_BOUNDS_COUNT);
+    }
   }
 
-  /** Returns what to add to a time of the wall clock. It uses the lower bound, which cannot extend a deadline. */
-  getCorrectionMs(unixTimeMs: number, now: number): number {
-    const { lowerMs, upperMs } = this.#cluster;
-    const wallOffsetMs = unixTimeMs - now;
-    const isWrong = wallOffsetMs < lowerMs - TOLERANCE_MS || wallOffsetMs > upperMs + TOLERANCE_MS;
-    return isWrong ? Math.floor(lowerMs - wallOffsetMs) : 0;
+  /**
+   * Returns what to add to `stampMs`, which the wall clock showed at the monotonic time `stampedAt`. It uses the lowest
+   * bound since then, which cannot extend a deadline.
+   */
+  getCorrectionMs(stampMs: number, stampedAt: number): number {
+    const wallOffsetMs = stampMs - stampedAt;
+    let correctionMs = computeCorrectionMs(wallOffsetMs, this.#cluster);
+    for (const bounds of this.#earlier) {
+      if (bounds.end < stampedAt) break;
+      correctionMs = Math.min(correctionMs, computeCorrectionMs(wallOffsetMs, bounds));
+    }
+    return correctionMs;
   }
 
   #widenBounds(now: number): void {

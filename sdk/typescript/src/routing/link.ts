@@ -119,6 +119,12 @@ export class Link {
     return true;
   }
 
+  /** Repeats the first pings of a stream. */
+  restartPings(now: number): void {
+    this.#roundTripsMs = [this.roundTripMs];
+    if (this.#pingDueAt !== Infinity) this.#pingDueAt = now;
+  }
+
   /** Returns the next message of the stream, if there is one. */
   takeBatch(now: number): Batch | undefined {
     const hasPing = this.#isPingQueued;

@@ -53,6 +53,11 @@ export class Router {
     this.scheduler.handleTimer(now);
   }
 
+  /** Measures the executors' clocks again: the step may make up for a pause that no local clock has counted. */
+  handleClockStep(now: number): void {
+    for (const link of this.table.links) link.restartPings(now);
+  }
+
   /** `firstBatch` is the stream's first response, to a request that was sent at `openedAt`. */
   handleConnected(index: number, firstBatch: DecodedBatch, hasDatagrams: boolean, openedAt: number, now: number): void {
     const link = new Link(index, now - openedAt, hasDatagrams);

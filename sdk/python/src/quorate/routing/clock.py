@@ -1,11 +1,13 @@
 """The offset of the cluster's clock from the client's."""
 
+from collections import deque
 from math import floor, inf
 
 # A wall clock that may be this close to the cluster's is not corrected.
 TOLERANCE_MS = 10
 # Bounds widen by one millisecond per this many, because clocks drift and are slewed.
 DRIFT_DIVISOR = 1_000
+MAX_EARLIER_BOUNDS_COUNT = 64
 
 
 class ClockOffset:
@@ -16,6 +18,9 @@ class ClockOffset:
         self._widened_at = 0.0
         # Each of these bounds holds for a majority of the executors, and never for only one.
         self._lower_ms, self._upper_ms = -inf, inf
+        # Earlier bounds, each after the time at which the lower one jumped ahead, the newest first. A pause of the
+        # bot's machine that its clocks do not count causes such a jump.
+        self._earlier: deque[tuple[float, float, float]] = deque(maxlen=MAX_EARLIER_BOUNDS_COUNT)
 
     def record_sample(self, index: int, time_ms: int, sent_at: float, now: float) -> None:
         """The executor at `index` read `time_ms` between `sent_at` and `now`.
@@ -29,13 +34,27 @@ class ClockOffset:
         bounds_ms[index] = (lower_ms, upper_ms) if lower_ms <= upper_ms else sample_ms
         self._executor_bounds_ms, self._widened_at = bounds_ms, now
         majority_count = len(bounds_ms) // 2 + 1
+        previous_lower_ms, previous_upper_ms = self._lower_ms, self._upper_ms
         if majority_count > 1:
             self._lower_ms = sorted(lower for lower, _ in bounds_ms)[-majority_count]
             self._upper_ms = sorted(upper for _, upper in bounds_ms)[majority_count - 1]
+        if -inf < previous_lower_ms < self._lower_ms - TOLERANCE_MS:
+            self._earlier.appendleft((now, previous_lower_ms, previous_upper_ms))
 
-    def get_correction_ms(self, unix_time_ms: float, now: float) -> int:
-        """Returns what to add to a time of the wall clock. It uses the lower bound, which cannot extend a deadline."""
-        wall_offset_ms = unix_time_ms - now
-        if self._lower_ms - TOLERANCE_MS <= wall_offset_ms <= self._upper_ms + TOLERANCE_MS:
-            return 0
-        return floor(self._lower_ms - wall_offset_ms)
+    def get_correction_ms(self, stamp_ms: float, stamped_at: float) -> int:
+        """Returns what to add to `stamp_ms`, which the wall clock showed at the monotonic time `stamped_at`.
+
+        It uses the lowest bound since then, which cannot extend a deadline.
+        """
+        wall_offset_ms = stamp_ms - stamped_at
+        correction_ms = compute_correction_ms(wall_offset_ms, self._lower_ms, self._upper_ms)
+        for end, lower_ms, upper_ms in self._earlier:
+            if end < stamped_at:
+                break
+            correction_ms = min(correction_ms, compute_correction_ms(wall_offset_ms, lower_ms, upper_ms))
+        return correction_ms
+
+
+def compute_correction_ms(wall_offset_ms: float, lower_ms: float, upper_ms: float) -> int:
+    is_correct = lower_ms - TOLERANCE_MS <= wall_offset_ms <= upper_ms + TOLERANCE_MS
+    return 0 if is_correct else floor(lower_ms - wall_offset_ms)

@@ -110,6 +110,12 @@ class Link:
         self.expect_acknowledgement(now)
         return True
 
+    def restart_pings(self, now: float) -> None:
+        """Repeats the first pings of a stream."""
+        self._round_trips_ms = deque([self.round_trip_ms], ROUND_TRIP_SAMPLE_COUNT)
+        if self._ping_due_at != inf:
+            self._ping_due_at = now
+
     def record_pong(self, datagram_sequence: int, interval_ms: float, now: float) -> None:
         """The first pings of a stream follow each other at once, as do those after a lost probe."""
         self._round_trips_ms.append(now - self.ping_sent_at)

@@ -96,6 +96,11 @@ class Router:
             self._handle_health_change(now)
         self.scheduler.handle_timer(now)
 
+    def handle_clock_step(self, now: float) -> None:
+        """Measures the executors' clocks again: the step may make up for a pause that no local clock has counted."""
+        for link in self.table.links.values():
+            link.restart_pings(now)
+
     def handle_connected(self, index: int, first_batch: ReplyBatch, opened_at: float, now: float) -> None:
         """The executor gets datagrams if the `hello` has a key for them. Their sequence numbers start again at 1."""
         has_datagrams = bool(first_batch.hello.datagram_key)
