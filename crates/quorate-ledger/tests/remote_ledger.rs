@@ -140,3 +140,28 @@ fn trickling_update_ends_the_subscription_but_a_trickling_snapshot_does_not() {
     assert!(matches!(messages.next(), Some(Ok(StateMessage::Snapshot(_)))));
     assert_eq!(messages.next().unwrap().unwrap_err().kind(), std::io::ErrorKind::TimedOut);
 }
+
+#[test]
+fn second_state_subscription_continues_the_first() {
+    let (_, socket, listener) = connect_to_mock();
+    let addresses = LedgerAddresses { submission: socket.local_addr().unwrap(), feed: listener.local_addr().unwrap() };
+    let server = std::thread::spawn(move || {
+        let snapshot = Snapshot { slot: 7, blockhashes: vec![Default::default()], ..Snapshot::default() };
+        let update = SlotUpdate { slot: 8, ..SlotUpdate::default() };
+        [FeedFrame::Snapshot(snapshot), FeedFrame::Update(update)].map(|frame| {
+            let (mut stream, _) = listener.accept().unwrap();
+            let request = read_frame(&mut stream, 64).unwrap();
+            let identity = LedgerIdentity { genesis_hash: Default::default(), max_blockhash_age: 150 };
+            let hello = Hello { identity, newest_slot: 8, finality_slots: 0, has_receipts: true };
+            stream.write_all(&[FeedFrame::Hello(hello).encode(), frame.encode()].concat()).unwrap();
+            request
+        })
+    });
+    let connection = SimulatedConnection::connect(addresses, 0, 0, TIMEOUT).unwrap();
+    for slot in [7, 8] {
+        let window = connection.subscribe_state().unwrap().messages.next().unwrap().unwrap();
+        assert_eq!(window.get_newest_slot(), slot);
+        assert!(window.get_pinned_state(7).is_ok(), "slot={slot}");
+    }
+    assert_eq!(server.join().unwrap(), [FeedFrame::SubscribeState, FeedFrame::ResumeState { known_slot: 7 }]);
+}

@@ -62,6 +62,7 @@ fn frames_match_golden_vectors() {
     };
     let cases = [
         (FeedFrame::SubscribeState, "020000000101".to_string()),
+        (FeedFrame::ResumeState { known_slot: 7 }, "0a00000001070700000000000000".to_string()),
         (FeedFrame::SubscribeBlocks { from_slot: 7 }, "0a00000001020700000000000000".to_string()),
         (
             FeedFrame::Snapshot(Snapshot {

@@ -19,6 +19,8 @@ use crate::ledger::LedgerView;
 use crate::pipeline::publisher::{Publication, encode_block, encode_update};
 
 const MAX_SUBSCRIBER_COUNT: usize = 256;
+/// The updates of this many slots have under half the bytes of a snapshot.
+const MAX_RESUMED_SLOT_COUNT: Slot = 200;
 const MAX_REQUEST_BYTES: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -63,12 +65,17 @@ impl FeedServer {
         let request = timeout(REQUEST_TIMEOUT, read_request(&mut stream)).await??;
         let hello = Hello { newest_slot: self.view.updates.borrow().slot, ..self.view.hello };
         timeout(WRITE_TIMEOUT, stream.write_all(&FeedFrame::Hello(hello).encode())).await??;
+        let load_frame = |view: &LedgerView, slot| Ok(encode_update(&view.market, slot));
         match request {
-            FeedFrame::SubscribeState => {
+            FeedFrame::ResumeState { known_slot }
+                if hello.newest_slot.checked_sub(known_slot).is_some_and(|count| count <= MAX_RESUMED_SLOT_COUNT) =>
+            {
+                self.stream_frames(stream, known_slot + 1, self.view.updates.clone(), load_frame, 1).await
+            }
+            FeedFrame::SubscribeState | FeedFrame::ResumeState { .. } => {
                 let (slot, frame) = self.get_snapshot().await?;
                 timeout(WRITE_TIMEOUT, stream.write_all(&frame)).await??;
                 drop(frame);
-                let load_frame = |view: &LedgerView, slot| Ok(encode_update(&view.market, slot));
                 self.stream_frames(stream, slot + 1, self.view.updates.clone(), load_frame, 1).await
             }
             FeedFrame::SubscribeBlocks { from_slot } => {

@@ -1,7 +1,7 @@
 //! The [`LedgerConnection`] to the simulated ledger. Pings measure the link's delay, and probes test its MTU.
 
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use quorate_transaction::SlotWindow;
@@ -50,6 +50,8 @@ pub struct SimulatedConnection {
     feed_timeout: Duration,
     created_at: Instant,
     link: Mutex<Link>,
+    /// The newest state of any subscription. The next one continues it, because a snapshot takes longer than a window.
+    window: Arc<Mutex<Option<SlotWindow>>>,
 }
 
 impl SimulatedConnection {
@@ -82,6 +84,7 @@ impl SimulatedConnection {
             feed_timeout: FEED_TIMEOUT_SLOTS * slot_duration + FEED_TIMEOUT_MARGIN,
             created_at: now,
             link: Mutex::new(link),
+            window: Arc::default(),
         })
     }
 
@@ -155,15 +158,22 @@ impl LedgerConnection for SimulatedConnection {
     }
 
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
-        let Subscription { identity, messages } = convert_stream(self.ledger.subscribe_state(self.feed_timeout)?);
-        let mut window: Option<SlotWindow> = None;
-        let apply_message = move |message: Result<_, LedgerError>| match message? {
-            StateMessage::Snapshot(snapshot) => Ok(window.insert(SlotWindow::from_snapshot(&snapshot)).clone()),
-            StateMessage::Update(update) => {
-                let window = window.as_mut().expect("the stream starts with a snapshot");
-                window.apply_update(&update).expect("the stream has no gap");
-                Ok(window.clone())
+        let newest_window = Arc::clone(&self.window);
+        let mut window = newest_window.lock().expect("no holder panics").clone();
+        let Subscription { identity, messages } = convert_stream(match &window {
+            Some(window) => self.ledger.resume_state(window.get_newest_slot(), self.feed_timeout)?,
+            None => self.ledger.subscribe_state(self.feed_timeout)?,
+        });
+        let apply_message = move |message: Result<_, LedgerError>| {
+            match (message?, &mut window) {
+                (StateMessage::Snapshot(snapshot), _) => window = Some(SlotWindow::from_snapshot(&snapshot)),
+                (StateMessage::Update(update), Some(window)) => {
+                    window.apply_update(&update).expect("the stream has no gap")
+                }
+                (StateMessage::Update(_), None) => unreachable!("a new stream starts with a snapshot"),
             }
+            newest_window.lock().expect("no holder panics").clone_from(&window);
+            Ok(window.clone().expect("each message sets the window"))
         };
         Ok(Subscription { identity, messages: Box::new(messages.map(apply_message)) })
     }

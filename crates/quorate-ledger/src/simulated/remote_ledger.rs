@@ -226,7 +226,12 @@ impl RemoteLedger {
     /// Yields a snapshot of the slot four before the newest, then the update of every later slot. The stream fails after
     /// a silence of `timeout` beyond the link's delay.
     pub fn subscribe_state(&self, timeout: Duration) -> io::Result<FeedStream<StateMessage>> {
-        subscription::subscribe_state(self.addresses.feed, timeout)
+        subscription::subscribe_state(self.addresses.feed, None, timeout)
+    }
+
+    /// Like [`RemoteLedger::subscribe_state`], but starts with the update after `known_slot` if that slot is recent.
+    pub fn resume_state(&self, known_slot: Slot, timeout: Duration) -> io::Result<FeedStream<StateMessage>> {
+        subscription::subscribe_state(self.addresses.feed, Some(known_slot), timeout)
     }
 
     /// Yields the block of `from_slot` and of every later slot. Blocks before the ledger's first slot are empty.

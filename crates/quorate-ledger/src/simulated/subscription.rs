@@ -65,19 +65,26 @@ impl<T> Iterator for FeedStream<T> {
     }
 }
 
-pub(crate) fn subscribe_state(address: SocketAddr, timeout: Duration) -> io::Result<FeedStream<StateMessage>> {
-    let mut previous_slot = None;
-    subscribe_frames(address, timeout, &FeedFrame::SubscribeState, move |frame| match (frame, previous_slot) {
-        (FeedFrame::Snapshot(snapshot), None) => {
-            previous_slot = Some(snapshot.slot);
-            Ok(StateMessage::Snapshot(snapshot))
+pub(crate) fn subscribe_state(
+    address: SocketAddr,
+    known_slot: Option<Slot>,
+    timeout: Duration,
+) -> io::Result<FeedStream<StateMessage>> {
+    let request = known_slot.map_or(FeedFrame::SubscribeState, |known_slot| FeedFrame::ResumeState { known_slot });
+    let (mut previous_slot, mut is_first) = (known_slot, true);
+    subscribe_frames(address, timeout, &request, move |frame| {
+        match (frame, previous_slot, std::mem::take(&mut is_first)) {
+            (FeedFrame::Snapshot(snapshot), _, true) => {
+                previous_slot = Some(snapshot.slot);
+                Ok(StateMessage::Snapshot(snapshot))
+            }
+            (FeedFrame::Update(update), Some(slot), _) => {
+                check_slot(slot + 1, update.slot)?;
+                previous_slot = Some(update.slot);
+                Ok(StateMessage::Update(update))
+            }
+            _ => Err(create_protocol_error("state subscription: expected one snapshot frame, then update frames")),
         }
-        (FeedFrame::Update(update), Some(slot)) => {
-            check_slot(slot + 1, update.slot)?;
-            previous_slot = Some(update.slot);
-            Ok(StateMessage::Update(update))
-        }
-        _ => Err(create_protocol_error("state subscription: expected one snapshot frame, then update frames")),
     })
 }
 
@@ -115,7 +122,7 @@ fn subscribe_frames<T>(
     stream.set_read_timeout(Some(timeout))?;
     let reader = Some(BufReader::with_capacity(1 << 16, TimedStream { stream, remaining_time: None }));
     // A late update is useless, whereas a snapshot or a block is needed however slowly it arrives.
-    let frame_timeout = matches!(request, FeedFrame::SubscribeState).then_some(timeout);
+    let frame_timeout = matches!(request, FeedFrame::SubscribeState | FeedFrame::ResumeState { .. }).then_some(timeout);
     Ok(FeedStream { hello, reader, frame_timeout, convert_frame: Box::new(convert_frame) })
 }
 

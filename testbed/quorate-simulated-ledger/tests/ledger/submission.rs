@@ -136,3 +136,14 @@ fn state_subscription_starts_four_slots_back_and_follows_the_market() {
         assert_eq!(messages.next(), Some(StateMessage::Update(market.get_update(slot))));
     }
 }
+
+#[test]
+fn resumed_state_subscription_needs_a_snapshot_only_after_an_old_or_unknown_slot() {
+    let (fixture, market) = (Fixture::start(FROZEN_SLOT_MS), create_market());
+    let read_first_message =
+        |known_slot| fixture.client.resume_state(known_slot, TIMEOUT).unwrap().next().unwrap().unwrap();
+    assert_eq!(read_first_message(INITIAL_SLOT - 200), StateMessage::Update(market.get_update(INITIAL_SLOT - 199)));
+    for known_slot in [INITIAL_SLOT - 201, INITIAL_SLOT + 1] {
+        assert_eq!(read_first_message(known_slot), StateMessage::Snapshot(market.get_snapshot(INITIAL_SLOT - 4)));
+    }
+}

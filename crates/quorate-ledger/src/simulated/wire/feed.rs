@@ -8,6 +8,7 @@
 //! | 4 update | slot (8), fee estimate (8), blockhash (32), accounts |
 //! | 5 block | slot (8), count (4), then per transaction: flags (1), signature (64), fee payer (32), intent key (16) |
 //! | 6 hello | [`Hello`]; the first frame of each subscription |
+//! | 7 resume the state | the newest slot that the subscriber has (8); the ledger may start with the next update |
 //!
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
 //! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
@@ -32,16 +33,18 @@ const SNAPSHOT_KIND: u8 = 3;
 const UPDATE_KIND: u8 = 4;
 const BLOCK_KIND: u8 = 5;
 const HELLO_KIND: u8 = 6;
+const RESUME_STATE_KIND: u8 = 7;
 const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
 const ERROR_FLAG: u8 = 4;
 const SOLANA_SLOT_FLAG: u8 = 8;
 const FEE_FLAG: u8 = 16;
 
-/// A subscriber sends one of the first two frames; the ledger sends the others.
+/// A subscriber sends one of the first three frames; the ledger sends the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FeedFrame {
     SubscribeState,
+    ResumeState { known_slot: Slot },
     SubscribeBlocks { from_slot: Slot },
     Snapshot(Snapshot),
     Update(SlotUpdate),
@@ -56,6 +59,10 @@ impl FeedFrame {
         output.put_u8(WIRE_VERSION);
         match self {
             Self::SubscribeState => output.put_u8(SUBSCRIBE_STATE_KIND),
+            Self::ResumeState { known_slot } => {
+                output.put_u8(RESUME_STATE_KIND);
+                output.put_u64_le(*known_slot);
+            }
             Self::SubscribeBlocks { from_slot } => {
                 output.put_u8(SUBSCRIBE_BLOCKS_KIND);
                 output.put_u64_le(*from_slot);
@@ -95,6 +102,7 @@ impl FeedFrame {
         let input = &mut take_slice(&mut input, length as usize)?;
         let frame = match take_kind(input)? {
             SUBSCRIBE_STATE_KIND => Self::SubscribeState,
+            RESUME_STATE_KIND => Self::ResumeState { known_slot: input.try_get_u64_le()? },
             SUBSCRIBE_BLOCKS_KIND => Self::SubscribeBlocks { from_slot: input.try_get_u64_le()? },
             SNAPSHOT_KIND => Self::Snapshot(Snapshot {
                 slot: input.try_get_u64_le()?,
