@@ -10,8 +10,8 @@ The check returned early for the Compute Budget program.
 
 **Cost.** A token that relied on the merge must list the cluster's entries too.
 
-**Open: price_option_ignores_prefixes.** A second tester (a model) showed that the option `compute_unit_price` still adds the instruction that the
-prefixes forbid. `max_fee_lamports` bounds it. Checking the added instruction would reject every intent on Solana, where the ingress adds the market price,
-so the fix must tell the two apart. The expected failure is `known_issue_price_option_obeys_the_prefixes_of_the_compute_budget_program`.
+**price_option_ignores_prefixes.** A second tester (a model) showed that the option `compute_unit_price` still added the instruction that the
+prefixes forbid. Both compute options are now checked as the instructions that they stand for. The executor's own defaults, such as Solana's
+market price, are not a bot's choice and stay unchecked. The test is `options_obey_the_prefixes_of_the_compute_budget_program`.
 
 **Tests.** `handovers_of_a_token_replace_those_of_the_cluster` and `instructions_of_the_compute_budget_program_can_be_restricted`.

@@ -67,7 +67,7 @@ def test_old_lower_bound_does_not_outlast_a_drift_within_the_round_trip() -> Non
     clock = ClockOffset(3)
     record_round(clock, 0, [0] * 3)
     record_round(clock, 100_000, [-70] * 3)
-    assert clock.get_correction_ms(TIME_MS - 500, 0) == 390
+    assert clock.get_correction_ms(TIME_MS + 101_000 - 500, 101_000) == 390
 
 
 @pytest.mark.parametrize(

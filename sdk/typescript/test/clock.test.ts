@@ -64,7 +64,7 @@ test("an old lower bound does not outlast a drift within the round trip", () => 
   const clock = new ClockOffset(3);
   recordRound(clock, 0, [0, 0, 0]);
   recordRound(clock, 100_000, [-70, -70, -70]);
-  assert.equal(clock.getCorrectionMs(TIME_MS - 500, 0), 390);
+  assert.equal(clock.getCorrectionMs(TIME_MS + 101_000 - 500, 101_000), 390);
 });
 
 for (const [name, stepMs, stampMs, now, expectedErrorMs] of [

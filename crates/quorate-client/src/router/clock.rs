@@ -150,6 +150,6 @@ mod tests {
         let mut clock = ClockOffset::new(3);
         record_round(&mut clock, 0, &[0; 3]);
         record_round(&mut clock, 100_000, &[-70; 3]);
-        assert_eq!(get_correction_ms(&clock, -500), 390);
+        assert_eq!(clock.get_correction_ms((TIME_MS + 101_000 - 500) * 1_000, 101_000_000), 390);
     }
 }
