@@ -69,11 +69,11 @@ impl HealthPublisher {
     fn update_ledger(&self, coordinator: &Coordinator) {
         let ledger = &self.node.get_driver().ledger;
         ledger.get_connection().set_recovering(!self.node.is_ready());
-        let is_independent = |peer| {
+        let is_independent = |peer, fallback_index: usize| {
             let hashes = coordinator.get_peer_status(peer).heartbeat.health.node_hashes;
-            hashes[0] != 0 && !hashes.iter().any(|hash| self.fallback_hashes.contains(hash))
+            hashes[0] != 0 && self.fallback_hashes.get(fallback_index).is_some_and(|hash| !hashes.contains(hash))
         };
-        ledger.set_independent_peers(self.node.get_cluster().peers.filter(is_independent));
+        ledger.set_independent_peers(|index| self.node.get_cluster().peers.filter(|peer| is_independent(peer, index)));
     }
 
     fn collect_input(&self, followed_slot: Slot) -> HealthInput {

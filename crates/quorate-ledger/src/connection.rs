@@ -34,6 +34,21 @@ pub struct LedgerIdentity {
     pub max_blockhash_age: Slot,
 }
 
+/// The height of one recent block, from which those of the others follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeightAnchor {
+    pub height: Slot,
+    pub blockhash: Hash,
+}
+
+/// A peer's [`LedgerConnection::get_height_anchor`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerAnchor {
+    pub anchor: HeightAnchor,
+    /// The indexes of the shared fallbacks that are known not to be own nodes of that peer.
+    pub independent_fallbacks: Vec<usize>,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum LedgerError {
     /// A later attempt can succeed.
@@ -221,16 +236,33 @@ pub trait LedgerConnection: Send + Sync {
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
 
-    /// Returns whether [`Self::subscribe_fallback_blocks`] has a source.
-    fn has_shared_fallback(&self) -> bool {
+    /// Returns the number of nodes that a quorum may share.
+    fn count_shared_fallbacks(&self) -> usize {
+        0
+    }
+
+    /// Like [`Self::subscribe_blocks`], from the shared fallback of `fallback_index`, or from any. These blocks prove the
+    /// landings that they hold, but not that another is absent.
+    fn subscribe_fallback_blocks(
+        &self,
+        _fallback_index: Option<usize>,
+        _from_slot: Slot,
+    ) -> Result<Subscription<Block>, LedgerError> {
+        Err(io::Error::other("the ledger has no fallback").into())
+    }
+
+    /// Returns a block that is old enough for a peer's node to have it, once the connection has verified its heights.
+    fn get_height_anchor(&self) -> Option<HeightAnchor> {
+        None
+    }
+
+    /// Returns whether only a shared fallback supplies the chain, and nothing has verified its heights.
+    fn needs_peer_anchors(&self) -> bool {
         false
     }
 
-    /// Like [`Self::subscribe_blocks`], from nodes that a quorum may share. These blocks prove the landings that they
-    /// hold, but not that another is absent.
-    fn subscribe_fallback_blocks(&self, _from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        Err(io::Error::other("the ledger has no fallback").into())
-    }
+    /// Replaces the peers' anchors, of which `quorum_size` must agree. One may be a shared fallback's instead.
+    fn set_peer_anchors(&self, _anchors: Vec<PeerAnchor>, _quorum_size: usize) {}
 
     /// Yields the blocks of [`Self::subscribe_blocks`] once they are confirmed, which proves nothing. Returns `None` if
     /// the ledger has no such stage.

@@ -17,11 +17,11 @@ use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerConnection, LedgerError, Subscription};
-use quorate_protocol::node::FallbackCoverage;
 use quorate_protocol::{LedgerDelay, Slot};
 use quorate_storage::{DataDirectory, OutcomeStore};
 
 pub use self::connect::connect_ledger;
+use self::fallback_blocks::FallbackReaders;
 use self::identity::IdentityCheck;
 use self::link::LedgerReport;
 use self::state_feed::FirstSubscription;
@@ -43,7 +43,7 @@ pub struct LedgerState {
     ledger_slot: AtomicU64,
     /// The first block that the scanner has not received; zero before it starts.
     next_block_slot: AtomicU64,
-    fallback: Mutex<FallbackCoverage>,
+    fallbacks: Mutex<FallbackReaders>,
 }
 
 impl LedgerState {
@@ -57,13 +57,13 @@ impl LedgerState {
             feed: ArcSwapOption::empty(),
             delay: ArcSwap::default(),
             identity: IdentityCheck::open(directory, max_blockhash_age)?,
+            fallbacks: Mutex::new(FallbackReaders::new(connection.count_shared_fallbacks())),
             connection,
             first_subscription: Mutex::new(Some(first_subscription)),
             report: Mutex::default(),
             start_slot_number: AtomicU64::new(0),
             ledger_slot: AtomicU64::new(0),
             next_block_slot: AtomicU64::new(0),
-            fallback: Mutex::default(),
         })
     }
 

@@ -87,8 +87,8 @@ impl Tasks {
 
     /// See [`quorate_protocol::node::Node::skip_blocks`].
     pub(super) fn skip_blocks(&self, next_slot: Slot) -> Option<Slot> {
-        let fallback = self.node.get_driver().ledger.get_fallback_coverage();
-        let last_slot = block_on(self.node.skip_blocks(next_slot, fallback, async |peer| self.connect(peer)))?;
+        let fallbacks = self.node.get_driver().ledger.list_fallback_coverages();
+        let last_slot = block_on(self.node.skip_blocks(next_slot, &fallbacks, async |peer| self.connect(peer)))?;
         tracing::warn!(first_slot = next_slot, last_slot, "copied the peers' landings in place of missing blocks");
         Some(last_slot)
     }
@@ -140,6 +140,7 @@ impl Tasks {
         stream.stream.set_timeout(WRITE_TIMEOUT)?;
         match block_on(stream.receive_frame())? {
             CatchUpFrame::AnnotationRequest => self.serve_annotations(&mut stream)?,
+            CatchUpFrame::HeightAnchorRequest => self.serve_height_anchor(&mut stream)?,
             frame => {
                 stream.peeked_frame = Some(frame);
                 match block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream)) {

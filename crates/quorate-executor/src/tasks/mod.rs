@@ -2,6 +2,7 @@
 
 mod annotations;
 mod catch_up;
+mod height_anchors;
 mod landing_audit;
 
 use std::sync::Arc;
@@ -52,12 +53,17 @@ impl Tasks {
             driver.configuration.reload_continuously(&driver.builder, tasks.node.get_spending())
         });
         tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
-        tasks.spawn("fallback-blocks", Placement::Any, |tasks| {
-            tasks.node.get_driver().ledger.follow_fallback_blocks(|block| {
-                block_on(tasks.node.record_landings(block.slot, iter_entries(&block)));
-                Ok(())
-            })
-        });
+        let fallback_readers = tasks.node.get_driver().ledger.list_fallback_readers();
+        if !fallback_readers.is_empty() {
+            tasks.spawn("height-anchors", Placement::Any, |tasks| tasks.copy_height_anchors());
+        }
+        for fallback_index in fallback_readers {
+            tasks.spawn("fallback-blocks", Placement::Any, move |tasks| {
+                tasks.node.get_driver().ledger.follow_fallback_blocks(fallback_index, |block| {
+                    block_on(tasks.node.record_landings(block.slot, iter_entries(&block)));
+                })
+            });
+        }
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())

@@ -3,6 +3,7 @@
 //! No error of a node proves that a slot was skipped. A block is accepted only as the child of the one before, which
 //! shows that nothing is missing. No hash covers a block's list of transactions, so a source reads only nodes of one role.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use serde_json::json;
 use tokio::sync::{broadcast, mpsc};
 
 use super::block_json::{BlockJson, ParsedBlock};
-use super::pool::{NodePool, NodeRole, ROUND_COUNT};
+use super::pool::{NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
@@ -67,7 +68,8 @@ enum Purpose {
 
 #[derive(Clone)]
 pub(super) struct BlockSource {
-    pub role: NodeRole,
+    /// The indexes of the nodes to read, which all have one role.
+    pub nodes: Range<usize>,
     pub pool: Arc<NodePool>,
     pub tips: Arc<TipPoller>,
     pub sender: Arc<TransactionSender>,
@@ -281,8 +283,7 @@ impl BlockSource {
         for round in 0..ROUND_COUNT {
             self.pool.check_cluster()?;
             let (mut is_absent, mut trailing_nodes) = (false, Vec::new());
-            for node_index in self.pool.list_nodes().into_iter().filter(|&index| self.pool.get_role(index) == self.role)
-            {
+            for node_index in self.pool.list_nodes().into_iter().filter(|index| self.nodes.contains(index)) {
                 // A node that hangs must not delay every skipped slot.
                 if is_absent && purpose == Purpose::NextSlot && self.pool.is_demoted(node_index) {
                     break;

@@ -7,6 +7,7 @@ mod abortable_http;
 mod block_json;
 mod blocks;
 mod endpoints;
+mod heights;
 mod leaders;
 mod market_price;
 mod pool;
@@ -22,6 +23,7 @@ mod tables;
 mod tip;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -37,6 +39,7 @@ use tokio::sync::broadcast::{self, error::RecvError};
 use self::blocks::{BlockReader, BlockSource};
 use self::endpoints::EndpointSender;
 pub use self::endpoints::EndpointSettings;
+use self::heights::PeerAnchors;
 use self::leaders::LeaderSender;
 use self::market_price::follow_market_price;
 use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole};
@@ -48,8 +51,8 @@ use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
 use self::tip::{PollIntervals, TipPoller};
 use crate::{
-    Block, FeePayerFilter, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, Route, SendReport,
-    SimulationHandler, Submission, Subscription,
+    Block, FeePayerFilter, HeightAnchor, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, PeerAnchor,
+    Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
 };
 
 /// A bank accepts a blockhash that is at most 150 blocks older than its parent. So the hash of height `h` lands up to and
@@ -164,7 +167,7 @@ impl SolanaConnection {
         let sender =
             Arc::new(TransactionSender::new(leaders, endpoints.collect::<io::Result<_>>()?, Arc::clone(&tables)));
         let blocks = BlockSource {
-            role: NodeRole::Own,
+            nodes: pool.list_indexes(NodeRole::Own),
             pool: Arc::clone(&pool),
             tips: Arc::clone(&tips),
             sender: Arc::clone(&sender),
@@ -200,9 +203,9 @@ impl SolanaConnection {
         Subscription { identity: self.identity, messages: Box::new(messages) }
     }
 
-    fn follow_blocks(&self, role: NodeRole, first_height: Slot) -> Subscription<Block> {
+    fn follow_blocks(&self, nodes: Range<usize>, first_height: Slot) -> Subscription<Block> {
         let _context = self.block_runtime.enter();
-        let mut reader = BlockReader::start(Arc::new(BlockSource { role, ..self.blocks.clone() }), first_height);
+        let mut reader = BlockReader::start(Arc::new(BlockSource { nodes, ..self.blocks.clone() }), first_height);
         self.create_subscription(move |runtime| runtime.block_on(reader.read_block()))
     }
 }
@@ -247,15 +250,15 @@ impl LedgerConnection for SolanaConnection {
         let (pool, tip) = (self.pool.get_status(), self.tips.get_tip());
         // A node that replays its ledger after a restart reports a confirmed height far below its processed one.
         // The executor takes the newest slot for a final one while it knows of none.
-        let height = tip.finalized.and(tip.confirmed).map(|bank| bank.position.height);
-        let height = height.filter(|&height| pool.start_height.is_some_and(|start_height| height >= start_height));
+        let position = tip.finalized.and(tip.confirmed).map(|bank| bank.position);
+        let position = position.filter(|position| pool.start_slot.is_some_and(|slot| position.solana_slot >= slot));
         let reply = self.tips.get_last_poll().reply.filter(|(answered_at, _)| answered_at.elapsed() < MAX_SILENCE);
         Ok(LinkStatus {
             delay: LedgerDelay { lacks_receipts: true, ..LedgerDelay::default() },
             round_trip_us: reply.map(|(_, round_trip)| round_trip.as_micros() as u64),
             accepts_submissions: self.sender.has_route(),
             probe_round_trip_us: None,
-            newest_slot: height.map(|height| height + pool.lag_slots),
+            newest_slot: position.map(|position| position.height + pool.lag_slots),
             final_slot: tip.finalized.map_or(0, |(position, _)| position.height),
             lost_count: self.lost_count.load(Ordering::Relaxed),
             identity: Some(self.identity),
@@ -265,7 +268,7 @@ impl LedgerConnection for SolanaConnection {
     fn find_problem(&self) -> Option<String> {
         let pool = self.pool.get_status();
         let frequent_error = pool.last_error.clone().filter(|_| pool.has_frequent_errors());
-        let health_error = pool.health_error.filter(|_| pool.start_height.is_none());
+        let health_error = pool.health_error.filter(|_| pool.start_slot.is_none());
         self.tips.get_last_poll().error.or(health_error).or(frequent_error).or_else(|| self.sender.find_problem())
     }
 
@@ -287,27 +290,45 @@ impl LedgerConnection for SolanaConnection {
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        let first_height = self.settings.first_block_height;
+        let (first_height, own_nodes) = (self.settings.first_block_height, self.pool.list_indexes(NodeRole::Own));
         // Only a block scanner without a position may skip blocks, so a later change of the setting hides no landing.
         if from_slot > 1 || first_height <= 1 {
-            return Ok(self.follow_blocks(NodeRole::Own, from_slot.max(1)));
+            return Ok(self.follow_blocks(own_nodes, from_slot.max(1)));
         }
         let final_height = self.runtime.block_on(self.tips.wait_for_finalized(|_| true)).0.height;
         if final_height + 1 < first_height {
             let message = format!("ledger.first_block_height is {first_height}, above the final height {final_height}");
             return Err(create_error(message));
         }
-        let Subscription { identity, messages } = self.follow_blocks(NodeRole::Own, first_height);
+        let Subscription { identity, messages } = self.follow_blocks(own_nodes, first_height);
         let skipped = Block::new(first_height - 1, Vec::new());
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
     }
 
-    fn has_shared_fallback(&self) -> bool {
-        !self.settings.shared_rpc_urls.is_empty()
+    fn count_shared_fallbacks(&self) -> usize {
+        self.settings.shared_rpc_urls.len()
     }
 
-    fn subscribe_fallback_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        Ok(self.follow_blocks(NodeRole::Shared, from_slot.max(self.settings.first_block_height).max(1)))
+    fn subscribe_fallback_blocks(
+        &self,
+        fallback_index: Option<usize>,
+        from_slot: Slot,
+    ) -> Result<Subscription<Block>, LedgerError> {
+        let shared = self.pool.list_indexes(NodeRole::Shared);
+        let nodes = fallback_index.map_or(shared.clone(), |index| shared.start + index..shared.start + index + 1);
+        Ok(self.follow_blocks(nodes, from_slot.max(self.settings.first_block_height).max(1)))
+    }
+
+    fn get_height_anchor(&self) -> Option<HeightAnchor> {
+        self.tips.get_tip().confirmed.map(|bank| bank.get_anchor())
+    }
+
+    fn needs_peer_anchors(&self) -> bool {
+        self.tips.is_unverified.load(Ordering::Relaxed)
+    }
+
+    fn set_peer_anchors(&self, anchors: Vec<PeerAnchor>, quorum_size: usize) {
+        *self.tips.peer_anchors.lock() = PeerAnchors { anchors, quorum_size };
     }
 
     fn subscribe_confirmed_blocks(&self) -> Option<Subscription<Block>> {

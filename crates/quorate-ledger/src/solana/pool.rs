@@ -1,5 +1,6 @@
 //! The executor's own node and its fallbacks: which one gets a call, and what happens after a failure.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -17,7 +18,7 @@ use super::rate_limiter::{Priority, compute_backoff};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::{Call, CallError, ClusterCheck, Node, Reply, create_accounts_call, create_error, parse_accounts};
 use super::tip::{Position, create_latest_block_call, parse_latest_block};
-use crate::LedgerError;
+use crate::{HeightAnchor, LedgerError};
 
 pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,7 +57,7 @@ pub(super) struct NodeSlots {
 #[derive(Clone, Copy)]
 struct Probe {
     processed: Position,
-    confirmed: Option<Position>,
+    confirmed: Option<(Position, Hash)>,
     finalized: Option<(Position, Hash)>,
     sent_at: Instant,
     received_at: Instant,
@@ -75,7 +76,7 @@ impl Probe {
             other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot;
         let has_lag = |own: Slot, other: Slot, max_lag: Slot| other.saturating_sub(own) > max_lag + passed_count;
         // Skipped slots widen the first difference, and a wrong height the second.
-        let has_confirmed_lag = self.confirmed.zip(other.confirmed).is_some_and(|(own, other)| {
+        let has_confirmed_lag = self.confirmed.zip(other.confirmed).is_some_and(|((own, _), (other, _))| {
             has_lag(own.solana_slot, other.solana_slot, MAX_CONFIRMED_LAG_BLOCKS)
                 && has_lag(own.height, other.height, MAX_CONFIRMED_LAG_BLOCKS)
         });
@@ -96,8 +97,8 @@ struct NodeStatus {
 /// What the probes and calls have shown of all nodes together.
 #[derive(Clone, Default)]
 pub(super) struct PoolStatus {
-    /// The processed height in the first probe of a node that had caught up. A cold start relies on it.
-    pub start_height: Option<Slot>,
+    /// The processed Solana slot in the first probe of a node that had caught up. A cold start relies on it.
+    pub start_slot: Option<Slot>,
     /// The newest processed slot, and when it was read.
     pub processed_slot: Option<(Slot, Instant)>,
     /// How far the best node trails the cluster, or zero if that is within the usual variation.
@@ -176,6 +177,23 @@ impl NodePool {
 
     pub fn get_role(&self, index: usize) -> NodeRole {
         if index < self.own_count { NodeRole::Own } else { NodeRole::Shared }
+    }
+
+    /// Returns the indexes of the nodes that have `role`.
+    pub fn list_indexes(&self, role: NodeRole) -> Range<usize> {
+        if role == NodeRole::Own { 0..self.own_count } else { self.own_count..self.nodes.len() }
+    }
+
+    /// Returns the blocks of the last probes of the nodes that have `role`, each with its node's index among those.
+    pub fn list_anchors(&self, role: NodeRole) -> Vec<(usize, HeightAnchor)> {
+        let status = self.status.lock();
+        let probes = status.nodes[self.list_indexes(role)].iter().map(|node| node.probe).enumerate();
+        let probes = probes.filter_map(|(index, probe)| Some((index, probe?)));
+        let list_blocks = |(index, probe): (usize, Probe)| {
+            let blocks = probe.confirmed.into_iter().chain(probe.finalized);
+            blocks.map(move |(position, blockhash)| (index, HeightAnchor { height: position.height, blockhash }))
+        };
+        probes.flat_map(list_blocks).collect()
     }
 
     /// Returns the finalized block of each node's last probe, which has checked the genesis hash.
@@ -324,7 +342,7 @@ impl NodePool {
             let received_at = Instant::now();
             Ok(Probe {
                 processed: epoch.parse_result()?,
-                confirmed: parse_latest_block(&confirmed).ok().map(|(position, _)| position),
+                confirmed: parse_latest_block(&confirmed).ok(),
                 finalized: parse_latest_block(&finalized).ok(),
                 sent_at: received_at - round_trip,
                 received_at,
@@ -336,13 +354,13 @@ impl NodePool {
         let previous = self.get_node_slots(index);
         let probe = self.call_node(index, &calls, (Priority::Live, ClusterCheck::Genesis), parse_replies).await.ok()?;
         // A node that has restarted can be at an earlier slot, but a poll that ended during the probe is newer.
-        let merge_slot = |slot: &mut Slot, previous_slot, probed: Option<Position>| {
-            let Some(Position { solana_slot, .. }) = probed else { return };
+        let merge_slot = |slot: &mut Slot, previous_slot, probed: Option<(Position, Hash)>| {
+            let Some((Position { solana_slot, .. }, _)) = probed else { return };
             *slot = if *slot == previous_slot { solana_slot } else { solana_slot.max(*slot) };
         };
         self.update_node_slots(index, |slots| {
             merge_slot(&mut slots.confirmed, previous.confirmed, probe.confirmed);
-            merge_slot(&mut slots.finalized, previous.finalized, probe.finalized.map(|(position, _)| position));
+            merge_slot(&mut slots.finalized, previous.finalized, probe.finalized);
         });
         Some(probe)
     }
@@ -367,6 +385,6 @@ impl NodePool {
         status.lag_slots = lag_slots.filter(|&lag_slots| lag_slots > MAX_LAG_SLOTS).unwrap_or(0);
         status.processed_slot = Some((newest_slot, probed_at));
         let healthy_probes = probes.iter().flatten().filter(|probe| probe.is_healthy);
-        status.start_height = status.start_height.or(healthy_probes.map(|probe| probe.processed.height).max());
+        status.start_slot = status.start_slot.or(healthy_probes.map(|probe| probe.processed.solana_slot).max());
     }
 }

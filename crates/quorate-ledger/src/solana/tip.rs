@@ -4,6 +4,7 @@
 //! among those gives the bank's height, and shows that it continues the same chain.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,12 +15,13 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use super::MAX_BLOCKHASH_AGE;
-use super::pool::{NodePool, ROUND_COUNT};
+use super::heights::{PeerAnchors, find_verified_height};
+use super::pool::{NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{
     Base58, Call, CallError, ClusterCheck, Contextual, Reply, create_accounts_call, create_error, parse_accounts,
 };
-use crate::LedgerError;
+use crate::{HeightAnchor, LedgerError};
 
 /// Entry `i` of this account is the blockhash of the bank's height minus `i`.
 pub(super) const RECENT_BLOCKHASHES_SYSVAR: Address =
@@ -31,6 +33,8 @@ const SYSVAR_ENTRY_BYTES: usize = 40;
 const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS) as usize;
 /// A recovering executor needs no bank's accounts, and the polls must still show that the node answers.
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(600);
+/// The node that checks an anchor may trail by this many blocks.
+const ANCHOR_AGE_BLOCKS: usize = 32;
 const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// The Solana slot and the height of one block.
@@ -55,6 +59,16 @@ pub(super) struct Bank {
 impl Bank {
     pub fn find_blockhash(&self, height: Slot) -> Option<Hash> {
         self.blockhashes.iter().nth_back(self.position.height.checked_sub(height)? as usize).copied()
+    }
+
+    /// Returns the number of blocks after that of `blockhash`.
+    pub fn find_age(&self, blockhash: Hash) -> Option<Slot> {
+        Some(self.blockhashes.iter().rev().position(|&hash| hash == blockhash)? as Slot)
+    }
+
+    pub fn get_anchor(&self) -> HeightAnchor {
+        let blockhash = self.blockhashes[self.blockhashes.len() - 1 - ANCHOR_AGE_BLOCKS];
+        HeightAnchor { height: self.position.height.saturating_sub(ANCHOR_AGE_BLOCKS as Slot), blockhash }
     }
 }
 
@@ -84,6 +98,9 @@ pub(super) struct TipPoller {
     pool: Arc<NodePool>,
     tip: watch::Sender<Tip>,
     last_poll: Mutex<LastPoll>,
+    pub peer_anchors: Mutex<PeerAnchors>,
+    /// The last bank came from a shared node, and nothing has verified its height.
+    pub is_unverified: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -96,7 +113,13 @@ pub(super) struct LastPoll {
 impl TipPoller {
     /// Starts polling on the current runtime.
     pub fn start(pool: Arc<NodePool>, watched_addresses: &[Address], intervals: PollIntervals) -> Arc<Self> {
-        let poller = Arc::new(Self { pool, tip: watch::Sender::default(), last_poll: Mutex::default() });
+        let poller = Arc::new(Self {
+            pool,
+            tip: watch::Sender::default(),
+            last_poll: Mutex::default(),
+            peer_anchors: Mutex::default(),
+            is_unverified: false.into(),
+        });
         let addresses = [watched_addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat();
         tokio::spawn(Arc::clone(&poller).poll_confirmed(addresses, intervals));
         tokio::spawn(Arc::clone(&poller).poll_finalized());
@@ -146,13 +169,16 @@ impl TipPoller {
 
     /// Publishes the newest confirmed bank if it is later than `known`, which is `None` until a chain is known.
     async fn poll_bank(&self, addresses: &[Address], known: &mut Option<Arc<Bank>>) -> Result<(), LedgerError> {
-        let mut earlier_block = None;
+        let (mut earlier_block, mut has_shared_height) = (None, false);
         let previous = match known {
             Some(bank) => Arc::clone(bank),
             None => {
                 // Every later height is counted from this one, so a second reply must agree with it.
-                earlier_block = Some(self.read_latest_block("confirmed", ClusterCheck::Genesis).await?.0);
-                let ((position, blockhash), _) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
+                let (block, first_index) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
+                let ((position, blockhash), index) = self.read_latest_block("confirmed", ClusterCheck::Genesis).await?;
+                has_shared_height =
+                    [first_index, index].iter().any(|&index| self.pool.get_role(index) == NodeRole::Shared);
+                earlier_block = Some(block).filter(|_| !has_shared_height);
                 let received_at = Instant::now();
                 Arc::new(Bank { position, blockhashes: vec![blockhash], accounts: Vec::new(), received_at })
             }
@@ -170,14 +196,28 @@ impl TipPoller {
             let is_confirmed = |bank: &Bank| {
                 earlier_block.is_none_or(|(position, hash)| bank.find_blockhash(position.height) == Some(hash))
             };
-            *known = derive_bank(&previous, accounts)?.filter(is_confirmed).map(Arc::new);
+            let bank = derive_bank(&previous, accounts)?.filter(is_confirmed);
+            let bank = bank.map(|bank| if has_shared_height { self.verify_height(bank) } else { Ok(bank) });
+            *known = bank.transpose()?.map(Arc::new);
             if let Some(bank) = known {
+                self.is_unverified.store(false, Ordering::Relaxed);
                 self.pool.update_node_slots(node_index, |slots| slots.confirmed = bank.position.solana_slot);
             }
             self.tip.send_modify(|tip| tip.confirmed = known.clone().or(tip.confirmed.take()));
         }
         self.last_poll.lock().reply = Some((Instant::now(), round_trip));
         Ok(())
+    }
+
+    /// Replaces the height that a shared node has given `bank`.
+    fn verify_height(&self, mut bank: Bank) -> Result<Bank, LedgerError> {
+        let previous = self.get_tip().confirmed;
+        let height = find_verified_height(&bank, previous.as_deref(), &self.pool, &self.peer_anchors.lock());
+        self.is_unverified.store(height.is_none(), Ordering::Relaxed);
+        bank.position.height = height.ok_or_else(|| {
+            create_error("only a shared fallback answers, and neither an own node nor enough peers verify its heights")
+        })?;
+        Ok(bank)
     }
 
     /// Reads the finalized block once after each confirmed one.
@@ -215,8 +255,10 @@ impl TipPoller {
 
     /// Accepts a block only if the confirmed chain contains it. One that is older than the retained blockhashes needs a
     /// check of the genesis hash instead. Returns whether it has accepted the block.
-    fn publish_finalized(&self, (position, hash): (Position, Hash), check: ClusterCheck) -> bool {
+    fn publish_finalized(&self, (mut position, hash): (Position, Hash), check: ClusterCheck) -> bool {
         let is_on_chain = self.get_tip().confirmed.is_some_and(|bank| {
+            position.height =
+                bank.find_age(hash).map_or(position.height, |age| bank.position.height.saturating_sub(age));
             position.height <= bank.position.height
                 && position.solana_slot <= bank.position.solana_slot
                 && bank.find_blockhash(position.height).map_or(check == ClusterCheck::Genesis, |known| known == hash)

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use quorate_ledger::{LedgerConnection, LedgerError};
-use quorate_types::IntentKey;
+use quorate_ledger::{HeightAnchor, LedgerConnection, LedgerError, PeerAnchor};
+use quorate_types::{IntentKey, Slot};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -29,13 +29,14 @@ fn shared_fallback_never_supplies_a_block_to_the_scanner() {
 #[test]
 fn shared_fallback_supplies_state_and_landings_while_the_own_node_fails() {
     let fixture = Fixture::start_with_shared_fallback();
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
     fixture.chain.lock().failure_period = Some(1);
     let mut fallback = fixture.fallback_chain.lock();
     fallback.transactions.insert(335, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
     (fallback.confirmed_height, fallback.finalized_height) = (340, 338);
     drop(fallback);
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(340));
-    let block = fixture.connection.subscribe_fallback_blocks(335).unwrap().messages.next().unwrap().unwrap();
+    let block = fixture.connection.subscribe_fallback_blocks(None, 335).unwrap().messages.next().unwrap().unwrap();
     assert_eq!((block.slot, block.transactions.len()), (335, 1));
 }
 
@@ -112,4 +113,75 @@ fn block_is_not_followed_while_the_confirmed_chain_has_other_heights() {
     wait_until(|| fixture.poll_link().unwrap().final_slot == 310);
     let (heights, error) = fixture.read_heights(250, 1);
     assert!(heights.is_empty() && error.is_some(), "heights={heights:?}");
+}
+
+/// Returns the first slot of the state feed, which later slots and expiries are counted from.
+fn read_first_slot(fixture: &Fixture) -> Slot {
+    fixture.connection.subscribe_state().unwrap().messages.next().unwrap().unwrap().get_newest_slot()
+}
+
+/// Waits until the connection has rejected the fallback's bank twice more.
+fn expect_unverified_heights(fixture: &Fixture) {
+    fixture.fallback_chain.lock().calls.clear();
+    let count_polls =
+        || fixture.fallback_chain.lock().calls.iter().filter(|call| call["method"] == "getMultipleAccounts").count();
+    wait_until(|| count_polls() >= 3);
+    assert_eq!((fixture.connection.get_height_anchor(), fixture.poll_link().unwrap().newest_slot), (None, None));
+    assert!(fixture.connection.needs_peer_anchors());
+    assert!(fixture.connection.find_problem().unwrap().contains("heights"));
+}
+
+fn create_peer_anchor(fixture: &Fixture, height_error: i64, independent_fallbacks: &[usize]) -> PeerAnchor {
+    let anchor = HeightAnchor {
+        height: 300_u64.saturating_add_signed(height_error),
+        blockhash: fixture.chain.lock().get_hash(300),
+    };
+    PeerAnchor { anchor, independent_fallbacks: independent_fallbacks.to_vec() }
+}
+
+#[test]
+fn wrong_heights_of_a_shared_fallback_are_never_published_before_the_own_node_answers() {
+    for height_error in [-150, 1_000_000] {
+        let fixture = Fixture::start_without_own_node(height_error);
+        expect_unverified_heights(&fixture);
+        fixture.chain.lock().failure_period = None;
+        assert_eq!(read_first_slot(&fixture), 332);
+        wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    }
+}
+
+#[test]
+fn three_peers_replace_the_wrong_heights_of_a_shared_fallback() {
+    let fixture = Fixture::start_without_own_node(-40);
+    let [right, wrong] = [0, -40].map(|height_error| create_peer_anchor(&fixture, height_error, &[0]));
+    fixture.connection.set_peer_anchors(vec![wrong.clone(), right.clone(), right.clone()], 3);
+    expect_unverified_heights(&fixture);
+    fixture.connection.set_peer_anchors(vec![wrong, right.clone(), right.clone(), right.clone()], 3);
+    assert_eq!(read_first_slot(&fixture), 332);
+    wait_until(|| fixture.poll_link().is_ok_and(|link| (link.newest_slot, link.final_slot) == (Some(332), 300)));
+    assert_eq!(fixture.connection.get_height_anchor(), Some(right.anchor));
+    assert!(!fixture.connection.needs_peer_anchors());
+}
+
+#[test]
+fn two_peers_verify_a_shared_fallback_that_is_the_own_node_of_neither() {
+    let fixture = Fixture::start_without_own_node(0);
+    let [independent, dependent] = [&[0][..], &[]].map(|indexes| create_peer_anchor(&fixture, 0, indexes));
+    fixture.connection.set_peer_anchors(vec![independent.clone(), dependent], 3);
+    expect_unverified_heights(&fixture);
+    fixture.connection.set_peer_anchors(vec![independent; 2], 3);
+    assert_eq!(read_first_slot(&fixture), 332);
+}
+
+#[test]
+fn chain_that_is_read_anew_from_a_shared_fallback_keeps_its_heights() {
+    let fixture = Fixture::start_with_shared_fallback();
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    let mut fallback = fixture.fallback_chain.lock();
+    (fallback.height_error, fallback.confirmed_height, fallback.fork) = (-40, 340, 1);
+    drop(fallback);
+    fixture.chain.lock().failure_period = Some(1);
+    wait_until(|| fixture.connection.needs_peer_anchors());
+    fixture.fallback_chain.lock().fork = 0;
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(340));
 }

@@ -1,5 +1,6 @@
 //! A scripted node, and a connection to it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -61,8 +62,8 @@ pub struct Chain {
     /// What `getHealth` reports.
     pub lag_slots: Slot,
     pub lacks_health: bool,
-    /// `getLatestBlockhash` adds this to the height.
-    pub height_error: Slot,
+    /// `getLatestBlockhash` and `getEpochInfo` add this to the height.
+    pub height_error: i64,
     /// Each request waits this long.
     pub delay: Duration,
     /// A request that starts with this method gets no response.
@@ -106,6 +107,7 @@ impl Chain {
     fn answer_call(&self, method: &str, parameters: &Value) -> Result<Value, Value> {
         let options = parameters.as_array().unwrap().last().unwrap_or_default();
         let tip = if options["commitment"] == "finalized" { self.finalized_height } else { self.confirmed_height };
+        let reported_height = tip.saturating_add_signed(self.height_error);
         let add_context = |value: Value| json!({"context": {"slot": convert_to_slot(tip)}, "value": value});
         if options["minContextSlot"].as_u64() > Some(convert_to_slot(tip)) {
             return Err(json!({"code": -32016, "message": "Minimum context slot has not been reached"}));
@@ -121,9 +123,9 @@ impl Chain {
             "getSlotLeaders" => vec![WATCHED.to_string(); 512].into(),
             "simulateTransaction" => add_context(json!({"err": null, "unitsConsumed": 150})),
             "getMaxShredInsertSlot" => 0.into(),
-            "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": tip}),
+            "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": reported_height}),
             "getLatestBlockhash" => add_context(
-                json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": tip + 150 + self.height_error}),
+                json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": reported_height + 150}),
             ),
             "getRecentPrioritizationFees" => self.fees.iter().map(|fee| json!({"prioritizationFee": fee})).collect(),
             "getMultipleAccounts" => {
@@ -215,6 +217,16 @@ impl Fixture {
     /// The connection sees the chain only after `edit_chain`.
     pub fn start_with_chain(edit_chain: impl Fn(&mut Chain)) -> Self {
         Self::start_chains(1, edit_chain, |_| {})
+    }
+
+    /// The own node fails from the start, and the shared fallback's heights are wrong by `height_error`.
+    pub fn start_without_own_node(height_error: i64) -> Self {
+        let node_count = Cell::new(0);
+        let edit_chain = |chain: &mut Chain| match node_count.replace(node_count.get() + 1) {
+            0 => chain.failure_period = Some(1),
+            _ => chain.height_error = height_error,
+        };
+        Self::start_chains(2, edit_chain, |settings| settings.shared_rpc_urls = settings.rpc_urls.split_off(1))
     }
 
     pub fn start_with(edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {

@@ -61,6 +61,10 @@ pub enum CatchUpFrame {
         scanned_slot: Slot,
         digest: Option<u64>,
     },
+    /// Instead of `Request`. The driver serves it.
+    HeightAnchorRequest,
+    /// The height and the hash of a recent block, if the peer has verified the heights of its ledger node.
+    HeightAnchor(Option<(Slot, [u8; 32])>),
 }
 
 impl CatchUpFrame {

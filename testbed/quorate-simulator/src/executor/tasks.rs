@@ -116,10 +116,8 @@ impl Process {
             while let Some((slot, entries)) = blocks.next().await {
                 let Some(entries) = entries else {
                     let connect = async |peer| connect_to_peer(&node, peer).await;
-                    skipped_slot = node
-                        .skip_blocks(slot.max(skipped_slot + 1), Default::default(), connect)
-                        .await
-                        .unwrap_or(skipped_slot);
+                    skipped_slot =
+                        node.skip_blocks(slot.max(skipped_slot + 1), &[], connect).await.unwrap_or(skipped_slot);
                     // The reports of the gap that have arrived meanwhile need no attempt of their own.
                     while Pin::new(&mut blocks).next_if(|block| block.1.is_none()).now_or_never().flatten().is_some() {}
                     continue;

@@ -22,7 +22,7 @@ pub struct FallbackCoverage {
 /// Returns the last slot that `quorum_size` nodes have covered. `followers` are peers with their followed slots.
 fn find_covered_slot(
     followers: &[(ExecutorIndex, Slot)],
-    fallback: FallbackCoverage,
+    fallbacks: &[FallbackCoverage],
     quorum_size: usize,
 ) -> Option<Slot> {
     let find_common_slot = |peers: Option<ExecutorSet>, count: usize| {
@@ -31,9 +31,10 @@ fn find_covered_slot(
         slots.sort_unstable();
         slots.into_iter().nth_back(count - 1)
     };
-    let slot_with_fallback =
-        find_common_slot(Some(fallback.independent_peers), quorum_size - 1).min(Some(fallback.slot));
-    find_common_slot(None, quorum_size).max(slot_with_fallback)
+    let find_slot_with_fallback = |fallback: &FallbackCoverage| {
+        find_common_slot(Some(fallback.independent_peers), quorum_size - 1).min(Some(fallback.slot))
+    };
+    find_common_slot(None, quorum_size).max(fallbacks.iter().filter_map(find_slot_with_fallback).max())
 }
 
 impl<D: Driver> Node<D> {
@@ -42,7 +43,7 @@ impl<D: Driver> Node<D> {
     pub async fn skip_blocks<S: CatchUpStream>(
         &self,
         next_slot: Slot,
-        fallback: FallbackCoverage,
+        fallbacks: &[FallbackCoverage],
         connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
     ) -> Option<Slot> {
         let mut followers = Vec::new();
@@ -54,7 +55,7 @@ impl<D: Driver> Node<D> {
                 followers.push((peer, reply.followed_slot));
             }
         }
-        let slot = find_covered_slot(&followers, fallback, self.cluster.get_quorum_size())
+        let slot = find_covered_slot(&followers, fallbacks, self.cluster.get_quorum_size())
             .filter(|&slot| slot >= next_slot)?;
         self.driver.sync_log().await;
         self.broadcast_input(|| ShardInput::Block { slot });
@@ -82,12 +83,20 @@ mod tests {
     fn fallback_replaces_one_follower_whose_node_differs_from_the_others() {
         let followers = [(1, 50), (2, 40), (3, 10)];
         let find_slot = |slot, peers| {
-            find_covered_slot(&followers, FallbackCoverage { slot, independent_peers: ExecutorSet(peers) }, 3)
+            find_covered_slot(&followers, &[FallbackCoverage { slot, independent_peers: ExecutorSet(peers) }], 3)
         };
         assert_eq!(find_slot(0, 0b1110), Some(10));
         assert_eq!(find_slot(30, 0b1110), Some(30));
         assert_eq!(find_slot(60, 0b1110), Some(40));
         assert_eq!(find_slot(60, 0b1010), Some(10));
-        assert_eq!(find_covered_slot(&followers[..2], FallbackCoverage::default(), 3), None);
+        assert_eq!(find_covered_slot(&followers[..2], &[FallbackCoverage::default()], 3), None);
+    }
+
+    #[test]
+    fn two_fallbacks_replace_only_one_follower_and_the_furthest_counts() {
+        let fallbacks = [(60, 0b0010), (30, 0b0110), (20, 0b0110)]
+            .map(|(slot, peers)| FallbackCoverage { slot, independent_peers: ExecutorSet(peers) });
+        assert_eq!(find_covered_slot(&[(1, 50), (2, 40)], &fallbacks, 3), Some(30));
+        assert_eq!(find_covered_slot(&[(1, 50)], &fallbacks, 3), None);
     }
 }
