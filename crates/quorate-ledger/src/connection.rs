@@ -13,6 +13,9 @@ use crate::{Receipt, TableCache};
 /// Tells whether the executor needs the transactions of a fee payer.
 pub type FeePayerFilter = Box<dyn Fn(&Address) -> bool + Send + Sync>;
 
+/// Lists every fee payer and authority whose transactions the executor needs.
+pub type KeyLister = Box<dyn Fn() -> Vec<Address> + Send + Sync>;
+
 pub type SimulationHandler = Box<dyn FnOnce(Option<Simulation>) + Send>;
 
 /// The targets that would get a transaction.
@@ -232,7 +235,11 @@ pub trait LedgerConnection: Send + Sync {
     /// call counts.
     fn set_fee_payer_filter(&self, _filter: FeePayerFilter) {}
 
-    /// Yields the final blocks from `from_slot` on, without a gap. If the blocks before some later slot cannot hold a
+    /// Lets the subscriptions of a recovering executor leave out blocks that name none of the keys of `lister`. Only the
+    /// first call counts.
+    fn set_key_lister(&self, _lister: KeyLister) {}
+
+    /// Yields the final blocks from `from_slot` on, without a gap unless [`Self::set_key_lister`] permits one. If the blocks before some later slot cannot hold a
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
 

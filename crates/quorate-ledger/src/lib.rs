@@ -7,8 +7,8 @@ mod simulated;
 mod solana;
 
 pub use connection::{
-    Block, BlockEntry, FeePayerFilter, HeightAnchor, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
-    PeerAnchor, Route, SendFailure, SendReport, Simulation, SimulationHandler, Submission, Subscription,
+    Block, BlockEntry, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity,
+    LinkStatus, PeerAnchor, Route, SendFailure, SendReport, Simulation, SimulationHandler, Submission, Subscription,
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{

@@ -5,6 +5,7 @@ mod catch_up;
 mod height_anchors;
 mod landing_audit;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::executor::block_on;
@@ -153,6 +154,12 @@ impl Tasks {
         let (driver, node) = (self.node.get_driver(), Arc::clone(&self.node));
         let is_watched = move |fee_payer: &Address| node.get_fee_payers().watched.contains(fee_payer.as_array());
         driver.ledger.get_connection().set_fee_payer_filter(Box::new(is_watched));
+        let node = Arc::clone(&self.node);
+        driver.ledger.get_connection().set_key_lister(Box::new(move || {
+            let mut addresses: BTreeSet<_> = node.get_fee_payers().watched.iter().map(|&bytes| bytes.into()).collect();
+            addresses.extend(node.get_driver().builder.load().iter_key_addresses());
+            addresses.into_iter().collect()
+        }));
         let skip_blocks = |next_slot| self.skip_blocks(next_slot);
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |block| {
             let builder = driver.builder.load();

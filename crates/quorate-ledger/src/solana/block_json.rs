@@ -3,12 +3,12 @@
 use quorate_transaction::{Address, Hash, decode_intent_address};
 use quorate_types::{Execution, ExecutionError, Signature, Slot};
 use serde::Deserialize;
-use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
-use super::rpc::{Base58, CallError};
+use super::rpc::{Base58, Call, CallError};
 use super::tip::Position;
-use crate::BlockEntry;
+use crate::{Block, BlockEntry};
 
 pub(super) struct ParsedBlock {
     pub position: Position,
@@ -19,6 +19,41 @@ pub(super) struct ParsedBlock {
     pub cosigners: Vec<(usize, Address)>,
     /// The fee payers of the `transactions` of which only the signers could be parsed.
     pub unparsed_fee_payers: Vec<Address>,
+}
+
+impl ParsedBlock {
+    /// Removes the transactions that none of `signers` has signed.
+    pub fn retain_signed(&mut self, signers: &[Address]) {
+        let mut retained = Block::new(self.position.height, Vec::new());
+        let mut cosigners = self.cosigners.iter().peekable();
+        for (index, entry) in self.transactions.iter().enumerate() {
+            let entry_cosigners: Vec<_> =
+                std::iter::from_fn(|| cosigners.next_if(|cosigner| cosigner.0 == index)).map(|each| each.1).collect();
+            if entry_cosigners.iter().chain([&entry.fee_payer]).any(|signer| signers.contains(signer)) {
+                retained.add_transaction(*entry, &entry_cosigners);
+            }
+        }
+        (self.transactions, self.cosigners) = (retained.transactions, retained.cosigners);
+    }
+}
+
+/// The balance of an account before and after one transaction.
+pub(super) struct BalanceChange {
+    pub address: Address,
+    pub pre_lamports: u64,
+    pub post_lamports: u64,
+}
+
+/// `details` is the value of `transactionDetails`.
+pub(super) fn create_block_call(slot: Slot, details: &str, is_final: bool) -> Call {
+    // With any lower version, a stranger's transaction could make the call fail.
+    let options = json!({
+        "commitment": if is_final { "finalized" } else { "confirmed" },
+        "transactionDetails": details,
+        "rewards": false,
+        "maxSupportedTransactionVersion": u8::MAX,
+    });
+    ("getBlock", json!([slot, options]))
 }
 
 #[derive(Deserialize)]
@@ -67,6 +102,26 @@ struct MetaJson {
 }
 
 impl BlockJson<'_> {
+    /// Returns the changes of `addresses` in the order of execution, as far as the transactions can be parsed.
+    pub fn list_balance_changes(&self, addresses: &[Address]) -> Vec<BalanceChange> {
+        let address_texts: Vec<_> = addresses.iter().map(Address::to_string).collect();
+        let texts = self.transactions.iter().flatten().map(|entry| entry.get());
+        let mut changes = Vec::new();
+        for text in texts.filter(|text| address_texts.iter().any(|address| text.contains(address))) {
+            let json: Value = serde_json::from_str(text).unwrap_or_default();
+            let parse_change = |(index, key): (usize, &Value)| {
+                Some(BalanceChange {
+                    address: key["pubkey"].as_str()?.parse().ok().filter(|address| addresses.contains(address))?,
+                    pre_lamports: json["meta"]["preBalances"][index].as_u64()?,
+                    post_lamports: json["meta"]["postBalances"][index].as_u64()?,
+                })
+            };
+            let keys = json["transaction"]["accountKeys"].as_array().into_iter().flatten();
+            changes.extend(keys.enumerate().filter_map(parse_change));
+        }
+        changes
+    }
+
     /// `has_transactions` says whether the call asked for them.
     pub fn parse_block(self, solana_slot: Slot, has_transactions: bool) -> Result<ParsedBlock, CallError> {
         let create_error = |cause| CallError::Failed(format!("the block of slot {solana_slot} {cause}"));

@@ -10,17 +10,18 @@ use std::time::Duration;
 use futures::future::RemoteHandle;
 use futures::{FutureExt, StreamExt};
 use quorate_transaction::Hash;
-use quorate_types::Slot;
-use serde_json::json;
+use quorate_types::{SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use tokio::sync::{broadcast, mpsc};
 
-use super::block_json::{BlockJson, ParsedBlock};
+use super::MAX_BLOCKHASH_AGE;
+use super::address_index::IndexReader;
+use super::block_json::{BlockJson, ParsedBlock, create_block_call};
 use super::pool::{NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
 use super::tip::{Bank, Position, TipPoller};
-use crate::{Block, FeePayerFilter, LedgerError};
+use crate::{Block, FeePayerFilter, KeyLister, LedgerError};
 
 /// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
 const MAX_CONCURRENT_FETCH_COUNT: usize = 32;
@@ -40,6 +41,12 @@ const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
 const BLOCK_PENDING_CODE: i64 = -32014;
 /// A fetch fails if its nodes confirm the slot this much later than another node.
 const MAX_TRAIL_DURATION: Duration = Duration::from_secs(5);
+/// The bytes that were in flight when the cluster stopped have expired after this many blocks, so those are always read.
+const MIN_READ_COUNT: Slot = MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS;
+/// The address index is tried while a recovery has more blocks left than this. After a failure it is tried again this
+/// many blocks later, and each further failure doubles that up to the maximum.
+const INDEX_INTERVAL_BLOCKS: Slot = 128;
+const MAX_INDEX_INTERVAL_BLOCKS: Slot = 4096;
 
 struct FetchedBlock {
     block: ParsedBlock,
@@ -77,6 +84,8 @@ pub(super) struct BlockSource {
     pub confirmed_blocks: broadcast::Sender<Block>,
     /// Unset: every fee payer is watched.
     pub fee_payer_filter: Arc<OnceLock<FeePayerFilter>>,
+    /// Unset: every block is read.
+    pub key_lister: Arc<OnceLock<KeyLister>>,
 }
 
 pub(super) struct BlockReader {
@@ -101,7 +110,7 @@ impl BlockReader {
         Self { source, blocks, task }
     }
 
-    /// Waits until the block of the next height is final.
+    /// Waits until the next block is final.
     pub async fn read_block(&mut self) -> Result<Block, LedgerError> {
         let Some(FetchedBlock { block, node_index, is_final }) = self.blocks.recv().await else {
             return Err((&mut self.task).await.expect_err("the task ends by an error while this reader exists"));
@@ -109,7 +118,9 @@ impl BlockReader {
         let (BlockSource { pool, tips, fee_payer_filter, .. }, height) = (&*self.source, block.position.height);
         // Expiries are in the heights of the confirmed chain, which a fallback may have supplied at the start.
         let is_misnumbered = |bank: Arc<Bank>| {
-            bank.blockhashes.contains(&block.blockhash) && bank.find_blockhash(height) != Some(block.blockhash)
+            let known_hash = bank.find_blockhash(height);
+            let is_comparable = bank.blockhashes.contains(&block.blockhash) || (is_final && known_hash.is_some());
+            is_comparable && known_hash != Some(block.blockhash)
         };
         if tips.get_tip().confirmed.is_some_and(is_misnumbered) {
             return Err(create_error(format!(
@@ -150,8 +161,11 @@ impl BlockSource {
             let source = Arc::clone(&self);
             spawn_cancellable(async move { (slot, source.fetch_block(slot, Purpose::NextSlot).await) })
         };
-        let slots = futures::stream::iter(first.position.solana_slot..);
-        let mut fetches = slots.map(start_fetch).buffered(MAX_CONCURRENT_FETCH_COUNT);
+        let start_fetches = |first_slot: Slot| {
+            futures::stream::iter(first_slot..).map(start_fetch).buffered(MAX_CONCURRENT_FETCH_COUNT)
+        };
+        let mut fetches = start_fetches(first.position.solana_slot);
+        let (mut index_height, mut index_interval) = (first_height + MIN_READ_COUNT, INDEX_INTERVAL_BLOCKS);
         while let Some((slot, result)) = fetches.next().await {
             let Some(fetched) = result? else {
                 if slot > parent.solana_slot.max(first.position.solana_slot) + MAX_EMPTY_SLOT_COUNT {
@@ -170,8 +184,49 @@ impl BlockSource {
                     return Ok(());
                 }
             }
+            if parent.height >= index_height {
+                for fetched in self.fetch_named_blocks(parent).await {
+                    (parent, parent_hash) = (fetched.block.position, fetched.block.blockhash);
+                    fetches = start_fetches(parent.solana_slot + 1);
+                    if output.send(fetched).await.is_err() {
+                        return Ok(());
+                    }
+                }
+                index_height = parent.height + index_interval;
+                index_interval = MAX_INDEX_INTERVAL_BLOCKS.min(2 * index_interval);
+            }
         }
         Ok(())
+    }
+
+    /// Returns the blocks that stand for all from the one after `parent` through a recent one, or none if the index is not
+    /// needed or fails its checks.
+    async fn fetch_named_blocks(&self, parent: Position) -> Vec<FetchedBlock> {
+        let final_height = self.tips.get_tip().finalized.map_or(0, |(position, _)| position.height);
+        let is_needed = self.pool.is_recovering() && final_height > parent.height + INDEX_INTERVAL_BLOCKS;
+        let Some(addresses) = self.key_lister.get().filter(|_| is_needed).map(|list_keys| list_keys()) else {
+            return Vec::new();
+        };
+        for node_index in self.pool.list_nodes().into_iter().filter(|index| self.nodes.contains(index)) {
+            let reader = IndexReader { pool: &self.pool, node_index, addresses: &addresses };
+            match reader.read_named_blocks(parent).await {
+                Ok(blocks) => {
+                    tracing::info!(
+                        first_height = parent.height + 1,
+                        block_count = blocks.len(),
+                        "read only the blocks that name the cluster's keys"
+                    );
+                    return blocks
+                        .into_iter()
+                        .map(|block| FetchedBlock { block, node_index, is_final: true })
+                        .collect();
+                }
+                Err(error) => {
+                    tracing::warn!(height = parent.height, "the address index cannot replace the blocks: {error}")
+                }
+            }
+        }
+        Vec::new()
     }
 
     /// Returns `newest` and its ancestors after `known`, newest first. A node may have reported them as skipped.
@@ -270,15 +325,6 @@ impl BlockSource {
             Purpose::Search => ("none", ClusterCheck::Genesis),
             Purpose::NextSlot | Purpose::Parent => ("accounts", ClusterCheck::Blockhash),
         };
-        // With any lower version, a stranger's transaction could make the call fail.
-        let create_options = |is_final| {
-            json!({
-                "commitment": if is_final { "finalized" } else { "confirmed" },
-                "transactionDetails": details,
-                "rewards": false,
-                "maxSupportedTransactionVersion": u8::MAX,
-            })
-        };
         let mut last_error = create_error(format!("no usable node has stored the block of slot {slot}"));
         for round in 0..ROUND_COUNT {
             self.pool.check_cluster()?;
@@ -292,7 +338,7 @@ impl BlockSource {
                 let node_slots = self.pool.get_node_slots(node_index);
                 let is_probed = node_slots.finalized > 0;
                 let is_final = slot <= if is_probed { node_slots.finalized } else { finalized.solana_slot };
-                let calls = [("getBlock", json!([slot, create_options(is_final)]))];
+                let calls = [create_block_call(slot, details, is_final)];
                 let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, slot, purpose);
                 match self.pool.call_node(node_index, &calls, (Priority::Bulk, check), parse_replies).await {
                     Ok(BlockReply::Found(block)) => return Ok(Some(FetchedBlock { block, node_index, is_final })),

@@ -4,6 +4,7 @@
 //! leaders over QUIC, and to any further endpoints.
 
 mod abortable_http;
+mod address_index;
 mod block_json;
 mod blocks;
 mod endpoints;
@@ -51,8 +52,8 @@ use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
 use self::tip::{PollIntervals, TipPoller};
 use crate::{
-    Block, FeePayerFilter, HeightAnchor, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, PeerAnchor,
-    Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
+    Block, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
+    PeerAnchor, Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
 };
 
 /// A bank accepts a blockhash that is at most 150 blocks older than its parent. So the hash of height `h` lands up to and
@@ -173,6 +174,7 @@ impl SolanaConnection {
             sender: Arc::clone(&sender),
             confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
             fee_payer_filter: Arc::default(),
+            key_lister: Arc::default(),
         };
         Ok(Self {
             runtime,
@@ -287,6 +289,10 @@ impl LedgerConnection for SolanaConnection {
 
     fn set_fee_payer_filter(&self, filter: FeePayerFilter) {
         self.blocks.fee_payer_filter.get_or_init(|| filter);
+    }
+
+    fn set_key_lister(&self, lister: KeyLister) {
+        self.blocks.key_lister.get_or_init(|| lister);
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {

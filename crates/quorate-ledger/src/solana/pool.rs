@@ -168,7 +168,11 @@ impl NodePool {
     /// Returns whether the block scanner of a recovering executor is waiting for the rate limit. Nothing else is urgent
     /// then.
     pub fn is_replaying(&self) -> bool {
-        self.is_recovering.load(Ordering::Relaxed) && self.is_backlogged()
+        self.is_recovering() && self.is_backlogged()
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering.load(Ordering::Relaxed)
     }
 
     pub fn set_recovering(&self, is_recovering: bool) {

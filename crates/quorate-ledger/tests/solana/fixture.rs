@@ -54,6 +54,8 @@ pub struct Chain {
     pub missing_heights: Vec<Slot>,
     /// Changes every blockhash.
     pub fork: u8,
+    /// The address index lacks the transactions of these blocks.
+    pub unindexed_heights: Vec<Slot>,
     pub transactions: BTreeMap<Slot, Vec<Value>>,
     pub accounts: BTreeMap<String, Account>,
     /// The QUIC address of the only leader.
@@ -131,6 +133,23 @@ impl Chain {
             "getMultipleAccounts" => {
                 let addresses = parameters[0].as_array().unwrap().iter();
                 add_context(addresses.map(|address| self.describe_account(address.as_str().unwrap(), tip)).collect())
+            }
+            "getBlocks" => {
+                let slots = (1..=tip).filter(|height| !self.missing_heights.contains(height)).map(convert_to_slot);
+                slots.filter(|&slot| (parameters[0].as_u64()..=parameters[1].as_u64()).contains(&Some(slot))).collect()
+            }
+            "getSignaturesForAddress" => {
+                let is_listed = |&(height, entries): &(&Slot, &Vec<Value>)| {
+                    !self.unindexed_heights.contains(height)
+                        && !self.missing_heights.contains(height)
+                        && json!(entries).to_string().contains(parameters[0].as_str().unwrap())
+                };
+                // Each page has two entries, and a height stands for a signature.
+                let end_height = options["before"].as_str().map_or(tip + 1, |text| text.parse().unwrap());
+                let heights = self.transactions.range(..end_height).rev().filter(is_listed).take(2);
+                heights
+                    .map(|(height, _)| json!({"signature": height.to_string(), "slot": convert_to_slot(*height)}))
+                    .collect()
             }
             "getBlock" => {
                 let height = (1..=tip).find(|&height| parameters[0] == convert_to_slot(height));

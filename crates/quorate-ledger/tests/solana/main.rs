@@ -1,5 +1,6 @@
 //! `SolanaConnection` against scripted nodes and endpoints: what a test validator does not do on request.
 
+mod cold_starts;
 mod fallbacks;
 mod fixture;
 mod inputs;

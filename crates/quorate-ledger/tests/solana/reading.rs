@@ -49,14 +49,6 @@ fn polls_yield_to_the_blocks_of_a_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the scan takes a request for every block")]
-fn known_issue_cold_start_takes_longer_with_the_downtime() {
-    let fixture = Fixture::start();
-    assert_eq!(fixture.read_heights(100, 200).0.len(), 200);
-    assert!(fixture.chain.lock().list_fetched_slots().len() < 200, "the scan takes a request for every block");
-}
-
-#[test]
 fn old_block_is_read_before_the_first_probe_has_ended() {
     let fixture = Fixture::start_with_chain(|chain| {
         chain.hanging_method = Some("getEpochInfo");

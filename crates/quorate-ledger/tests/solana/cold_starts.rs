@@ -1,0 +1,101 @@
+//! Which blocks of a long downtime a recovery reads.
+
+use quorate_ledger::{LedgerConnection, LedgerError};
+use quorate_transaction::{Account, Address};
+use quorate_types::{IntentKey, Slot};
+use serde_json::json;
+
+use crate::fixture::*;
+
+const FIRST_HEIGHT: Slot = 100;
+const TIP_HEIGHT: Slot = 900;
+const LANDING_HEIGHTS: [Slot; 5] = [50, 110, 500, 600, 700];
+const AUTHORITY: Address = Address::new_from_array([8; 32]);
+const THEFT_HEIGHT: Slot = 800;
+
+/// `WATCHED` pays a fee at each of `LANDING_HEIGHTS`, and `AUTHORITY` signs a stranger's transaction.
+fn start_recovery(edit_chain: impl Fn(&mut Chain)) -> Fixture {
+    let fixture = Fixture::start_with_chain(|chain| {
+        (chain.confirmed_height, chain.finalized_height) = (TIP_HEIGHT, TIP_HEIGHT);
+        let mut lamports = 1_000_000;
+        for height in LANDING_HEIGHTS {
+            let mut entry = create_entry(WATCHED, IntentKey([5; 16]), [3; 64]);
+            entry["meta"]["preBalances"] = json!([lamports, 0]);
+            lamports -= 5_000;
+            entry["meta"]["postBalances"] = json!([lamports, 0]);
+            chain.transactions.insert(height, vec![entry]);
+        }
+        chain.accounts.insert(WATCHED.to_string(), Account { lamports, ..Account::default() });
+        let stranger = create_entry(Address::default(), IntentKey([6; 16]), [4; 64]);
+        let mut theft = stranger.clone();
+        theft["transaction"]["accountKeys"][1]["pubkey"] = AUTHORITY.to_string().into();
+        theft["transaction"]["signatures"] = vec![bs58::encode([4; 64]).into_string(); 2].into();
+        chain.transactions.insert(THEFT_HEIGHT, vec![stranger, theft]);
+        edit_chain(chain);
+    });
+    fixture.connection.set_recovering(true);
+    fixture.connection.set_key_lister(Box::new(|| vec![WATCHED, AUTHORITY]));
+    fixture
+}
+
+/// Returns the heights through the tip with a transaction that a key has signed, the number of blocks, and an error.
+fn scan_blocks(fixture: &Fixture) -> (Vec<Slot>, Slot, Option<LedgerError>) {
+    let (mut heights, mut block_count) = (Vec::new(), 0);
+    for block in fixture.connection.subscribe_blocks(FIRST_HEIGHT).unwrap().messages {
+        let Ok(block) = block else { return (heights, block_count, block.err()) };
+        heights.extend(block.find_signed(|signer| [WATCHED, AUTHORITY].contains(signer)).map(|_| block.slot));
+        block_count += 1;
+        if block.slot == TIP_HEIGHT {
+            break;
+        }
+    }
+    (heights, block_count, None)
+}
+
+const EXPECTED_HEIGHTS: [Slot; 5] = [110, 500, 600, 700, THEFT_HEIGHT];
+
+#[test]
+fn recovery_reads_only_the_first_blocks_and_those_that_name_a_key() {
+    let fixture = start_recovery(|_| {});
+    let (heights, block_count, error) = scan_blocks(&fixture);
+    assert_eq!(heights, EXPECTED_HEIGHTS, "error={error:?}");
+    assert_eq!(block_count, 160 + 5);
+    let fetched_count = fixture.chain.lock().list_fetched_slots().len();
+    assert!(fetched_count < 300, "fetched_count={fetched_count}");
+}
+
+#[test]
+fn block_after_the_named_ones_follows_without_a_gap() {
+    let fixture = start_recovery(|_| {});
+    let mut heights =
+        fixture.connection.subscribe_blocks(FIRST_HEIGHT).unwrap().messages.map(|block| block.unwrap().slot);
+    assert!(heights.any(|height| height == TIP_HEIGHT));
+    let mut chain = fixture.chain.lock();
+    (chain.confirmed_height, chain.finalized_height) = (TIP_HEIGHT + 3, TIP_HEIGHT + 3);
+    drop(chain);
+    assert!(heights.take(3).eq(TIP_HEIGHT + 1..=TIP_HEIGHT + 3));
+}
+
+#[test]
+fn landing_that_the_index_omits_is_read() {
+    let cases: [&[Slot]; 5] = [&[500], &[600], &[700], &[50, 110, 500], &LANDING_HEIGHTS];
+    for unindexed_heights in cases {
+        let (heights, _, error) =
+            scan_blocks(&start_recovery(|chain| chain.unindexed_heights = unindexed_heights.into()));
+        assert_eq!(heights, EXPECTED_HEIGHTS, "unindexed_heights={unindexed_heights:?}, error={error:?}");
+    }
+}
+
+#[test]
+fn index_takes_no_recovery_past_a_gap() {
+    let (heights, _, error) = scan_blocks(&start_recovery(|chain| chain.missing_heights = vec![THEFT_HEIGHT]));
+    assert_eq!(heights, EXPECTED_HEIGHTS[..4]);
+    assert!(matches!(error, Some(LedgerError::MissingBlock(_))), "error={error:?}");
+}
+
+#[test]
+fn active_executor_reads_every_block() {
+    let fixture = start_recovery(|_| {});
+    fixture.connection.set_recovering(false);
+    assert_eq!(scan_blocks(&fixture).1, TIP_HEIGHT - FIRST_HEIGHT + 1);
+}
