@@ -18,4 +18,8 @@ the other signers.
 `blocks_that_overtake_their_requests_raise_no_alarm`.
 
 **The first fix kept the queue only in memory.** A tester (a model) restarted the two executors that had read a theft's block while the other three were down, and got no alarm
-(`alarm_lost_without_quorum`). The first 16,384 entries are now stored within about 50 ms: `landings_without_a_verdict_survive_a_restart`. A crash of every reader within that time still loses one.
+(`alarm_lost_without_quorum`). The first 16,384 entries are now stored within about 50 ms: `landings_without_a_verdict_survive_a_restart`.
+
+**A crash within those 50 ms still lost one.** The landing's outcome and the followed slot could be durable before the queue's file. A block now counts as followed only after that write,
+and a recovery audits each landing of its blocks whose stored outcome lacks the action. The followed slot lags by up to 50 ms after an unknown landing. Tests:
+`block_counts_as_followed_only_once_its_landings_are_stored` and `theft_raises_an_alarm_although_its_only_readers_crash_before_they_store_their_suspicion`.

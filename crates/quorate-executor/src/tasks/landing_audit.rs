@@ -5,12 +5,13 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::executor::block_on;
 use parking_lot::Mutex;
-use quorate_protocol::node::CatchUpStream;
+use quorate_ledger::Block;
+use quorate_protocol::node::{CatchUpStream, ControlInput};
 use quorate_protocol::wire::CatchUpFrame;
 use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
 use quorate_storage::{DataDirectory, StorageError, compute_index_hash};
@@ -37,56 +38,94 @@ struct UnknownLanding {
     suspected_us: Option<u64>,
 }
 
-/// The landings that await a verdict. They are stored, because no block is scanned again after a restart.
+/// The landings that await a verdict. They are stored before their blocks count as followed, because a restart scans no
+/// such block again.
 pub struct UnknownLandings {
     /// The next to be asked about are first. They stay during their round.
     queue: Mutex<VecDeque<UnknownLanding>>,
-    has_changed: AtomicBool,
+    /// The keys that were stored at the start. A block that is scanned again does not add them a second time.
+    restored_keys: HashSet<IntentKey>,
+    /// The number of changes to the stored part of the queue.
+    change_count: AtomicU64,
+    /// How many of those have been written, or have failed to be.
+    attempted_count: AtomicU64,
     directory: DataDirectory,
 }
 
 impl UnknownLandings {
     pub fn open(directory: DataDirectory) -> Result<Self, StorageError> {
         let landings = directory.read_unknown_landings()?.into_iter();
+        let restored_keys = landings.clone().map(|(key, _)| key).collect();
         let queue = Mutex::new(landings.map(|(key, slot)| UnknownLanding { key, slot, suspected_us: None }).collect());
-        Ok(Self { queue, has_changed: false.into(), directory })
+        Ok(Self { queue, restored_keys, change_count: 0.into(), attempted_count: 0.into(), directory })
     }
 
     pub fn add_landing(&self, key: IntentKey, slot: Slot) {
         let mut queue = self.queue.lock();
-        if queue.len() < MAX_LANDING_COUNT {
+        if queue.len() < MAX_LANDING_COUNT && !self.restored_keys.contains(&key) {
             queue.push_back(UnknownLanding { key, slot, suspected_us: None });
-            self.has_changed.fetch_or(queue.len() <= MAX_STORED_COUNT, Ordering::Relaxed);
+            self.change_count.fetch_add((queue.len() <= MAX_STORED_COUNT).into(), Ordering::Relaxed);
         }
     }
 
     /// Ends the round of the first `count` landings, of which `undecided` remain.
     fn finish_round(&self, count: usize, undecided: Vec<UnknownLanding>) {
         let mut queue = self.queue.lock();
-        self.has_changed.fetch_or(undecided.len() < count, Ordering::Relaxed);
+        self.change_count.fetch_add((undecided.len() < count).into(), Ordering::Relaxed);
         queue.drain(..count);
         queue.extend(undecided);
     }
 
     /// Runs on a thread of its own, so that a slow peer delays no write.
     pub fn store_continuously(&self) -> ! {
+        let mut stored_count = 0;
         loop {
             std::thread::sleep(STORE_INTERVAL);
-            if let Err(error) = self.store_changes() {
+            if let Err(error) = self.store_changes(&mut stored_count) {
                 tracing::error!(%error, "cannot store the landings that await a verdict");
-                self.has_changed.store(true, Ordering::Relaxed);
                 std::thread::sleep(STORE_RETRY_DELAY);
             }
         }
     }
 
-    fn store_changes(&self) -> Result<(), StorageError> {
-        if !self.has_changed.swap(false, Ordering::Relaxed) {
+    /// `stored_count` is the number of changes that the file has.
+    fn store_changes(&self, stored_count: &mut u64) -> Result<(), StorageError> {
+        let change_count = self.change_count.load(Ordering::Relaxed);
+        if change_count == *stored_count {
             return Ok(());
         }
         let landings: Vec<_> =
             self.queue.lock().iter().take(MAX_STORED_COUNT).map(|landing| (landing.key, landing.slot)).collect();
-        self.directory.write_unknown_landings(&landings)
+        let result = self.directory.write_unknown_landings(&landings);
+        // A file that cannot be written must not keep the executor from following the blocks.
+        self.attempted_count.store(change_count, Ordering::Relaxed);
+        result.map(|()| *stored_count = change_count)
+    }
+}
+
+/// Delays each shard's report of a followed slot until the landings that preceded it are stored.
+#[derive(Default)]
+pub struct FollowedSlotQueue {
+    /// The number of changes that each report waits for, its shard and its slot.
+    reports: VecDeque<(u64, usize, Slot)>,
+}
+
+impl FollowedSlotQueue {
+    /// Moves the reports of `inputs` into the queue, and appends those that wait no longer.
+    pub fn delay_reports<W>(&mut self, landings: &UnknownLandings, inputs: &mut Vec<ControlInput<W>>) {
+        let change_count = landings.change_count.load(Ordering::Relaxed);
+        let attempted_count = landings.attempted_count.load(Ordering::Relaxed);
+        if self.reports.is_empty() && change_count <= attempted_count {
+            return;
+        }
+        inputs.retain(|input| {
+            let ControlInput::Followed { shard_index, slot } = *input else { return true };
+            self.reports.push_back((change_count, shard_index, slot));
+            false
+        });
+        while let Some((_, shard_index, slot)) = self.reports.pop_front_if(|report| report.0 <= attempted_count) {
+            inputs.push(ControlInput::Followed { shard_index, slot });
+        }
     }
 }
 
@@ -137,6 +176,19 @@ impl UnknownLanding {
 }
 
 impl Tasks {
+    /// Queues the landings of `block` that are stored without their action. The shards report only a landing that has no
+    /// outcome yet, so a crash between its outcome and the queue's file would hide it.
+    pub(super) fn queue_stored_landings(&self, block: &Block) {
+        let (store, fee_payers) = (&self.node.get_driver().disk.store, self.node.get_fee_payers());
+        for entry in super::iter_entries(block).filter(|entry| fee_payers.watched.contains(&entry.fee_payer)) {
+            let is_unattributed =
+                |outcome: Outcome| outcome.action_hash.is_none() && outcome.get_signature() == Some(&entry.signature);
+            if store.read(entry.key).ok().flatten().is_some_and(is_unattributed) {
+                self.unknown_landings.add_landing(entry.key, block.slot);
+            }
+        }
+    }
+
     pub(super) fn run_landing_audit(&self) -> ! {
         loop {
             std::thread::sleep(ROUND_INTERVAL);
@@ -229,11 +281,29 @@ mod tests {
         [5, 6].into_iter().for_each(|slot| landings.add_landing(KEY, slot));
         for (count, expected) in [(0, vec![5, 6]), (1, vec![6])] {
             landings.finish_round(count, Vec::new());
-            landings.store_changes().unwrap();
+            landings.store_changes(&mut 0).unwrap();
             let reopened = UnknownLandings::open(landings.directory.clone()).unwrap().queue.into_inner();
             assert!(reopened.iter().all(|landing| landing.key == KEY));
             assert_eq!(Vec::from_iter(reopened.iter().map(|landing| landing.slot)), expected);
         }
+    }
+
+    #[test]
+    fn block_counts_as_followed_only_once_its_landings_are_stored() {
+        let root = tempfile::tempdir().unwrap();
+        let landings = UnknownLandings::open(DataDirectory::open(root.path(), [1; 16], 0).unwrap()).unwrap();
+        let mut queue = FollowedSlotQueue::default();
+        let mut pass_report = |slot| {
+            let mut inputs = vec![ControlInput::<()>::Followed { shard_index: 0, slot }];
+            queue.delay_reports(&landings, &mut inputs);
+            let get_slot = |input| if let ControlInput::Followed { slot, .. } = input { slot } else { unreachable!() };
+            Vec::from_iter(inputs.into_iter().map(get_slot))
+        };
+        assert_eq!(pass_report(4), [4]);
+        landings.add_landing(KEY, 5);
+        assert_eq!(pass_report(5), [0; 0]);
+        landings.store_changes(&mut 0).unwrap();
+        assert_eq!(pass_report(6), [5, 6]);
     }
 
     #[test]

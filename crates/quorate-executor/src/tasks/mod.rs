@@ -19,6 +19,7 @@ use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
 
 use self::catch_up::{EarlyConnections, start_early_connections};
+pub use self::landing_audit::FollowedSlotQueue;
 use self::landing_audit::UnknownLandings;
 use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
@@ -171,6 +172,9 @@ impl Tasks {
                 .filter(|entry| entry.intent_key.is_none() || !watched.contains(entry.fee_payer.as_array()));
             driver.alarms.raise_for_block(block.slot, &foreign.map(|entry| entry.signature).collect::<Vec<_>>());
             driver.alarms.try_sync();
+            if !self.node.is_ready() {
+                self.queue_stored_landings(&block);
+            }
             block_on(self.node.scan_block(block.slot, iter_entries(&block)));
             Ok(())
         })

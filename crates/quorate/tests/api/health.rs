@@ -258,6 +258,26 @@ async fn foreign_transactions_during_a_downtime_raise_alarms() {
 }
 
 #[tokio::test]
+async fn theft_raises_an_alarm_although_its_only_readers_crash_before_they_store_their_suspicion() {
+    let cluster = TestCluster::start().await;
+    let absent = apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS[1..]);
+    let key = IntentKey([1; 16]);
+    send_transfer(&cluster, None, encode_intent_address(key).to_bytes()).await;
+    let paths = [0, 1].map(|index| cluster.cluster.get_executor_config(index).data_dir.join("unknown-landings"));
+    wait_until(async || paths.iter().all(|path| path.exists())).await;
+    let slot = cluster.call_ledger("getSlot", json!([])).await.as_u64();
+    for executor in [0, 1] {
+        wait_until(async || cluster.get(executor, "/v1/status").await.1["followed_slot"].as_u64() > slot).await;
+    }
+    let readers = apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS[..1]);
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    // The third executor copies the outcome from the readers before it scans the block.
+    apply_fault(&cluster, FaultKind::Kill, &["eu-central-2", "ap-northeast-1"]);
+    [readers, absent].into_iter().for_each(|fault| cluster.cluster.undo_fault(fault).unwrap());
+    wait_until(async || cluster.run_json_command(&["status"]).1.to_string().contains(&key.to_string())).await;
+}
+
+#[tokio::test]
 async fn blocks_that_overtake_their_requests_raise_no_alarm() {
     let cluster = TestCluster::start().await;
     let fault = cluster.apply_fault(FaultKind::Delay { delay_ms: 1_000.0, jitter_ms: 0.0 }, "ap-northeast-1");
