@@ -5,12 +5,16 @@ use std::collections::VecDeque;
 use quorate_protocol::{CONGESTION_DELAY_US, LedgerDelay};
 
 /// The round trip with empty queues is the minimum over the present period and the one before. A route that has
-/// become longer counts as a queue for up to two periods.
+/// become longer counts as a queue for up to two periods, unless it forms a plateau.
 const BASE_PERIOD_US: u64 = 2_000_000;
 /// A full queue has a constant delay too, but it drops pings. Periods with more losses than this, or with a backlog,
 /// keep the earlier minimums, up to `MAX_PERIOD_COUNT` periods.
 const MAX_LOST_PING_COUNT: usize = 4;
 const MAX_PERIOD_COUNT: usize = 16;
+/// A round trip that has risen in one step and then stays level for this long, without a loss, is that of a longer route.
+const PLATEAU_DURATION_US: u64 = 300_000;
+/// A round trip that falls by more than this is that of a queue which drains.
+const MAX_PLATEAU_FALL_US: u64 = 3_000;
 const PEAK_HALF_LIFE_US: f64 = 100_000.0;
 /// A longer queue delay counts as this in the peak, so that the peak of an outage decays within a second.
 const MAX_PEAK_US: u64 = 200_000;
@@ -25,6 +29,12 @@ struct Sample {
     backlog_us: u64,
 }
 
+#[derive(Clone, Copy)]
+struct Plateau {
+    first: Sample,
+    min_round_trip_us: u64,
+}
+
 /// All times are on one monotonic clock.
 pub struct DelayEstimator {
     configured_round_trip_us: u64,
@@ -34,6 +44,7 @@ pub struct DelayEstimator {
     /// The largest rise from one pong to the next that the queue delay still includes. A longer route or a stall causes
     /// one such step, whereas a backlog keeps rising.
     step_us: u64,
+    plateau: Option<Plateau>,
     /// How much the backlog has probably grown since the newest answered ping left.
     growth_us: u64,
     congested_until_us: u64,
@@ -52,6 +63,7 @@ impl DelayEstimator {
             unanswered_pings: VecDeque::new(),
             newest: Sample::default(),
             step_us: 0,
+            plateau: None,
             growth_us: 0,
             congested_until_us: 0,
             min_round_trips_us: VecDeque::new(),
@@ -85,6 +97,23 @@ impl DelayEstimator {
             self.congested_until_us = sent_us + round_trip_us + LedgerDelay::CONGESTION_HOLD_US;
         }
         self.newest = Sample { sent_us, round_trip_us, backlog_us };
+        self.update_plateau(ended_count > 1);
+    }
+
+    /// Takes the round trip of a plateau that has lasted long enough for the one with empty queues.
+    fn update_plateau(&mut self, has_lost_ping: bool) {
+        let Sample { sent_us, round_trip_us, .. } = self.newest;
+        let is_step = self.step_us > CONGESTION_DELAY_US && sent_us >= self.congested_until_us && !has_lost_ping;
+        self.plateau.take_if(|plateau| !is_step || round_trip_us + MAX_PLATEAU_FALL_US < plateau.first.round_trip_us);
+        if !is_step {
+            return;
+        }
+        let plateau = self.plateau.get_or_insert(Plateau { first: self.newest, min_round_trip_us: round_trip_us });
+        plateau.min_round_trip_us = plateau.min_round_trip_us.min(round_trip_us);
+        if sent_us >= plateau.first.sent_us + PLATEAU_DURATION_US {
+            self.min_round_trips_us = [plateau.min_round_trip_us].into();
+            (self.step_us, self.plateau) = (0, None);
+        }
     }
 
     fn record_minimum(&mut self, sent_us: u64, round_trip_us: u64) {
@@ -196,10 +225,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a longer route counts as a queue")]
-    fn known_issue_longer_route_stops_counting_as_a_queue_within_a_second() {
+    fn longer_route_stops_counting_as_a_queue_within_a_second() {
         let delay = simulate_link(1_300_000, |sent_us| if sent_us < 100_000 { 2_000 } else { 202_000 });
-        assert_eq!(delay.queue_us, 0, "a longer route counts as a queue");
+        assert_eq!((delay.round_trip_us, delay.queue_us), (202_000, 0));
+    }
+
+    #[test]
+    fn queue_that_fills_at_once_and_drains_slowly_is_no_longer_route() {
+        let delay = simulate_link(1_900_000, |sent_us| if sent_us < 100_000 { 2_000 } else { 202_000 - sent_us / 50 });
+        assert_eq!(delay.round_trip_us, 2_000);
     }
 
     #[test]
