@@ -10,4 +10,10 @@ Models found these by reading, or saw them once.
 | A funded fee payer was once reported as unfunded (row 52). | Not reproduced. A node that trails or replays can give that result. | Balances need a bank within 16 slots of the confirmed one. | `balance_of_a_node_that_trails_is_not_used` |
 | A cold start's scan got a third of the request rate (`solana_downtime`). | The polls kept their rate. | Polls and probes slow down while a recovery's blocks wait. | `polls_yield_to_the_blocks_of_a_recovery` |
 
-A cold start still reads every block of the downtime. Only the address index could replace that, and it can be wrong after a validator's restart.
+[A later fix](bug-solana-downtime.md) ended the scan of every block.
+
+The first fix of row 52 still believed one reply. A balance that has become too low now counts only if a second read, 200 ms later, confirms it
+(`low_balance_counts_only_in_its_second_reply`). The cause of the one observation remains unknown.
+
+**Real pruning** was run once, on a validator with `--limit-ledger-size`. An executor whose missed blocks had been pruned recovered from its peers, and gave the same 20 answers. A cold start after
+a downtime that every node had pruned waited, and named the slot. That is the known limit of [three gaps](bug-dead-fallback-blocks-gap-fill.md).

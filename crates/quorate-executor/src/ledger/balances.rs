@@ -1,5 +1,6 @@
 //! Polls the fee payers' balances. A leader drops the transaction of a fee payer that cannot pay, without a trace.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_ledger::LedgerError;
@@ -8,31 +9,59 @@ use quorate_transaction::Address;
 use super::{LedgerReport, LedgerState};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// One wrong reply must not stop the sends, so a balance that has become too low is read again after this long.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(200);
 /// The rent-exempt minimum of an account without data, and the fee for one signature.
 const MIN_BALANCE_LAMPORTS: u64 = 890_880 + 5_000;
 
 impl LedgerState {
     /// Keeps [`LedgerReport::fee_payer_balances`] current. Returns at once on a ledger without balances.
     pub fn poll_balances(&self, list_fee_payers: impl Fn() -> Vec<Address>) -> anyhow::Result<()> {
+        let mut previous_balances = BTreeMap::new();
         loop {
+            let mut interval = POLL_INTERVAL;
             let addresses = list_fee_payers();
             match self.connection.read_balances(&addresses) {
                 Ok(None) => return Ok(()),
                 Ok(Some(balances)) => {
-                    self.report.lock().fee_payer_balances = addresses.into_iter().zip(balances).collect()
+                    let balances = addresses.into_iter().zip(balances).collect();
+                    if has_new_shortfall(&previous_balances, &balances) {
+                        interval = CONFIRMATION_DELAY;
+                    } else {
+                        self.report.lock().fee_payer_balances = balances.clone();
+                    }
+                    previous_balances = balances;
                 }
                 // The subscriptions report an outage.
                 Err(LedgerError::Unavailable(_) | LedgerError::MissingBlock(_)) => {}
                 Err(LedgerError::Unusable(cause)) => return self.reject_ledger(cause),
             }
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(interval);
         }
     }
+}
+
+fn has_new_shortfall(previous: &BTreeMap<Address, u64>, current: &BTreeMap<Address, u64>) -> bool {
+    let is_short = |lamports: &u64| *lamports < MIN_BALANCE_LAMPORTS;
+    current.iter().any(|(address, lamports)| is_short(lamports) && !previous.get(address).is_some_and(is_short))
 }
 
 impl LedgerReport {
     /// Returns `None` until the balance is read, and on a ledger without balances.
     pub fn is_funded(&self, fee_payer: &Address) -> Option<bool> {
         self.fee_payer_balances.get(fee_payer).map(|&lamports| lamports >= MIN_BALANCE_LAMPORTS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn low_balance_counts_only_in_its_second_reply() {
+        let [funded, empty] =
+            [MIN_BALANCE_LAMPORTS, 0].map(|lamports| BTreeMap::from([(Address::default(), lamports)]));
+        assert!(has_new_shortfall(&funded, &empty) && has_new_shortfall(&BTreeMap::new(), &empty));
+        assert!(!has_new_shortfall(&empty, &empty) && !has_new_shortfall(&empty, &funded));
     }
 }
