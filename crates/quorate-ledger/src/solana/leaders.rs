@@ -31,6 +31,8 @@ const TARGET_SLOT_COUNT: usize = 5;
 const LATE_TARGET_SLOT_COUNT: usize = 16;
 /// A connection is opened this many slots before its leader's turn.
 const CONNECTED_SLOT_COUNT: usize = 20;
+/// No hash verifies a processed slot, so one that is further ahead of the confirmed chain is ignored.
+const MAX_PROCESSED_LEAD_SLOTS: Slot = 128;
 const SCHEDULE_SLOT_COUNT: usize = 512;
 const SCHEDULE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -168,10 +170,11 @@ impl LeaderSender {
 
 /// Returns the slot that its leader is producing now. Slots pass at a steady rate, also while no block arrives.
 fn estimate_current_slot(bank: &Bank, pool: &NodePool, slot_duration: Duration) -> Slot {
-    let observations =
-        pool.get_status().processed_slot.into_iter().chain([(bank.position.solana_slot, bank.received_at)]);
-    let estimates = observations.map(|(slot, at)| slot + 1 + at.elapsed().div_duration_f64(slot_duration) as Slot);
-    estimates.max().expect("the bank is an observation")
+    let extrapolate_slot =
+        |(slot, at): (Slot, Instant)| slot + 1 + at.elapsed().div_duration_f64(slot_duration) as Slot;
+    let bank_slot = extrapolate_slot((bank.position.solana_slot, bank.received_at));
+    let processed_slot = pool.get_status().processed_slot.map(extrapolate_slot);
+    processed_slot.filter(|&slot| slot <= bank_slot + MAX_PROCESSED_LEAD_SLOTS).unwrap_or(0).max(bank_slot)
 }
 
 /// Keeps the validators' addresses current. On a public cluster the list has megabytes.

@@ -1,5 +1,6 @@
 //! The executor's own node and its fallbacks: which one gets a call, and what happens after a failure.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,12 +25,16 @@ pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// During a replay, one probe in this many is made.
 const REPLAY_PROBE_PERIOD: u64 = 4;
-/// A node that hangs, throttles, trails or gives invalid data is the last choice for this long.
+/// A node that hangs, keeps failing, throttles, trails or gives invalid data is the last choice for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// Two absent leaders in a row put the newest shred this many slots after the newest block.
 const MAX_LAG_SLOTS: Slot = 8;
 /// A node whose confirmed block is further behind another node's would cost its executor's votes.
 const MAX_CONFIRMED_LAG_BLOCKS: Slot = 2;
+/// A node is failing after this many consecutive failures, and this long without a success.
+const FAILING_THRESHOLD: (u32, Duration) = (3, Duration::from_secs(1));
+/// `getHealth` succeeds only within this many slots of the cluster.
+const MAX_HEALTHY_LAG_SLOTS: Slot = 128;
 /// A call fails for good after it has failed on every node this many times.
 pub(super) const ROUND_COUNT: u32 = 6;
 /// The failure ratio is an exponential average over about this many requests...
@@ -76,11 +81,13 @@ impl Probe {
             other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot;
         let has_lag = |own: Slot, other: Slot, max_lag: Slot| other.saturating_sub(own) > max_lag + passed_count;
         // Skipped slots widen the first difference, and a wrong height the second.
-        let has_confirmed_lag = self.confirmed.zip(other.confirmed).is_some_and(|((own, _), (other, _))| {
-            has_lag(own.solana_slot, other.solana_slot, MAX_CONFIRMED_LAG_BLOCKS)
-                && has_lag(own.height, other.height, MAX_CONFIRMED_LAG_BLOCKS)
-        });
-        has_confirmed_lag || has_lag(self.processed.solana_slot, other.processed.solana_slot, MAX_LAG_SLOTS)
+        let is_trailing = |own: Position, other: Position, max_lag| {
+            has_lag(own.solana_slot, other.solana_slot, max_lag) && has_lag(own.height, other.height, max_lag)
+        };
+        self.confirmed
+            .zip(other.confirmed)
+            .is_some_and(|(own, other)| is_trailing(own.0, other.0, MAX_CONFIRMED_LAG_BLOCKS))
+            || is_trailing(self.processed, other.processed, MAX_LAG_SLOTS)
     }
 }
 
@@ -90,16 +97,58 @@ struct NodeStatus {
     /// The smaller lag of the last two probes.
     lag_slots: Slot,
     demoted_until: Option<Instant>,
+    /// The last probe showed it behind another node.
+    is_trailing: bool,
+    succeeded_at: Option<Instant>,
+    /// The failed calls since then.
+    failure_count: u32,
     /// Why the node belongs to another cluster.
     mismatch: Option<String>,
+}
+
+/// The order in which nodes get a call.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Working,
+    /// It still answers. The demotion ends then.
+    Demoted(Instant),
+    Trailing(Instant),
+    /// The time of its last success.
+    Failing(Reverse<Option<Instant>>),
+}
+
+impl NodeStatus {
+    fn is_failing(&self, now: Instant) -> bool {
+        self.failure_count >= FAILING_THRESHOLD.0 && self.succeeded_at.is_none_or(|at| now > at + FAILING_THRESHOLD.1)
+    }
+
+    fn compute_rank(&self, now: Instant) -> Rank {
+        match self.demoted_until.filter(|&until| until > now) {
+            None => Rank::Working,
+            Some(_) if self.is_failing(now) => Rank::Failing(Reverse(self.succeeded_at)),
+            Some(until) if self.is_trailing => Rank::Trailing(until),
+            Some(until) => Rank::Demoted(until),
+        }
+    }
+
+    fn record_result<T>(&mut self, result: &Result<T, CallError>) {
+        let now = Instant::now();
+        match result {
+            Ok(_) => (self.succeeded_at, self.failure_count) = (Some(now), 0),
+            Err(_) => self.failure_count = self.failure_count.saturating_add(1),
+        }
+        if matches!(result, Err(CallError::Timeout(_) | CallError::Throttled)) || self.is_failing(now) {
+            self.demoted_until = Some(now + DEMOTION_DURATION);
+        }
+    }
 }
 
 /// What the probes and calls have shown of all nodes together.
 #[derive(Clone, Default)]
 pub(super) struct PoolStatus {
-    /// The processed Solana slot in the first probe of a node that had caught up. A cold start relies on it.
+    /// The lowest Solana slot that a round of probes has shown for the nodes that had caught up. A cold start relies on it.
     pub start_slot: Option<Slot>,
-    /// The newest processed slot, and when it was read.
+    /// The newest processed slot, from an own node if one answers, and when it was read.
     pub processed_slot: Option<(Slot, Instant)>,
     /// How far the best node trails the cluster, or zero if that is within the usual variation.
     pub lag_slots: Slot,
@@ -157,7 +206,7 @@ impl NodePool {
     pub fn list_nodes(&self) -> Vec<usize> {
         let (status, now) = (self.status.lock(), Instant::now());
         let indexes = status.nodes.iter().positions(|node| node.mismatch.is_none());
-        indexes.sorted_by_key(|&index| status.nodes[index].demoted_until.filter(|&until| until > now)).collect()
+        indexes.sorted_by_key(|&index| status.nodes[index].compute_rank(now)).collect()
     }
 
     /// Returns whether calls to the best node are waiting for its rate limit.
@@ -240,10 +289,8 @@ impl NodePool {
         let node = &self.nodes[index];
         let replies = node.send_batch(calls, priority, check).await;
         let result = replies.and_then(|(replies, round_trip)| parse_replies(replies, round_trip));
-        if matches!(result, Err(CallError::Timeout(_) | CallError::Throttled)) {
-            self.demote_node(index);
-        }
         let mut status = self.status.lock();
+        status.nodes[index].record_result(&result);
         let had_frequent_errors = status.has_frequent_errors();
         let change = (f64::from(result.is_err()) - status.failure_ratio) / AVERAGED_REQUEST_COUNT;
         status.failure_ratio = (status.failure_ratio + change).min(FAILURE_RATIO_RANGE.1);
@@ -370,7 +417,10 @@ impl NodePool {
     }
 
     fn record_probes(&self, probes: &[Option<Probe>], probed_at: Instant) {
-        let Some(newest_slot) = probes.iter().flatten().map(|probe| probe.processed.solana_slot).max() else { return };
+        let get_slot = |probe: &Probe| probe.processed.solana_slot;
+        let own_probes = &probes[..self.own_count];
+        let find_newest_slot = |probes: &[Option<Probe>]| probes.iter().flatten().map(get_slot).max();
+        let Some(newest_slot) = find_newest_slot(own_probes).or(find_newest_slot(probes)) else { return };
         let status = &mut *self.status.lock();
         for (node, probe) in status.nodes.iter_mut().zip(probes) {
             let Some(mut probe) = *probe else { continue };
@@ -380,7 +430,8 @@ impl NodePool {
             }
             node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
             node.mismatch = None;
-            if probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration)) {
+            node.is_trailing = probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration));
+            if node.is_trailing {
                 node.demoted_until = Some(probed_at + DEMOTION_DURATION);
             }
         }
@@ -388,7 +439,13 @@ impl NodePool {
         let lag_slots = probed_nodes.map(|(node, _)| node.lag_slots).min();
         status.lag_slots = lag_slots.filter(|&lag_slots| lag_slots > MAX_LAG_SLOTS).unwrap_or(0);
         status.processed_slot = Some((newest_slot, probed_at));
-        let healthy_probes = probes.iter().flatten().filter(|probe| probe.is_healthy);
-        status.start_slot = status.start_slot.or(healthy_probes.map(|probe| probe.processed.solana_slot).max());
+        // A slot that is too high would keep the executor from starting.
+        let list_healthy_slots = |probes: &[Option<Probe>]| {
+            probes.iter().flatten().filter(|probe| probe.is_healthy).map(get_slot).collect_vec()
+        };
+        let max_slot =
+            list_healthy_slots(own_probes).iter().max().map_or(Slot::MAX, |slot| slot + MAX_HEALTHY_LAG_SLOTS);
+        let start_slot = list_healthy_slots(probes).into_iter().filter(|&slot| slot <= max_slot).max();
+        status.start_slot = status.start_slot.into_iter().chain(start_slot).min();
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use quorate_ledger::{HeightAnchor, LedgerConnection, LedgerError, PeerAnchor};
 use quorate_types::{IntentKey, Slot};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::fixture::*;
 
@@ -123,9 +123,7 @@ fn read_first_slot(fixture: &Fixture) -> Slot {
 /// Waits until the connection has rejected the fallback's bank twice more.
 fn expect_unverified_heights(fixture: &Fixture) {
     fixture.fallback_chain.lock().calls.clear();
-    let count_polls =
-        || fixture.fallback_chain.lock().calls.iter().filter(|call| call["method"] == "getMultipleAccounts").count();
-    wait_until(|| count_polls() >= 3);
+    wait_until(|| count_polls(&fixture.fallback_chain.lock()) >= 3);
     assert_eq!((fixture.connection.get_height_anchor(), fixture.poll_link().unwrap().newest_slot), (None, None));
     assert!(fixture.connection.needs_peer_anchors());
     assert!(fixture.connection.find_problem().unwrap().contains("heights"));
@@ -184,4 +182,53 @@ fn chain_that_is_read_anew_from_a_shared_fallback_keeps_its_heights() {
     wait_until(|| fixture.connection.needs_peer_anchors());
     fixture.fallback_chain.lock().fork = 0;
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(340));
+}
+
+#[test]
+fn fallback_that_reports_a_distant_processed_block_delays_no_start_and_chooses_no_leader() {
+    let fixture = Fixture::start_with_two_chains(
+        |_| {},
+        |shared| (shared.height_error, shared.slot_error) = (100_000, 1_000_000),
+    );
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    fixture.chain.lock().failure_period = Some(1);
+    wait_for_probes(&fixture);
+    let calls = [&fixture.chain, &fixture.fallback_chain].map(|chain| chain.lock().calls.clone()).concat();
+    let mut schedule_calls = calls.iter().filter(|call| call["method"] == "getSlotLeaders");
+    assert!(schedule_calls.all(|call| call["params"][0].as_u64() < Some(1_000_000)));
+}
+
+/// Returns the number of polls that `chain` has answered.
+fn count_polls(chain: &Chain) -> usize {
+    let is_poll = |call: &&Value| call["method"] == "getMultipleAccounts" && call["params"][0][1].is_string();
+    chain.calls.iter().filter(is_poll).count()
+}
+
+#[test]
+fn node_that_keeps_failing_loses_its_calls() {
+    let fixture = Fixture::start_with_shared_fallback();
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    fixture.chain.lock().failure_period = Some(1);
+    let request_count = fixture.chain.lock().request_count;
+    // Without a demotion, each of the fallback's polls follows a failed one.
+    wait_until(|| {
+        count_polls(&fixture.fallback_chain.lock()) > fixture.chain.lock().request_count - request_count + 20
+    });
+}
+
+#[test]
+fn node_that_has_throttled_once_precedes_a_fallback_that_is_dead_or_frozen() {
+    let faults: [fn(&mut Chain); 2] =
+        [|chain| chain.delay = TIMEOUT, |chain| (chain.confirmed_height, chain.finalized_height) = (200, 200)];
+    for apply_fault in faults {
+        let fixture = Fixture::start_with_two_chains(|_| {}, apply_fault);
+        wait_until(|| fixture.chain.lock().calls.iter().filter(|call| call["method"] == "getHealth").count() >= 5);
+        let mut chain = fixture.chain.lock();
+        let failed_count = chain.request_count + 1;
+        (chain.failed_request, chain.failure_status) = (Some(failed_count), Some(StatusCode::TOO_MANY_REQUESTS));
+        fixture.fallback_chain.lock().first_methods.clear();
+        drop(chain);
+        wait_until(|| fixture.chain.lock().request_count > failed_count + 20);
+        assert!(!fixture.fallback_chain.lock().first_methods.contains(&"getMultipleAccounts".into()));
+    }
 }

@@ -66,12 +66,18 @@ pub struct Chain {
     pub lacks_health: bool,
     /// `getLatestBlockhash` and `getEpochInfo` add this to the height.
     pub height_error: i64,
+    /// `getEpochInfo` adds this to the slot.
+    pub slot_error: Slot,
     /// Each request waits this long.
     pub delay: Duration,
     /// A request that starts with this method gets no response.
     pub hanging_method: Option<&'static str>,
     /// Every request with this period fails.
     pub failure_period: Option<usize>,
+    /// The request that raises `request_count` to this value fails.
+    pub failed_request: Option<usize>,
+    /// The first method of each request that has arrived.
+    pub first_methods: Vec<Value>,
     /// The status of a failed request. `None`: 503.
     pub failure_status: Option<StatusCode>,
     /// The next call of each method in turn gets this in place of its reply, as `{"result": ...}` or `{"error": ...}`.
@@ -125,7 +131,9 @@ impl Chain {
             "getSlotLeaders" => vec![WATCHED.to_string(); 512].into(),
             "simulateTransaction" => add_context(json!({"err": null, "unitsConsumed": 150})),
             "getMaxShredInsertSlot" => 0.into(),
-            "getEpochInfo" => json!({"absoluteSlot": convert_to_slot(tip), "blockHeight": reported_height}),
+            "getEpochInfo" => {
+                json!({"absoluteSlot": convert_to_slot(tip) + self.slot_error, "blockHeight": reported_height})
+            }
             "getLatestBlockhash" => add_context(
                 json!({"blockhash": self.get_hash(tip).to_string(), "lastValidBlockHeight": reported_height + 150}),
             ),
@@ -174,6 +182,7 @@ async fn answer_batch(
     State(chain): State<SharedChain>,
     Json(calls): Json<Vec<Value>>,
 ) -> Result<Json<Value>, StatusCode> {
+    chain.lock().first_methods.push(calls[0]["method"].clone());
     if chain.lock().hanging_method.is_some_and(|method| calls[0]["method"] == method) {
         std::future::pending::<()>().await;
     }
@@ -183,7 +192,9 @@ async fn answer_batch(
     }
     let mut chain = chain.lock();
     chain.request_count += 1;
-    if chain.failure_period.is_some_and(|period| chain.request_count.is_multiple_of(period)) {
+    if chain.failed_request == Some(chain.request_count)
+        || chain.failure_period.is_some_and(|period| chain.request_count.is_multiple_of(period))
+    {
         return Err(chain.failure_status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE));
     }
     if let Some((_, mut reply)) = chain.scripted_replies.pop_front_if(|(method, _)| calls[0]["method"] == *method) {
@@ -240,12 +251,17 @@ impl Fixture {
 
     /// The own node fails from the start, and the shared fallback's heights are wrong by `height_error`.
     pub fn start_without_own_node(height_error: i64) -> Self {
-        let node_count = Cell::new(0);
-        let edit_chain = |chain: &mut Chain| match node_count.replace(node_count.get() + 1) {
-            0 => chain.failure_period = Some(1),
-            _ => chain.height_error = height_error,
-        };
-        Self::start_chains(2, edit_chain, |settings| settings.shared_rpc_urls = settings.rpc_urls.split_off(1))
+        Self::start_with_two_chains(|own| own.failure_period = Some(1), |shared| shared.height_error = height_error)
+    }
+
+    /// Like [`Self::start_with_chain`] for an own node and a shared fallback. The connection also sends to the leaders.
+    pub fn start_with_two_chains(edit_own: impl Fn(&mut Chain), edit_shared: impl Fn(&mut Chain)) -> Self {
+        let is_shared = Cell::new(false);
+        let edit_chain = |chain: &mut Chain| if is_shared.replace(true) { edit_shared(chain) } else { edit_own(chain) };
+        Self::start_chains(2, edit_chain, |settings| {
+            settings.shared_rpc_urls = settings.rpc_urls.split_off(1);
+            settings.tpu_identity_seed = Some([1; 32]);
+        })
     }
 
     pub fn start_with(edit_settings: impl FnOnce(&mut SolanaSettings)) -> Self {
