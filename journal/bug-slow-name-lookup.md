@@ -13,3 +13,7 @@
 fails between the two connects, the second still lasts until the kernel gives up.
 
 **Tests.** `crates/quorate-client/tests/connection.rs`, `sdk/python/tests/test_connections.py` and `sdk/typescript/test/transport.test.ts`.
+
+**The Solana connection had the same fault** (`silent_name_server_cuts_nodes`, found by another independent tester, a model). A lookup of 5 s outlasted every request's
+timeout, so no executor reached its node again. Nodes and sending endpoints now look up in a task of their own, and use the last addresses meanwhile:
+`abandoned_lookup_serves_later_connections_also_while_the_next_one_hangs`.

@@ -1,7 +1,9 @@
 """A sending service beside the leaders: its key, its tips, its outages and its rejections."""
 
+import base64
 import dataclasses
 import json
+import struct
 import threading
 import time
 import uuid
@@ -10,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
+from solders.pubkey import Pubkey
 
 API_KEY = "key-of-the-service"
 TIP_ACCOUNT = create_address()
@@ -25,7 +28,7 @@ class Service:
 
 
 @pytest.fixture(scope="module")
-def service(cluster: Cluster) -> Iterator[Service]:
+def service(cluster: Cluster, watched_account: Pubkey) -> Iterator[Service]:
     state = Service()
 
     class Handler(BaseHTTPRequestHandler):
@@ -33,7 +36,7 @@ def service(cluster: Cluster) -> Iterator[Service]:
             call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             failure = None if self.headers["x-api-key"] == API_KEY else (401, "no key")
             failure = (503, "down") if state.is_down else failure
-            if call["method"] == "sendTransaction":
+            if call["method"] == "sendTransaction" and call["params"]:
                 state.copy_times.append(time.time())
                 if not (failure := failure or state.failure):
                     cluster.node.send_bytes(call["params"][0])
@@ -50,7 +53,7 @@ def service(cluster: Cluster) -> Iterator[Service]:
             [[ledger.send_endpoint]]
             url = "http://127.0.0.1:{server.server_port}"
             headers = {{ x-api-key = "{API_KEY}" }}
-            tip_accounts = ["{TIP_ACCOUNT}"]
+            tip_accounts = ["{TIP_ACCOUNT}", "{watched_account}"]
         """
         with cluster.override_config(lambda text: text + table):
             yield state
@@ -80,14 +83,19 @@ def test_rejection_reaches_the_bot_and_no_leader_gets_the_tipped_bytes(cluster: 
     assert cluster.call_api(0, "/readyz")[0] == 200
 
 
-def test_tipped_intent_keeps_its_id_while_its_only_endpoint_is_down(cluster: Cluster, service: Service) -> None:
+def test_tipped_intent_keeps_its_id_while_its_only_endpoint_is_down(
+    cluster: Cluster, service: Service, watched_account: Pubkey
+) -> None:
+    parameters = base64.b64encode(struct.pack("<Q", 100 * SOL)).decode()
+    action = {"kind": "custom", "strategy": "top_up", "addresses": [str(watched_account)], "parameters": parameters}
     service.is_down = True
     try:
         # A probe finds the outage, or else the copies of this intent.
         cluster.call_api(0, "/v1/intents?wait_ms=0", create_tipped_request(cluster, 1500))
         wait_until("status names the endpoint", lambda: "its tip" in str(cluster.get_status(0)["ledger"]["errors"]))
-        status, answer = cluster.call_api(0, "/v1/intents", create_tipped_request(cluster, 1500))
-        assert (status, answer["error"]["code"]) == (503, "ledger_unavailable")
+        for request in (create_tipped_request(cluster, 1500), {"intent_id": uuid.uuid4().hex, "action": action}):
+            status, answer = cluster.call_api(0, "/v1/intents", request)
+            assert (status, answer.get("error", {}).get("code")) == (503, "ledger_unavailable"), answer
     finally:
         service.is_down = False
     cluster.wait_until_healthy()

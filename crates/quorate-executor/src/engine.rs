@@ -45,6 +45,21 @@ impl ExecutorEngine {
         }
     }
 
+    fn find_route(&self, request: &Request) -> Route {
+        let driver = self.node.get_driver();
+        let (connection, keys) = (driver.ledger.get_connection(), list_instruction_keys(&request.body));
+        if !keys.is_empty() {
+            return connection.find_route(keys);
+        }
+        // Only a build shows the accounts of another strategy's transaction.
+        let feed = driver.ledger.feed.load_full().filter(|_| connection.is_tip_route_down());
+        let bytes = feed.and_then(|feed| {
+            let request = Request { pinned_slot: feed.window.get_newest_slot(), ..request.clone() };
+            driver.builder.load().build_for_simulation(&request, &feed.window, None)
+        });
+        bytes.and_then(|bytes| connection.find_transaction_route(&bytes)).unwrap_or(Route::Default)
+    }
+
     /// Returns `None` if the call is rejected, or is submitted once its lookup tables have been read.
     fn prepare_solana_call(&self, (request, waiter): (Request, Waiter)) -> Option<(Request, Waiter, u64)> {
         // A finished intent gets its answer whatever the state of the ledger and the tables.
@@ -53,9 +68,7 @@ impl ExecutorEngine {
         }
         let health = self.health.find_status(get_monotonic_us());
         let connection = self.node.get_driver().ledger.get_connection();
-        // Only a build shows the accounts of another strategy's transaction.
-        let keys = list_instruction_keys(&request.body);
-        let is_unavailable = match if keys.is_empty() { Route::Default } else { connection.find_route(keys) } {
+        let is_unavailable = match self.find_route(&request) {
             Route::Default => health.is_some_and(|health| health.is_ledger_unavailable),
             Route::Tipped => health.is_some_and(|health| health.is_ledger_unreadable),
             Route::Unavailable => true,

@@ -208,6 +208,16 @@ pub trait LedgerConnection: Send + Sync {
         Route::Default
     }
 
+    /// Returns whether some endpoint takes tips, and either the transactions with a tip or those without have no route.
+    fn is_tip_route_down(&self) -> bool {
+        false
+    }
+
+    /// Like [`Self::find_route`] for the accounts of the transaction `bytes`. Returns `None` while those are unknown.
+    fn find_transaction_route(&self, _bytes: &[u8]) -> Option<Route> {
+        Some(Route::Default)
+    }
+
     /// Returns whether transactions are waiting for stream credit or a rate limit, so that a new one would wait too.
     fn is_saturated(&self) -> bool {
         false

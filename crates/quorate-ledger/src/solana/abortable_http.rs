@@ -20,12 +20,13 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use tower::util::MapResponse;
 
+use super::resolver::CachingResolver;
 use super::rpc::{CONNECT_TIMEOUT, CallError};
 
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 
 type Socket = TokioIo<TcpStream>;
-type Connector = HttpsConnector<MapResponse<HttpConnector, fn(Socket) -> Socket>>;
+type Connector = HttpsConnector<MapResponse<HttpConnector<CachingResolver>, fn(Socket) -> Socket>>;
 
 /// It speaks only HTTP/1.1, where dropping a request closes its connection.
 pub(super) struct AbortableClient {
@@ -43,7 +44,7 @@ fn enable_reset_on_close(socket: Socket) -> Socket {
 impl AbortableClient {
     /// Every request goes to `url` with `headers`.
     pub fn new(url: &Url, mut headers: HeaderMap) -> io::Result<Self> {
-        let mut connector = HttpConnector::new();
+        let mut connector = HttpConnector::new_with_resolver(CachingResolver::default());
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));

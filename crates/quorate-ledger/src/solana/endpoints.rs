@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -14,9 +14,9 @@ use reqwest::header::HeaderMap;
 use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
 use super::abortable_http::AbortableClient;
+use super::endpoint_status::EndpointStatus;
 use super::rate_limiter::{Priority, RateLimiter};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::CallError;
@@ -27,11 +27,11 @@ use crate::SendFailure;
 const MAX_REQUEST_COUNT: usize = 256;
 /// A request without a reply is abandoned after this long, so that a later copy takes another connection.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// An endpoint is down once it has only failed for this long. Repeats cover a shorter outage.
-const MAX_OUTAGE: Duration = Duration::from_secs(2);
 /// A probe keeps a connection open, and shows the end of an outage.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
+/// The JSON-RPC errors that describe the endpoint instead of the call: a rate limit (two forms), an unhealthy node and an
+/// internal error.
+const OUTAGE_CODES: [i64; 4] = [429, -32429, -32005, -32603];
 
 #[derive(Clone, Debug, Default)]
 pub struct EndpointSettings {
@@ -51,15 +51,6 @@ pub(super) enum SendError {
     Unavailable(String),
 }
 
-#[derive(Default)]
-struct EndpointStatus {
-    answered_at: Option<Instant>,
-    /// The first of the failures since the last answer.
-    failing_since: Option<Instant>,
-    /// The last call was not permitted, so an answer to `getHealth` would prove nothing.
-    is_forbidden: bool,
-}
-
 pub(super) struct EndpointSender {
     client: AbortableClient,
     url: Url,
@@ -72,7 +63,7 @@ pub(super) struct EndpointSender {
 }
 
 fn is_forbidden(response: &Result<(StatusCode, String), CallError>) -> bool {
-    matches!(response, Ok((StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_IMPLEMENTED, _)))
+    response.as_ref().is_ok_and(|(status, _)| matches!(status.as_u16(), 401 | 403..=405 | 501))
 }
 
 impl EndpointSender {
@@ -105,7 +96,7 @@ impl EndpointSender {
     }
 
     pub fn is_up(&self) -> bool {
-        self.status.lock().failing_since.is_none_or(|failing_since| failing_since.elapsed() < MAX_OUTAGE)
+        self.status.lock().is_up(Instant::now())
     }
 
     fn try_acquire(&self, priority: Priority) -> bool {
@@ -127,32 +118,46 @@ impl EndpointSender {
         let parameters = json!([BASE64_STANDARD.encode(bytes), options]);
         let sender = Arc::clone(self);
         tokio::spawn(async move {
-            // A request that the deadline or a stop ends says nothing about the endpoint.
+            // A request that the deadline or a stop ends may have been about to succeed, so a probe decides.
             let result = send_permit.run_transmission(sender.post_call("sendTransaction", parameters)).await;
             drop((permit, send_permit));
-            if let Some(Err(error)) = result.map(|response| sender.record_response(response)) {
-                sender.lost_count.fetch_add(1, Ordering::Relaxed);
-                handle_error(error);
+            match result.map(|response| sender.record_response(response, true)) {
+                Some(Ok(())) => {}
+                Some(Err(error)) => {
+                    sender.lost_count.fetch_add(1, Ordering::Relaxed);
+                    handle_error(error);
+                }
+                None => {
+                    sender.status.lock().needs_send_probe = true;
+                    sender.replace_connection().await;
+                }
             }
         });
         Ok(())
     }
 
+    /// An abandoned request takes its connection with it. On a long route a handshake outlasts a copy's window, so the
+    /// copies would never open another.
+    async fn replace_connection(&self) {
+        if let Ok(_permit) = self.permits.try_acquire()
+            && self.try_acquire(Priority::Bulk)
+        {
+            let _ = self.post_call("getHealth", json!([])).await;
+        }
+    }
+
     async fn probe_continuously(self: Arc<Self>) {
         loop {
-            let is_due = {
-                let status = self.status.lock();
-                status.failing_since.is_some() || status.answered_at.is_none_or(|at| at.elapsed() > MAX_IDLE_DURATION)
-            };
+            let is_due = self.status.lock().is_probe_due(Instant::now());
             if is_due && self.try_acquire(Priority::Bulk) {
                 // A service that rejects the call has answered all the same. One that forbids every method but its own
                 // gets that without a transaction.
-                let method = if self.status.lock().is_forbidden { "sendTransaction" } else { "getHealth" };
+                let method = if self.status.lock().needs_send_probe { "sendTransaction" } else { "getHealth" };
                 let mut response = self.post_call(method, json!([])).await;
                 if method == "getHealth" && is_forbidden(&response) && self.try_acquire(Priority::Live) {
                     response = self.post_call("sendTransaction", json!([])).await;
                 }
-                let _ = self.record_response(response);
+                let _ = self.record_response(response, false);
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
@@ -163,37 +168,50 @@ impl EndpointSender {
         tokio::time::timeout(REQUEST_TIMEOUT, request).await.unwrap_or(Err(CallError::Timeout(REQUEST_TIMEOUT)))
     }
 
-    /// Records whether the endpoint has answered a call.
-    fn record_response(&self, response: Result<(StatusCode, String), CallError>) -> Result<(), SendError> {
-        let is_forbidden = is_forbidden(&response);
+    /// Records whether the endpoint has answered a transaction or a probe.
+    fn record_response(
+        &self,
+        response: Result<(StatusCode, String), CallError>,
+        is_transaction: bool,
+    ) -> Result<(), SendError> {
+        // A server that breaks on a call without parameters must not stay down because of that probe.
+        let needs_send_probe = match &response {
+            Ok((status, _)) => is_transaction || *status != StatusCode::BAD_GATEWAY,
+            Err(error) => matches!(error, CallError::Timeout(_)),
+        };
         let result = match response {
-            Ok((status, body)) => self.interpret_response(status, &body),
+            Ok((status, body)) => self.interpret_response(status, &body, is_transaction),
             Err(error) => Err(SendError::Unavailable(self.describe_error("failed", &error.to_string()))),
         };
         let (mut status, now) = (self.status.lock(), Instant::now());
-        status.is_forbidden = is_forbidden;
-        match &result {
-            Err(SendError::Unavailable(message)) if status.failing_since.is_none() => {
-                status.failing_since = Some(now);
+        if let Err(SendError::Unavailable(message)) = &result {
+            status.needs_send_probe = needs_send_probe;
+            if status.record_failure(now, is_transaction) {
                 tracing::warn!("{message}");
             }
-            Err(SendError::Unavailable(_)) => {}
-            _ => *status = EndpointStatus { answered_at: Some(now), failing_since: None, is_forbidden: false },
+        } else {
+            status.record_answer(now, is_transaction);
         }
         result
     }
 
-    /// Sending services reject a transaction with the status 200, 400 or 500.
-    fn interpret_response(&self, status: StatusCode, body: &str) -> Result<(), SendError> {
+    /// Sending services reject a transaction with the status 200, 400 or 500, and say why in JSON.
+    fn interpret_response(&self, status: StatusCode, body: &str, is_transaction: bool) -> Result<(), SendError> {
         let reply: Value = serde_json::from_str(body).unwrap_or_default();
         if status.is_success() && reply["error"].is_null() {
             return Ok(());
         }
-        let message = reply["error"]["message"].as_str().or(reply["message"].as_str()).unwrap_or(body);
-        let cause = format!("HTTP {}: {message}", status.as_u16());
-        Err(match status.as_u16() {
-            401 | 403 | 408 | 429 | 501.. => SendError::Unavailable(self.describe_error("failed", &cause)),
-            _ => SendError::Rejected(self.describe_error("rejected the transaction", &cause)),
+        let message = reply["error"]["message"].as_str().or(reply["message"].as_str());
+        let is_outage = match status.as_u16() {
+            300..=399 | 401..=408 | 410 | 429 | 501.. => true,
+            _ if !is_transaction => false,
+            500 if message.is_none() => true,
+            _ => reply["error"]["code"].as_i64().is_some_and(|code| OUTAGE_CODES.contains(&code)),
+        };
+        let cause = format!("HTTP {}: {}", status.as_u16(), message.unwrap_or(body));
+        Err(match is_outage {
+            true => SendError::Unavailable(self.describe_error("failed", &cause)),
+            false => SendError::Rejected(self.describe_error("rejected the transaction", &cause)),
         })
     }
 

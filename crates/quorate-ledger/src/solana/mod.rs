@@ -7,6 +7,7 @@ mod abortable_http;
 mod address_index;
 mod block_json;
 mod blocks;
+mod endpoint_status;
 mod endpoints;
 mod heights;
 mod leaders;
@@ -15,6 +16,7 @@ mod pool;
 mod quic;
 mod rate_limiter;
 mod redaction;
+mod resolver;
 mod rpc;
 mod send_gate;
 mod sender;
@@ -236,6 +238,15 @@ impl LedgerConnection for SolanaConnection {
 
     fn find_route(&self, addresses: &[Address]) -> Route {
         self.sender.find_route(addresses)
+    }
+
+    fn is_tip_route_down(&self) -> bool {
+        self.sender.is_tip_route_down()
+    }
+
+    fn find_transaction_route(&self, bytes: &[u8]) -> Option<Route> {
+        let _context = self.runtime.enter();
+        self.sender.find_transaction_route(bytes)
     }
 
     fn is_saturated(&self) -> bool {

@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::rate_limiter::{Paused, Priority, RateLimiter, compute_backoff};
+use super::resolver::CachingResolver;
 use crate::LedgerError;
 
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -150,7 +151,8 @@ pub(super) fn create_error(message: impl Into<String>) -> LedgerError {
 }
 
 fn create_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_TIMEOUT)
+    let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    builder.connect_timeout(CONNECT_TIMEOUT).dns_resolver(CachingResolver::default())
 }
 
 /// How the caller knows that a reply is of its own cluster. A connection pool reconnects without notice, so a check of

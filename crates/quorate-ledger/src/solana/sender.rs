@@ -85,7 +85,20 @@ impl TransactionSender {
     }
 
     pub fn find_route(&self, addresses: &[Address]) -> Route {
-        match self.find_tipped_endpoints(addresses) {
+        self.choose_route(self.find_tipped_endpoints(addresses))
+    }
+
+    pub fn find_transaction_route(&self, bytes: &[u8]) -> Option<Route> {
+        Some(self.choose_route(self.list_tipped_endpoints(&parse_transaction(bytes).ok()?)?))
+    }
+
+    pub fn is_tip_route_down(&self) -> bool {
+        let mut services = self.endpoints.iter().filter(|endpoint| !endpoint.get_tip_accounts().is_empty());
+        services.any(|service| !service.is_up() || self.requires_tip() || !self.has_route())
+    }
+
+    fn choose_route(&self, tipped_endpoints: Vec<usize>) -> Route {
+        match tipped_endpoints {
             indexes if indexes.iter().any(|&index| self.endpoints[index].is_up()) => Route::Tipped,
             indexes if indexes.is_empty() && !self.requires_tip() => Route::Default,
             _ => Route::Unavailable,

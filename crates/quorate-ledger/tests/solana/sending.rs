@@ -214,16 +214,49 @@ fn endpoint_that_forbids_transactions_is_down_although_it_answers_get_health() {
 }
 
 #[test]
-#[should_panic(expected = "getHealth ends the outage")]
-fn known_issue_get_health_hides_an_endpoint_that_throttles_every_transaction() {
+fn endpoint_that_throttles_or_fails_every_transaction_is_down_although_it_answers_get_health() {
     let runtime = create_runtime();
-    let (fixture, calls) = start_failing_endpoint(&runtime, StatusCode::TOO_MANY_REQUESTS);
-    let find_second_probe = || calls.lock().iter().filter(|call| call["params"] == json!([])).nth(1).cloned();
-    wait_until(|| {
-        offer_copy(&fixture, KEY, &create_transaction(1, TABLE, &[]), 0);
-        find_second_probe().is_some()
-    });
-    assert!(find_second_probe().unwrap()["method"] == "sendTransaction", "getHealth ends the outage");
+    let statuses = [404, 429, 500, 503].map(|code| StatusCode::from_u16(code).unwrap());
+    for (fixture, calls) in statuses.map(|status| start_failing_endpoint(&runtime, status)) {
+        wait_until(|| {
+            offer_copy(&fixture, KEY, &create_transaction(1, TABLE, &[]), 0);
+            let has_send_probe =
+                calls.lock().iter().any(|call| call["method"] == "sendTransaction" && call["params"] == json!([]));
+            has_send_probe && !fixture.poll_link().unwrap().accepts_submissions
+        });
+    }
+}
+
+#[test]
+fn endpoint_that_never_answers_a_transaction_gets_new_connections_and_is_down() {
+    let (runtime, methods) = (create_runtime(), Arc::<Mutex<Vec<Value>>>::default());
+    let recorded = Arc::clone(&methods);
+    let answer_call = async move |Json(call): Json<Value>| {
+        recorded.lock().push(call["method"].clone());
+        if call["method"] == "sendTransaction" {
+            std::future::pending::<()>().await;
+        }
+    };
+    let url = start_server(&runtime, Router::new().fallback(answer_call));
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }]);
+    // The periodic probe comes at most once a second, and would take longer than the timeout for this many.
+    for index in 0..100 {
+        let bytes = create_transaction(index, TABLE, &[]);
+        assert_eq!(offer_copy(&fixture, IntentKey([index; 16]), &bytes, DEADLINE_US - 100_000), None);
+    }
+    wait_until(|| methods.lock().iter().filter(|&method| method == "getHealth").count() >= 100);
+    wait_until(|| !fixture.poll_link().unwrap().accepts_submissions);
+}
+
+#[test]
+fn route_of_a_built_transaction_follows_from_its_tip() {
+    let runtime = create_runtime();
+    let url = start_server(&runtime, Router::new().fallback(async || StatusCode::SERVICE_UNAVAILABLE));
+    let service = EndpointSettings { url, tip_accounts: vec![TIP_ACCOUNT], ..EndpointSettings::default() };
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![start_endpoint(&runtime).0, service]);
+    wait_until(|| fixture.connection.is_tip_route_down());
+    let find_route = |recipient| fixture.connection.find_transaction_route(&create_transaction(0, recipient, &[]));
+    assert_eq!([TABLE, TIP_ACCOUNT].map(find_route), [Some(Route::Default), Some(Route::Unavailable)]);
 }
 
 #[test]
