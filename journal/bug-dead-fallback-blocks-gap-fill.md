@@ -18,3 +18,6 @@ every shard would need the earliest slot of each intent, across restarts.
 **Tests.** `two_peers_that_omit_a_landing_take_nobody_past_a_gap_of_three`, `fallback_replaces_one_follower_whose_node_differs_from_the_others` and
 `test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback`. They replace the tests that demanded the unsafe skip, of which one remains as
 `known_issue_three_gaps_without_a_fallback_hold_up_refusals`.
+
+A later check by another author found two gaps in the replacements. `two_executors_get_past_a_gap_with_the_landings_of_three_peers` passed on the other three executors alone, and now
+requires the two to follow. No test had a cold start past three gaps any more, which `test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback` restores.

@@ -1,9 +1,13 @@
 """Short runs of the conditions of `run_conditions.py`, and what an executor says while it cannot land an intent."""
 
+import json
+import os
+import signal
 import time
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from run_conditions import apply_gap, run_condition
@@ -71,7 +75,8 @@ def test_paused_ingress_does_not_pin_a_block_from_before_its_pause(cluster: Clus
 
 @pytest.fixture(scope="module")
 def shared_fallback(cluster: Cluster) -> Iterator[None]:
-    setting = f'fallback_rpc_urls = ["{cluster.node.url}"]'
+    """The list begins with the own nodes of the last two executors, which cannot count twice."""
+    setting = f"fallback_rpc_urls = {json.dumps([cluster.get_node_url(3), cluster.get_node_url(4), cluster.node.url])}"
     with cluster.override_config(lambda text: text.replace("fallback_rpc_urls = []", setting)):
         yield
 
@@ -86,6 +91,47 @@ def test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback(cluster: C
         cluster.wait_until_healthy()
     finally:
         cluster.run_command("heal")
+
+
+@pytest.mark.usefixtures("shared_fallback")
+def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(cluster: Cluster) -> None:
+    names = cluster.list_names()
+    try:
+        cluster.run_command("fault", "kill", *names)
+        height = cluster.node.get_height()
+        wait_until("the downtime has blocks", lambda: cluster.node.get_height() > height + 2)
+        # A heal would also end the gaps, so the first two wait under a signal until the third has started.
+        cluster.run_command("heal", *names[:2])
+        pids = [executor["pid"] for executor in cluster.load_description()["executors"][:2]]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        cluster.run_command("heal", names[2])
+        cluster.run_command("fault", "node_truncate", *names[:3])
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        cluster.run_command("heal", *names[3:])
+        cluster.wait_until_ready()
+    finally:
+        cluster.run_command("heal")
+
+
+@pytest.mark.usefixtures("shared_fallback")
+def test_executor_starts_without_its_own_node(cluster: Cluster) -> None:
+    path = Path(cluster.executors[0]["config"])
+    original = path.read_text()
+    try:
+        cluster.run_command("fault", "kill", cluster.list_names()[0])
+        path.write_text(original.replace(f'"{cluster.get_node_url(0)}"', '"http://127.0.0.1:1"', 1))
+        assert cluster.get_node_url(0) == "http://127.0.0.1:1"
+        cluster.run_command("heal")
+        cluster.wait_until_ready()
+        action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL)])
+        assert cluster.submit_intent(action)["status"] == "submitted"
+    finally:
+        cluster.run_command("fault", "kill", cluster.list_names()[0])
+        path.write_text(original)
+        cluster.run_command("heal")
+    cluster.wait_until_healthy()
 
 
 @pytest.mark.usefixtures("shared_fallback")

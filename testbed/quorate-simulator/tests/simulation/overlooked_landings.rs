@@ -143,7 +143,12 @@ fn known_issue_three_gaps_without_a_fallback_hold_up_refusals() {
 fn two_executors_get_past_a_gap_with_the_landings_of_three_peers() {
     let (mut world, call) = land_in_missing_block(&[A, B]);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
-    // A refusal by expiry needs a quorum that has followed the blocks.
+    // The other three could prove the refusal by themselves.
+    let slot = world.find_node_state(C).unwrap().newest_slot;
+    let has_passed_gap = |world: &World| {
+        [A, B].iter().all(|&index| world.find_coordinator(index).unwrap().get_progress().followed_slot > slot)
+    };
+    assert!(world.wait_until(TIMEOUT_US, has_passed_gap));
     world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
     let call = world.fire_trigger(&Trigger { intent_number: 2, ..create_trigger(A) });
     assert_eq!(await_outcome(&mut world, call).status, OutcomeStatus::Refused { reason: RefusalReason::LedgerTimeout });

@@ -1,0 +1,23 @@
+# A shared fallback's wrong heights refused landed intents
+
+**Found by** reading, and then shown on a validator. Five executors started while their own nodes were down, and the fallback's
+`lastValidBlockHeight` was 150 too low. After the own nodes had returned, 9 of 9 landed intents were refused as `ledger_timeout`.
+
+With a height that was 1,000,000 too high, one executor that started without its node answered only 503. Its incarnation kept that slot, so a later cold
+start of three did not end. An independent tester (a model) kept all five from starting with one wrong `getEpochInfo` (`fallback_height_blocks_start`), and stopped
+their sends with a wrong processed slot (`fallback_slot_stops_sending`). Their own nodes were correct.
+
+**Cause.** The first height came from whichever node answered, and every later height and expiry was counted from it. The scanner's comparison covered
+only the last 159 blocks, so it followed each block once that was older. The start and the choice of leaders took the maximum over all nodes.
+
+**Fix.** A bank from a shared node gets its height from a blockhash whose height is known: from the previous bank, two replies of own nodes, or
+a quorum of peers. As in a gap fill, a fallback replaces one peer if it is the own node of none of the others. The finalized block gets its height
+from its hash. The start counts Solana slots, and ignores a node that is further ahead than a healthy own node can trail. The leaders follow an own node's processed
+slot, and none that is over 128 slots ahead of the confirmed chain.
+
+**Cost.** The catch-up stream has two more frames. An executor without an own node needs the peers that its recovery needs anyway.
+
+**Not fixed.** An incarnation that an earlier version has already stored with a wrong slot stays.
+
+**Tests.** The tests of `fallbacks.rs` from `wrong_heights_of_a_shared_fallback_are_never_published_before_the_own_node_answers` on, and
+`test_executor_starts_without_its_own_node`.
