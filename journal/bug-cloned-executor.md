@@ -19,15 +19,39 @@ nothing is refused. B and C are then unreachable. A, D and E have equal bytes in
 run 2, so they land the id in run 1. Only state outside the device could tell the runs apart.
 **Expected failure:** `known_issue_rolled_back_block_device_forgets_a_refusal`.
 
-## Still open: an identical clone across a partition (row 7)
+## An identical clone across a partition (row 7)
 
 A' has A's device and machine id. {A, B, C} cannot tell the run from one in which D and E are dead, nor {A', D, E} from one in which A restarted
-and B and C are dead. Both must serve.
+and B and C are dead. Both must serve until the ledger shows a difference.
 
-**The ledger as a witness** was assessed by reasoning, and not built. A cold start already waits for every peer if it meets a landing from between
-the copy and its start that its sources do not know, which stops a clone of any busy cluster. A landing by the other side later on could stop
-one side too, but only after it is final. If both sides are idle until they get the same id, both send before either landing exists. Only a
-transaction that the ledger accepts once per id would close that, and it needs a program or a nonce account per id.
+**The earlier claim that a busy cluster stops a clone was wrong.** D and E go on scanning while they are cut off. A' copied the other side's landings
+from them, so none was unknown to its own scan. An id whose landing a side has scanned never lands there again. But redundant bots give both sides an id
+within one block's delay, and the blocks never show a refusal.
+
+**Fix: the ledger as a witness** (`coordinator/second_quorum.rs`). Every certificate has a voter in every quorum, and a voter's outcome has the
+landing's signature and action. An executor that hears at most a bare quorum reports the newest landing that it did not vote for. When a quorum has
+reported the same one, they act as if cut off: no sends and no messages about intents, so no refusals either. That lasts until they hear a fourth executor with the same
+incarnations. No crash, pause or partition produces the evidence, because one of any three is a voter.
+
+| Case | Result |
+| --- | --- |
+| The original's side lands something between the copy and the end of the clone's cold start | The clone's side is suspended before it votes. The original's side serves. |
+| One side lands something later | The other is suspended once it has scanned that block. |
+| Both land one id | Both are suspended once they have scanned the other's landing. |
+
+A landing whose exact bytes D or E also built is no evidence, because that executor could have been the third voter. The same rule suspends a rolled-back disk beside two peers
+that missed a landing since the snapshot.
+
+**Cost:** a stolen key that lands a transaction with an intent address while two executors are down suspends the other three. So does a second cluster with the same fee payer.
+Both raise the alarm too. Restarting the three ends it.
+
+**Tests:** `simulation/second_quorum.rs`.
+
+**What remains impossible** for executors that only read the ledger: until the first landing that one side did not vote for is in its blocks, that side's
+messages, disks and blocks equal those of a run without a clone, in which it must land the id. An id that both sides get in that time lands twice, and one side can
+land what the other has refused.
+A' could instead announce its incarnation in a transaction, and every vote could wait for recent blocks. That sends bytes that no client asked for,
+makes three lagging scanners cost actions, and misses a clone of a running process, so it was not built.
 **Expected failure:** `known_issue_identical_clone_across_a_partition_lands_an_id_twice`.
 
 **When the partition heals,** a copy that is still waiting has announced the later incarnation, so the original exits when it hears of it. Whichever process
@@ -39,9 +63,8 @@ not run on real processes.
 An independent tester (a model) showed both on real processes.
 
 - **`two_empty_peers_excuse_restored_copy`:** a copy did not wait for peers with an empty disk, although two of those may be the other holders of a refusal. A copy,
-  or a disk with a later incarnation, now needs three replies. A disk with only an unknown landing or a gap does not, because an intact one can meet such a
-  landing, and must start beside two lost disks. **Test:** `moved_disk_does_not_start_beside_two_empty_ones`.
-  **Expected failure:** `known_issue_log_gap_beside_two_empty_disks_forgets_a_refusal`.
+  or a disk with a later incarnation, now needs three replies. A disk with a gap or an unknown landing [now does too](bug-log-gap-beside-empty-peers.md).
+  **Test:** `moved_disk_does_not_start_beside_two_empty_ones`.
 - **`chown_blocks_cold_start`:** a `chown -R` made every directory look restored. An active executor now records its location again within 500 ms,
   but only if no file was replaced (`refresh_does_not_accept_a_replaced_control_file`). A `cp` in place over a running executor goes undetected
   (`known_issue_restore_in_place_under_a_running_executor_is_a_move`).

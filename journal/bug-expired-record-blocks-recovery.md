@@ -19,3 +19,9 @@ check of the block scan counts an inherited hash as it counts a damaged record.
 
 **A damaged record whose outcome was still in the log** was left to the peers, and the log was then truncated. A tester (a model) found that by reading. The repair now
 takes the replayed outcomes first. **Test:** `damaged_outcome_is_repaired_from_the_log_without_any_peer`.
+
+**Two empty disks beside such a record** do recover (`two_empty_disks_recover_beside_a_damaged_outcome_that_has_expired`). The id stays quarantined, because those
+three disks could have held a refusal's only copies.
+
+**`recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down`** passed whatever the source did, because its count included the hash that the recovering peer inherits.
+It now holds that peer in recovery and checks the source's own record.

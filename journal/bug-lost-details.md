@@ -13,13 +13,20 @@ fix skipped a paused peer, which a tester (a model) showed as `paused_source_los
 **Tests:** `replacing_every_voter_keeps_the_details_of_a_landing`, `repair_keeps_the_details_of_a_landing`,
 `refill_waits_for_the_details_that_only_a_paused_source_has`.
 
-## Still open: what a running executor stores (rows 23, 53 and 66)
+## An overlooked landing was missing from the outcome stream (rows 23 and 66)
 
-No fix was built for these, and none was shown to be impossible.
+A landing that an executor's node omitted, or whose fee payer it did not watch, reached its store only when a client asked for the id.
 
-- A landing that an executor's node omits, or whose fee payer it did not watch, reaches its store and stream only when a client asks for the id. Comparing
-  every landing's key, as for refusals, would add 16 bytes per intent and executor. A digest per range of slots would be cheaper.
-  **Expected failure:** `known_issue_omitted_landing_is_missing_from_the_outcome_stream`.
+**Fix** (`catch_up/overlooked.rs`): every 5 s an executor compares the sum of the keys that its scanner saw with two peers' sums. Only a difference costs a comparison of keys.
+A range that too few peers have answered is stored, so it outlasts a restart.
+
+**Cost:** two short connections per executor every 5 s. A restart within 10 s of the omission, before any comparison has failed, still skips that range.
+
+**Tests:** `omitted_landing_reaches_the_outcome_stream`, `landing_that_two_connected_executors_overlook_reaches_their_outcome_streams`,
+`landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream`.
+
+## Still open: a landing from the block alone (rows 23 and 53)
+
 - A landing that it learns of from the block alone has no token and no pin, so it passes every token filter and outlasts the retention. Asking the peers
   first would put a round trip before the followed slot, on which refusals wait, and a cut-off executor has nobody to ask.
   **Expected failure:** `known_issue_landing_from_a_block_alone_outlasts_the_retention`.

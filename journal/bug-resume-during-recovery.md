@@ -11,8 +11,14 @@ without one, exactly as an empty disk does. A stop that an operator gives during
 
 **Rejected:** numbering the commands and letting the highest win. A resume that reaches one executor would then lift the stop of the other four at their restarts.
 
-## Still open: a missed resume (row 19)
+## A missed resume stopped all five at the next cold start (row 19)
 
-One executor that missed a resume stops all five at the next cold start. After two undetected rollbacks, its stop may be all that is left of a majority's, so it
-cannot be ignored. Each executor could store which stop of which peer its own resume has overridden. That was not built. `resume` exits with 3 in this case.
-**Expected failure:** `known_issue_missed_resume_stops_the_cluster_again_at_a_cold_start`.
+A lone stop cannot be ignored, because after two rollbacks it may be all that is left of a majority's.
+
+**Fix:** each stop command has an id, also at an executor that is already stopped. Executors store the ids that they hear, and a resume revokes those. A disk without
+a sign of staleness does not adopt a revoked stop. Any other disk decides as before, and inherits its sources' revocations only afterwards. An adopted stop keeps its id.
+
+**Cost:** version 5 of the peer protocol and of the log records. The executor that missed the resume stays stopped. A stop that no resume has followed still spreads at a cold start.
+
+**Tests:** `missed_resume_does_not_stop_the_cluster_again_at_a_cold_start`, `resume_does_not_revoke_a_later_stop_of_the_executor_that_missed_it`,
+`lost_disks_adopt_a_revoked_stop_that_has_become_part_of_a_majority`.

@@ -6,9 +6,10 @@
 
 **Fix:** heartbeats carry 32 bits of the genesis hash, and only peers on the same ledger count toward the choice of an incarnation.
 
-**Cost:** 5 bytes per heartbeat. A slot that an earlier version has stored stays, because it looks like the slot of a node that was ahead.
-That executor's cold start still waits for the slot, or for three active peers.
+**Cost:** 5 bytes per heartbeat.
 
 **Test:** `executor_on_another_ledger_takes_no_incarnation`.
 
-**Expected failure:** `known_issue_stored_slot_of_another_ledger_does_not_block_a_cold_start`.
+**A slot that 2571404 has stored** looks like that of a node that was ahead. A cold start now ignores an inherited slot that is over 9,000 ahead of its own node and of its sources'
+nodes, which bounds the wait to an hour on Solana. That slot is only the time of an earlier start. It mattered only for an undetected rollback beside three nodes that all lag by more than that hour.
+**Test:** `stored_slot_delays_a_cold_start_unless_it_is_of_another_ledger`.

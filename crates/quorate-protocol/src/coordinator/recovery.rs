@@ -17,6 +17,8 @@ const DISCOVERY_MARGIN_US: u64 = 100_000;
 /// because a narrow link or a slow disk at this executor would make every source look stalled.
 const BULK_TIMEOUT_US: u64 = 500_000;
 const MAX_BULK_DOUBLING_COUNT: u32 = 5;
+/// A page of outcomes has eight times the bytes of a page of keys. The bulk gets twice that ratio of the time.
+const BULK_PAGE_TIME_FACTOR: u64 = 16;
 /// A cold start begins if the normal rule depends on a source whose copies have failed for this long.
 const SOURCE_TIMEOUT_US: u64 = 3_000_000;
 /// A slot that is further ahead of the ledger nodes of a whole quorum is not from their ledger. It is an hour on Solana.
@@ -86,6 +88,8 @@ pub(super) struct Source {
     first_attempt_us: Option<u64>,
     /// The last copy has failed.
     has_failed: bool,
+    /// The number of large pages of keys that have arrived, and the sum of their transfer times.
+    key_pages: (u64, u64),
     reply: Option<CatchUpReply>,
 }
 
@@ -95,6 +99,8 @@ pub(super) struct Bulk {
     source: ExecutorIndex,
     /// It counts as stalled from this time on, unless the store grows.
     expiry_us: u64,
+    /// When it began, or the store last grew.
+    progress_us: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -132,6 +138,12 @@ pub(super) struct Recovery {
 impl Recovery {
     fn get_bulk_timeout_us(&self) -> u64 {
         BULK_TIMEOUT_US << self.expired_bulk_count.min(MAX_BULK_DOUBLING_COUNT)
+    }
+
+    /// Returns how long a page of outcomes may take on this executor's own link, judging by the fastest list of keys.
+    fn estimate_page_time_us(&self) -> u64 {
+        let mean_times_us = self.sources.iter().filter_map(|source| source.key_pages.1.checked_div(source.key_pages.0));
+        (BULK_PAGE_TIME_FACTOR * mean_times_us.min().unwrap_or(0)).min(BULK_TIMEOUT_US << MAX_BULK_DOUBLING_COUNT)
     }
 
     pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
@@ -206,6 +218,15 @@ impl Coordinator {
         }
     }
 
+    /// Reports that a copy from `peer` has waited `wait_us` for a large page of keys.
+    pub fn handle_key_page(&mut self, peer: ExecutorIndex, wait_us: u64) {
+        let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
+        let (count, sum_us) = &mut self.recovery.sources[peer].key_pages;
+        // TCP's slow start takes round trips on a wide link too, most of them before the first page.
+        let latency_us = if *count == 0 { SETUP_ROUND_TRIP_COUNT * round_trip_us } else { round_trip_us / 2 };
+        (*count, *sum_us) = (*count + 1, *sum_us + wait_us.saturating_sub(latency_us));
+    }
+
     /// Returns whether a peer that is neither silent nor stalled is sending every outcome.
     pub fn is_copying_bulk(&self) -> bool {
         self.get_bulk_source().is_some()
@@ -220,9 +241,10 @@ impl Coordinator {
         let previous_count = std::mem::replace(&mut self.recovery.stored_count, self.local.stored_count);
         let timeout_us = self.recovery.get_bulk_timeout_us();
         if let Some(bulk) = self.recovery.bulk.as_mut().filter(|_| previous_count < self.local.stored_count) {
-            bulk.expiry_us = bulk.expiry_us.max(now_us + timeout_us);
+            (bulk.expiry_us, bulk.progress_us) = (bulk.expiry_us.max(now_us + timeout_us), now_us);
         }
-        if self.recovery.bulk.take_if(|bulk| bulk.expiry_us <= now_us).is_some() {
+        let page_time_us = self.recovery.estimate_page_time_us();
+        if self.recovery.bulk.take_if(|bulk| bulk.expiry_us.max(bulk.progress_us + page_time_us) <= now_us).is_some() {
             self.recovery.expired_bulk_count += 1;
         }
     }
@@ -447,7 +469,7 @@ impl Coordinator {
                 let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
                 let expiry_us = now_us + SETUP_ROUND_TRIP_COUNT * round_trip_us + self.recovery.get_bulk_timeout_us();
                 if scope == CatchUpScope::Outcomes {
-                    self.recovery.bulk = Some(Bulk { source: peer, expiry_us });
+                    self.recovery.bulk = Some(Bulk { source: peer, expiry_us, progress_us: now_us });
                 }
                 self.request_copy(peer, self.progress.copy_positions[peer], scope);
             }
