@@ -725,6 +725,14 @@ components:
         ledger: { $ref: "#/components/schemas/LedgerStatus" }
         configuration: { $ref: "#/components/schemas/Configuration" }
         caps: { type: array, items: { $ref: "#/components/schemas/CapStatus" } }
+        refilled_periods: { type: array, items: { $ref: "#/components/schemas/Period" } }
+    Period:
+      type: object
+      additionalProperties: false
+      required: [since_ms, until_ms]
+      properties:
+        since_ms: { type: integer, minimum: 0 }
+        until_ms: { type: integer, minimum: 0 }
     CapStatus:
       type: object
       additionalProperties: false

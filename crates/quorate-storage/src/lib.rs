@@ -9,6 +9,7 @@ mod error;
 mod file;
 mod location;
 mod log;
+mod refills;
 mod spending;
 mod store;
 mod unknown_landings;

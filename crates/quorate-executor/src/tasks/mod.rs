@@ -104,7 +104,9 @@ impl Tasks {
             }
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 tasks.early_connections.lock().clear();
-                tasks.node.get_driver().disk.directory.record_location()?;
+                let (disk, time_ms) = (&tasks.node.get_driver().disk, tasks.node.get_timestamp_us() / 1000);
+                disk.refills.complete_recovery(time_ms, tasks.node.has_lost_history())?;
+                disk.directory.record_location()?;
                 block_on(tasks.node.activate());
                 tracing::info!("recovery is complete");
                 Ok(())

@@ -122,7 +122,7 @@ async fn export_period(
             row_count += 1;
         }
     }
-    source.check_retention(since_ms).await?;
+    source.check_retention(&period_ms).await?;
     if let Some(token) = token.filter(|_| row_count == 0) {
         let names = &source.token_names;
         ensure!(names.contains(&token), "--token: expected one of {names:?}, got {token:?}");
@@ -144,7 +144,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let unused_ids = match result.and_then(|unused_ids| Ok(writer.flush().map(|()| unused_ids)?)) {
         // The reader, such as `head`, has closed the pipe.
-        Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Vec::new(),
+        Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            source.gaps.push("its reader has closed the pipe".to_owned());
+            Vec::new()
+        }
         result => result?,
     };
     let (name, gaps) = (source.get_executors()[0].get_name(), source.list_gaps());

@@ -8,7 +8,7 @@ use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
 use quorate_client::{ExecutorClient, OutcomeSubscription};
 use quorate_types::ExecutorSet;
 
-use super::export_copies::{MergedOutcome, list_unknown_fields};
+use super::export_copies::{MAX_SPREAD_MS, MergedOutcome, list_unknown_fields};
 use super::export_source::ExportSource;
 
 /// A peer's stream is read this far beyond the first stream's time, so that it has listed the same outcomes.
@@ -61,7 +61,8 @@ impl OutcomePages {
 struct Listings {
     /// The indexes of the streams that have listed the outcome.
     indexes: ExecutorSet,
-    times_ms: Vec<u64>,
+    /// Each with whether its copy is refilled.
+    times_ms: Vec<(u64, bool)>,
     /// The first token that a stream has listed.
     token: Option<String>,
     has_other_token: bool,
@@ -79,7 +80,13 @@ pub struct ComparedPages {
 }
 
 impl ComparedPages {
+    /// It also lists the outcomes just outside the period, whose side of a bound may be uncertain.
     pub fn new(source: &ExportSource, request: &StreamOutcomesRequest) -> Self {
+        let request = StreamOutcomesRequest {
+            since_ms: request.since_ms.map(|time_ms| time_ms.saturating_sub(MAX_SPREAD_MS)),
+            until_ms: request.until_ms.map(|time_ms| time_ms + MAX_SPREAD_MS),
+            ..request.clone()
+        };
         let streams = source.get_executors().iter().map(|executor| OutcomePages::new(executor, request.clone()));
         Self { streams: streams.collect(), listings: HashMap::new(), remaining_keys: None }
     }
@@ -115,7 +122,9 @@ impl ComparedPages {
             if !is_listed_by_all || has_other_token || list_unknown_fields(&outcome).next().is_some() {
                 incomplete_keys.push(outcome.intent_key.clone());
             }
-            merged.push(MergedOutcome::from_times(outcome, times_ms));
+            let mut listed = MergedOutcome::new(outcome);
+            times_ms.into_iter().for_each(|(time_ms, is_refilled)| listed.add_time(time_ms, is_refilled));
+            merged.push(listed);
         }
         let mut completed = source.find_outcomes_by_key(&incomplete_keys).await;
         Some(merged.into_iter().map(|listed| completed.remove(&listed.outcome.intent_key).unwrap_or(listed)).collect())
@@ -133,7 +142,7 @@ impl ComparedPages {
             let listings = self.listings.entry(outcome.intent_key.clone()).or_default();
             if !listings.indexes.contains(index) {
                 listings.indexes.insert(index);
-                listings.times_ms.extend(outcome.time_ms);
+                listings.times_ms.extend(outcome.time_ms.map(|time_ms| (time_ms, source.is_refilled(index, outcome))));
                 if let Some(token) = &outcome.token {
                     listings.has_other_token |= listings.token.get_or_insert_with(|| token.clone()) != token;
                 }

@@ -4,7 +4,7 @@ use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
 use serde_json::Value;
 
-use crate::cluster::{TIMEOUT, TestCluster, create_intent, wait_until};
+use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};
 
 #[tokio::test]
 async fn outcomes_are_exported_by_period_token_and_id() {
@@ -135,4 +135,63 @@ async fn retention_starts_at_the_final_block_and_an_export_reports_it() {
     let (exit_code, text) = cluster.run_command(&["outcomes"]);
     assert!(exit_code == 3 && text.contains("the retention may have dropped"), "{text}");
     assert_eq!(cluster.run_command(&["outcomes", "--since", "2200-01-01"]), (0, String::new()));
+}
+
+/// Empties the data directories of `indexes`, one after another.
+async fn replace_disks(cluster: &TestCluster, indexes: &[usize]) {
+    for &index in indexes {
+        let fault_id = cluster.apply_fault(FaultKind::Wipe, &cluster.description.executors[index].name);
+        cluster.cluster.undo_fault(fault_id).unwrap();
+        cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn replaced_disks_move_no_outcome_across_a_bound_with_exit_code_0() {
+    let cluster = TestCluster::start().await;
+    assert_eq!(cluster.submit(0, &create_intent("first", 1)).await["status"], "submitted");
+    let mut copies = Vec::new();
+    for index in 0..EXECUTOR_COUNT {
+        wait_until(async || cluster.get(index, "/v1/outcomes?wait_ms=0").await.1["position"] == 1).await;
+        copies.push((cluster.get(index, "/v1/outcomes").await.1["outcomes"][0]["time_ms"].as_u64().unwrap(), index));
+    }
+    copies.sort_unstable();
+    let (median_ms, last_ms) = (copies[2].0, copies[4].0);
+    let export = |bound: &str, time_ms: u64| {
+        let (exit_code, text) = cluster.run_command(&["outcomes", bound, &time_ms.to_string()]);
+        (exit_code, text.matches("\"signature\"").count())
+    };
+    wait_until(async || export("--since", median_ms) == (0, 1)).await;
+
+    replace_disks(&cluster, &[copies[2].1, copies[3].1]).await;
+    wait_until(async || export("--until", last_ms + 1) == (0, 1)).await;
+    // Two lost copies leave any time from the earliest to the latest of the other three.
+    if copies[0].0 < last_ms {
+        assert_eq!([export("--until", last_ms).0, export("--since", last_ms).0], [3, 3], "copies={copies:?}");
+    }
+    replace_disks(&cluster, &[copies[4].1]).await;
+    assert_eq!([export("--until", last_ms + 1), export("--since", last_ms + 1)], [(3, 1), (3, 0)]);
+    wait_until(async || export("--until", last_ms + 1_001) == (0, 1)).await;
+
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let (exit_code, text) = cluster.run_command_into(&["outcomes"], closed_pipe);
+    assert!(exit_code == 3 && text.contains("closed the pipe"), "{text}");
+}
+
+#[tokio::test]
+async fn export_reports_an_expired_refusal_that_replaced_disks_did_not_copy() {
+    let cluster = TestCluster::start_with(|options| options.settings.slot_bound_retention_slots = Some(30)).await;
+    let get_status = async || cluster.get(0, "/v1/status").await.1;
+    wait_until(async || get_status().await["retained_since_ms"].is_u64()).await;
+    // The refusal is recorded 4 s after its slot, so it leaves the retention before its time does.
+    let status = get_status().await;
+    let (slot, since_ms) = (status["pin_slot"].as_u64().unwrap() - 10, status["time_ms"].to_string());
+    let target = format!("/v1/settlements/@{slot}:late?wait_ms=30000");
+    assert_eq!(cluster.post(0, &target).await.1["status"], "refused");
+    wait_until(async || get_status().await["followed_slot"].as_u64().unwrap() > slot + 31).await;
+    replace_disks(&cluster, &[0, 1, 2]).await;
+    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
+    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
+    let (exit_code, text) = cluster.run_command(&["outcomes", "--since", &since_ms]);
+    assert!(exit_code == 3 && text.contains("the retention may have dropped"), "{text}");
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quorate/v1/status.proto.
  */
 export const file_quorate_v1_status: GenFile = /*@__PURE__*/
-  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSLQCwoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESGgoNcmVjb3Zlcnlfd2FpdBhQIAEoCUgDiAEBEigKBmxlZGdlchgfIAEoCzIYLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzEjAKDWNvbmZpZ3VyYXRpb24YICABKAsyGS5xdW9yYXRlLnYxLkNvbmZpZ3VyYXRpb24SFAoMZmFpbGVkX2NvdW50GDIgASgEEh4KEXJldGFpbmVkX3NpbmNlX21zGDMgASgESASIAQESEwoLdG9rZW5fbmFtZXMYNCADKAkSQQoMZXJyb3JfY291bnRzGDUgAygLMisucXVvcmF0ZS52MS5FeGVjdXRvclN0YXR1cy5FcnJvckNvdW50c0VudHJ5EiAKE2xhc3RfbWlzbWF0Y2hfZmllbGQYNiABKAlIBYgBARIiChVsYXN0X21pc21hdGNoX3RpbWVfbXMYNyABKARIBogBARIjCgRjYXBzGDwgAygLMhUucXVvcmF0ZS52MS5DYXBTdGF0dXMSFwoPZGlza19mcmVlX2J5dGVzGEYgASgEEhgKEGRpc2tfdG90YWxfYnl0ZXMYRyABKAQSHQoVZGFtYWdlZF9vdXRjb21lX2NvdW50GEggASgEGjQKElJlZnVzYWxDb3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjIKEEVycm9yQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4AUISChBfY2xvY2tfb2Zmc2V0X21zQhcKFV9sZWRnZXJfcm91bmRfdHJpcF9tc0INCgtfbGFzdF9hbGFybUIQCg5fcmVjb3Zlcnlfd2FpdEIUChJfcmV0YWluZWRfc2luY2VfbXNCFgoUX2xhc3RfbWlzbWF0Y2hfZmllbGRCGAoWX2xhc3RfbWlzbWF0Y2hfdGltZV9tcyJhCglDYXBTdGF0dXMSDAoEbmFtZRgBIAEoCRIPCgdtYXhpbXVtGAIgASgEEg0KBXNwZW50GAMgASgEEhAKCHJlc2VydmVkGAQgASgEEhQKDHBlcmlvZF9lbmRfcxgFIAEoBCI/CgdQcm9ibGVtEgwKBGNvZGUYASABKAkSEwoLZGVzY3JpcHRpb24YAiABKAkSEQoJZXhlY3V0b3JzGAMgAygJIuADCgxMZWRnZXJTdGF0dXMSFgoOZmVlZF9sYWdfc2xvdHMYASABKAQSGgoSZm9sbG93ZXJfbGFnX3Nsb3RzGAIgASgEEkcKEHJlamVjdGlvbl9jb3VudHMYAyADKAsyLS5xdW9yYXRlLnYxLkxlZGdlclN0YXR1cy5SZWplY3Rpb25Db3VudHNFbnRyeRJMChNzZW5kX2ZhaWx1cmVfY291bnRzGAQgAygLMi8ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuU2VuZEZhaWx1cmVDb3VudHNFbnRyeRIOCgZlcnJvcnMYBSADKAkSSgoSZmVlX3BheWVyX2JhbGFuY2VzGAYgAygLMi4ucXVvcmF0ZS52MS5MZWRnZXJTdGF0dXMuRmVlUGF5ZXJCYWxhbmNlc0VudHJ5GjYKFFJlamVjdGlvbkNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaOAoWU2VuZEZhaWx1cmVDb3VudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjcKFUZlZVBheWVyQmFsYW5jZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBIs0CCg1Db25maWd1cmF0aW9uEgwKBGhhc2gYASABKAkSEwoLbGltaXRzX2hhc2gYAiABKAkSDAoEa2V5cxgDIAMoCRISCgpzdHJhdGVnaWVzGAQgAygJEhkKDHJlbG9hZF9lcnJvchgFIAEoCUgAiAEBEhMKC3Rva2Vuc19oYXNoGAYgASgJEi4KCmZlZV9wYXllcnMYFCADKAsyGi5xdW9yYXRlLnYxLkZlZVBheWVyU3RhdHVzEkwKEnRyYW5zYWN0aW9uX2xpbWl0cxgVIAMoCzIwLnF1b3JhdGUudjEuQ29uZmlndXJhdGlvbi5UcmFuc2FjdGlvbkxpbWl0c0VudHJ5GjgKFlRyYW5zYWN0aW9uTGltaXRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4AUIPCg1fcmVsb2FkX2Vycm9yIpEBCg5GZWVQYXllclN0YXR1cxIPCgdhZGRyZXNzGAEgASgJEhIKCmlzX3BlbmRpbmcYAiABKAgSHgoRZGVmYXVsdF9mcm9tX3Nsb3QYAyABKARIAIgBARIWCglpc19mdW5kZWQYBCABKAhIAYgBAUIUChJfZGVmYXVsdF9mcm9tX3Nsb3RCDAoKX2lzX2Z1bmRlZCLYAwoKUGVlclN0YXR1cxIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIOCgZoZWFsdGgYAyABKAkSFQoIc2xvdF9sYWcYBCABKARIAIgBARIcCg9jbG9ja19vZmZzZXRfbXMYBSABKAFIAYgBARIaCg1yb3VuZF90cmlwX21zGAYgASgBSAKIAQESFgoObWlzbWF0Y2hfY291bnQYByABKAQSIAoTbGFzdF9taXNtYXRjaF9maWVsZBgIIAEoCUgDiAEBEhwKD2hhbmRzaGFrZV9lcnJvchgJIAEoCUgEiAEBEh8KEmNvbmZpZ3VyYXRpb25faGFzaBgKIAEoCUgFiAEBEh4KFmNvbXBhcmVkX291dGNvbWVfY291bnQYFCABKAQSIgoVbGFzdF9taXNtYXRjaF90aW1lX21zGBUgASgESAaIAQFCCwoJX3Nsb3RfbGFnQhIKEF9jbG9ja19vZmZzZXRfbXNCEAoOX3JvdW5kX3RyaXBfbXNCFgoUX2xhc3RfbWlzbWF0Y2hfZmllbGRCEgoQX2hhbmRzaGFrZV9lcnJvckIVChNfY29uZmlndXJhdGlvbl9oYXNoQhgKFl9sYXN0X21pc21hdGNoX3RpbWVfbXMiTgoNTGF0ZW5jeUJ1Y2tldBIbCg51cHBlcl9ib3VuZF9tcxgBIAEoAUgAiAEBEg0KBWNvdW50GAIgASgEQhEKD191cHBlcl9ib3VuZF9tcyLsAgoLRXhwbGFuYXRpb24SEQoJaW50ZW50X2lkGAEgASgJEhIKCmludGVudF9rZXkYAiABKAkSEAoIZXhlY3V0b3IYAyABKAkSLgoIcmVxdWVzdHMYBCADKAsyHC5xdW9yYXRlLnYxLkV4cGxhaW5lZFJlcXVlc3QSKAoFdm90ZXMYBSADKAsyGS5xdW9yYXRlLnYxLkV4cGxhaW5lZFZvdGUSKAoKbWlzbWF0Y2hlcxgGIAMoCzIULnF1b3JhdGUudjEuTWlzbWF0Y2gSKwoIdGltZWxpbmUYByADKAsyGS5xdW9yYXRlLnYxLlRpbWVsaW5lRXZlbnQSLwoHb3V0Y29tZRgIIAEoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZUgAiAEBEh8KEnJlYXNvbl9kZXNjcmlwdGlvbhgUIAEoCUgBiAEBQgoKCF9vdXRjb21lQhUKE19yZWFzb25fZGVzY3JpcHRpb24iUgoQRXhwbGFpbmVkUmVxdWVzdBIUCgxyZXF1ZXN0X2hhc2gYASABKAkSEwoLcGlubmVkX3Nsb3QYAiABKAQSEwoLZGVhZGxpbmVfbXMYAyABKAQiZQoNRXhwbGFpbmVkVm90ZRINCgV2b3RlchgBIAEoCRINCgVyb3VuZBgCIAEoDRIUCgxyZXF1ZXN0X2hhc2gYAyABKAkSDgoGZGlnZXN0GAQgASgJEhAKCGV4Y2x1ZGVkGAUgAygJIisKCE1pc21hdGNoEhAKCGV4ZWN1dG9yGAEgASgJEg0KBWZpZWxkGAIgASgJIj8KDVRpbWVsaW5lRXZlbnQSDwoHdGltZV91cxgBIAEoBBINCgVldmVudBgCIAEoCRIOCgZkZXRhaWwYAyABKAki9wMKDVN0b3JlZE91dGNvbWUSEgoKaW50ZW50X2tleRgBIAEoCRIOCgZzdGF0dXMYAiABKAkSFgoJc2lnbmF0dXJlGAMgASgJSACIAQESEQoEc2xvdBgEIAEoBEgBiAEBEhgKC3Bpbm5lZF9zbG90GAUgASgESAKIAQESDgoGdm90ZXJzGAYgAygJEhMKBnJlYXNvbhgHIAEoCUgDiAEBEhIKCmhhc19mYWlsZWQYCCABKAgSHAoPZXhlY3V0aW9uX2Vycm9yGAkgASgJSASIAQESGQoMZmVlX2xhbXBvcnRzGAogASgESAWIAQESGAoLc29sYW5hX3Nsb3QYCyABKARIBogBARIUCgd0aW1lX21zGAwgASgESAeIAQESEgoFdG9rZW4YDSABKAlICIgBARIWCglmZWVfcGF5ZXIYDiABKAlICYgBARIWCglpbnRlbnRfaWQYDyABKAlICogBAUIMCgpfc2lnbmF0dXJlQgcKBV9zbG90Qg4KDF9waW5uZWRfc2xvdEIJCgdfcmVhc29uQhIKEF9leGVjdXRpb25fZXJyb3JCDwoNX2ZlZV9sYW1wb3J0c0IOCgxfc29sYW5hX3Nsb3RCCgoIX3RpbWVfbXNCCAoGX3Rva2VuQgwKCl9mZWVfcGF5ZXJCDAoKX2ludGVudF9pZCJ3CgtPdXRjb21lUGFnZRIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZRITCgtuZXh0X2N1cnNvchgCIAEoCRIQCghwb3NpdGlvbhgDIAEoBBIUCgxlbmRfcG9zaXRpb24YBCABKAQiWwoNRm91bmRPdXRjb21lcxIrCghvdXRjb21lcxgBIAMoCzIZLnF1b3JhdGUudjEuU3RvcmVkT3V0Y29tZRIdChVvdXRzaWRlX3JldGVudGlvbl9pZHMYAiADKAkiRgoJU3RvcFN0YXRlEhAKCGV4ZWN1dG9yGAEgASgJEhIKCmlzX3N0b3BwZWQYAiABKAgSEwoLcXVvcnVtX3NpemUYAyABKA0iSwoNQ2xlYXJlZEFsYXJtcxIQCghleGVjdXRvchgBIAEoCRITCgthbGFybV9jb3VudBgCIAEoBBITCgtxdW9ydW1fc2l6ZRgDIAEoDWIGcHJvdG8z");
+  fileDesc("ChdxdW9yYXRlL3YxL3N0YXR1cy5wcm90bxIKcXVvcmF0ZS52MSL+CwoORXhlY3V0b3JTdGF0dXMSDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHdmVyc2lvbhgDIAEoCRINCgVzdGF0ZRgEIAEoCRIQCghpc19yZWFkeRgFIAEoCBISCgppc19zdG9wcGVkGAYgASgIEhIKCmhhc19xdW9ydW0YByABKAgSEwoLcXVvcnVtX3NpemUYCCABKA0SFQoNcXVvcnVtX21hcmdpbhgJIAEoBRIQCghwaW5fc2xvdBgKIAEoBBITCgtuZXdlc3Rfc2xvdBgLIAEoBBIVCg1mb2xsb3dlZF9zbG90GAwgASgEEhwKD2Nsb2NrX29mZnNldF9tcxgNIAEoAUgAiAEBEiEKFGxlZGdlcl9yb3VuZF90cmlwX21zGA4gASgBSAGIAQESGQoRb3Blbl9pbnRlbnRfY291bnQYDyABKAQSFQoNb3V0Y29tZV9jb3VudBgQIAEoBBIXCg9zdWJtaXR0ZWRfY291bnQYESABKAQSRQoOcmVmdXNhbF9jb3VudHMYEiADKAsyLS5xdW9yYXRlLnYxLkV4ZWN1dG9yU3RhdHVzLlJlZnVzYWxDb3VudHNFbnRyeRISCgp2b3RlX2NvdW50GBMgASgEEhkKEWxlZGdlcl9zZW5kX2NvdW50GBQgASgEEhYKDmxvZ19zeW5jX2NvdW50GBUgASgEEhYKDm91dHZvdGVkX2NvdW50GBYgASgEEhMKC2FsYXJtX2NvdW50GBcgASgEEhYKDmxvZ19iYWNrbG9nX21zGBggASgBEiUKBXBlZXJzGBkgAygLMhYucXVvcmF0ZS52MS5QZWVyU3RhdHVzEjEKDmFuc3dlcl9sYXRlbmN5GBogAygLMhkucXVvcmF0ZS52MS5MYXRlbmN5QnVja2V0Eg8KB3RpbWVfbXMYGyABKAQSDwoHdmVyZGljdBgcIAEoCRIlCghwcm9ibGVtcxgdIAMoCzITLnF1b3JhdGUudjEuUHJvYmxlbRIXCgpsYXN0X2FsYXJtGB4gASgJSAKIAQESGgoNcmVjb3Zlcnlfd2FpdBhQIAEoCUgDiAEBEigKBmxlZGdlchgfIAEoCzIYLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzEjAKDWNvbmZpZ3VyYXRpb24YICABKAsyGS5xdW9yYXRlLnYxLkNvbmZpZ3VyYXRpb24SFAoMZmFpbGVkX2NvdW50GDIgASgEEh4KEXJldGFpbmVkX3NpbmNlX21zGDMgASgESASIAQESEwoLdG9rZW5fbmFtZXMYNCADKAkSQQoMZXJyb3JfY291bnRzGDUgAygLMisucXVvcmF0ZS52MS5FeGVjdXRvclN0YXR1cy5FcnJvckNvdW50c0VudHJ5EiAKE2xhc3RfbWlzbWF0Y2hfZmllbGQYNiABKAlIBYgBARIiChVsYXN0X21pc21hdGNoX3RpbWVfbXMYNyABKARIBogBARIjCgRjYXBzGDwgAygLMhUucXVvcmF0ZS52MS5DYXBTdGF0dXMSFwoPZGlza19mcmVlX2J5dGVzGEYgASgEEhgKEGRpc2tfdG90YWxfYnl0ZXMYRyABKAQSHQoVZGFtYWdlZF9vdXRjb21lX2NvdW50GEggASgEEiwKEHJlZmlsbGVkX3BlcmlvZHMYSSADKAsyEi5xdW9yYXRlLnYxLlBlcmlvZBo0ChJSZWZ1c2FsQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARoyChBFcnJvckNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAFCEgoQX2Nsb2NrX29mZnNldF9tc0IXChVfbGVkZ2VyX3JvdW5kX3RyaXBfbXNCDQoLX2xhc3RfYWxhcm1CEAoOX3JlY292ZXJ5X3dhaXRCFAoSX3JldGFpbmVkX3NpbmNlX21zQhYKFF9sYXN0X21pc21hdGNoX2ZpZWxkQhgKFl9sYXN0X21pc21hdGNoX3RpbWVfbXMiLAoGUGVyaW9kEhAKCHNpbmNlX21zGAEgASgEEhAKCHVudGlsX21zGAIgASgEImEKCUNhcFN0YXR1cxIMCgRuYW1lGAEgASgJEg8KB21heGltdW0YAiABKAQSDQoFc3BlbnQYAyABKAQSEAoIcmVzZXJ2ZWQYBCABKAQSFAoMcGVyaW9kX2VuZF9zGAUgASgEIj8KB1Byb2JsZW0SDAoEY29kZRgBIAEoCRITCgtkZXNjcmlwdGlvbhgCIAEoCRIRCglleGVjdXRvcnMYAyADKAki4AMKDExlZGdlclN0YXR1cxIWCg5mZWVkX2xhZ19zbG90cxgBIAEoBBIaChJmb2xsb3dlcl9sYWdfc2xvdHMYAiABKAQSRwoQcmVqZWN0aW9uX2NvdW50cxgDIAMoCzItLnF1b3JhdGUudjEuTGVkZ2VyU3RhdHVzLlJlamVjdGlvbkNvdW50c0VudHJ5EkwKE3NlbmRfZmFpbHVyZV9jb3VudHMYBCADKAsyLy5xdW9yYXRlLnYxLkxlZGdlclN0YXR1cy5TZW5kRmFpbHVyZUNvdW50c0VudHJ5Eg4KBmVycm9ycxgFIAMoCRJKChJmZWVfcGF5ZXJfYmFsYW5jZXMYBiADKAsyLi5xdW9yYXRlLnYxLkxlZGdlclN0YXR1cy5GZWVQYXllckJhbGFuY2VzRW50cnkaNgoUUmVqZWN0aW9uQ291bnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARo4ChZTZW5kRmFpbHVyZUNvdW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaNwoVRmVlUGF5ZXJCYWxhbmNlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEizQIKDUNvbmZpZ3VyYXRpb24SDAoEaGFzaBgBIAEoCRITCgtsaW1pdHNfaGFzaBgCIAEoCRIMCgRrZXlzGAMgAygJEhIKCnN0cmF0ZWdpZXMYBCADKAkSGQoMcmVsb2FkX2Vycm9yGAUgASgJSACIAQESEwoLdG9rZW5zX2hhc2gYBiABKAkSLgoKZmVlX3BheWVycxgUIAMoCzIaLnF1b3JhdGUudjEuRmVlUGF5ZXJTdGF0dXMSTAoSdHJhbnNhY3Rpb25fbGltaXRzGBUgAygLMjAucXVvcmF0ZS52MS5Db25maWd1cmF0aW9uLlRyYW5zYWN0aW9uTGltaXRzRW50cnkaOAoWVHJhbnNhY3Rpb25MaW1pdHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBQg8KDV9yZWxvYWRfZXJyb3IikQEKDkZlZVBheWVyU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEgoKaXNfcGVuZGluZxgCIAEoCBIeChFkZWZhdWx0X2Zyb21fc2xvdBgDIAEoBEgAiAEBEhYKCWlzX2Z1bmRlZBgEIAEoCEgBiAEBQhQKEl9kZWZhdWx0X2Zyb21fc2xvdEIMCgpfaXNfZnVuZGVkItgDCgpQZWVyU3RhdHVzEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmhlYWx0aBgDIAEoCRIVCghzbG90X2xhZxgEIAEoBEgAiAEBEhwKD2Nsb2NrX29mZnNldF9tcxgFIAEoAUgBiAEBEhoKDXJvdW5kX3RyaXBfbXMYBiABKAFIAogBARIWCg5taXNtYXRjaF9jb3VudBgHIAEoBBIgChNsYXN0X21pc21hdGNoX2ZpZWxkGAggASgJSAOIAQESHAoPaGFuZHNoYWtlX2Vycm9yGAkgASgJSASIAQESHwoSY29uZmlndXJhdGlvbl9oYXNoGAogASgJSAWIAQESHgoWY29tcGFyZWRfb3V0Y29tZV9jb3VudBgUIAEoBBIiChVsYXN0X21pc21hdGNoX3RpbWVfbXMYFSABKARIBogBAUILCglfc2xvdF9sYWdCEgoQX2Nsb2NrX29mZnNldF9tc0IQCg5fcm91bmRfdHJpcF9tc0IWChRfbGFzdF9taXNtYXRjaF9maWVsZEISChBfaGFuZHNoYWtlX2Vycm9yQhUKE19jb25maWd1cmF0aW9uX2hhc2hCGAoWX2xhc3RfbWlzbWF0Y2hfdGltZV9tcyJOCg1MYXRlbmN5QnVja2V0EhsKDnVwcGVyX2JvdW5kX21zGAEgASgBSACIAQESDQoFY291bnQYAiABKARCEQoPX3VwcGVyX2JvdW5kX21zIuwCCgtFeHBsYW5hdGlvbhIRCglpbnRlbnRfaWQYASABKAkSEgoKaW50ZW50X2tleRgCIAEoCRIQCghleGVjdXRvchgDIAEoCRIuCghyZXF1ZXN0cxgEIAMoCzIcLnF1b3JhdGUudjEuRXhwbGFpbmVkUmVxdWVzdBIoCgV2b3RlcxgFIAMoCzIZLnF1b3JhdGUudjEuRXhwbGFpbmVkVm90ZRIoCgptaXNtYXRjaGVzGAYgAygLMhQucXVvcmF0ZS52MS5NaXNtYXRjaBIrCgh0aW1lbGluZRgHIAMoCzIZLnF1b3JhdGUudjEuVGltZWxpbmVFdmVudBIvCgdvdXRjb21lGAggASgLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lSACIAQESHwoScmVhc29uX2Rlc2NyaXB0aW9uGBQgASgJSAGIAQFCCgoIX291dGNvbWVCFQoTX3JlYXNvbl9kZXNjcmlwdGlvbiJSChBFeHBsYWluZWRSZXF1ZXN0EhQKDHJlcXVlc3RfaGFzaBgBIAEoCRITCgtwaW5uZWRfc2xvdBgCIAEoBBITCgtkZWFkbGluZV9tcxgDIAEoBCJlCg1FeHBsYWluZWRWb3RlEg0KBXZvdGVyGAEgASgJEg0KBXJvdW5kGAIgASgNEhQKDHJlcXVlc3RfaGFzaBgDIAEoCRIOCgZkaWdlc3QYBCABKAkSEAoIZXhjbHVkZWQYBSADKAkiKwoITWlzbWF0Y2gSEAoIZXhlY3V0b3IYASABKAkSDQoFZmllbGQYAiABKAkiPwoNVGltZWxpbmVFdmVudBIPCgd0aW1lX3VzGAEgASgEEg0KBWV2ZW50GAIgASgJEg4KBmRldGFpbBgDIAEoCSL3AwoNU3RvcmVkT3V0Y29tZRISCgppbnRlbnRfa2V5GAEgASgJEg4KBnN0YXR1cxgCIAEoCRIWCglzaWduYXR1cmUYAyABKAlIAIgBARIRCgRzbG90GAQgASgESAGIAQESGAoLcGlubmVkX3Nsb3QYBSABKARIAogBARIOCgZ2b3RlcnMYBiADKAkSEwoGcmVhc29uGAcgASgJSAOIAQESEgoKaGFzX2ZhaWxlZBgIIAEoCBIcCg9leGVjdXRpb25fZXJyb3IYCSABKAlIBIgBARIZCgxmZWVfbGFtcG9ydHMYCiABKARIBYgBARIYCgtzb2xhbmFfc2xvdBgLIAEoBEgGiAEBEhQKB3RpbWVfbXMYDCABKARIB4gBARISCgV0b2tlbhgNIAEoCUgIiAEBEhYKCWZlZV9wYXllchgOIAEoCUgJiAEBEhYKCWludGVudF9pZBgPIAEoCUgKiAEBQgwKCl9zaWduYXR1cmVCBwoFX3Nsb3RCDgoMX3Bpbm5lZF9zbG90QgkKB19yZWFzb25CEgoQX2V4ZWN1dGlvbl9lcnJvckIPCg1fZmVlX2xhbXBvcnRzQg4KDF9zb2xhbmFfc2xvdEIKCghfdGltZV9tc0IICgZfdG9rZW5CDAoKX2ZlZV9wYXllckIMCgpfaW50ZW50X2lkIncKC091dGNvbWVQYWdlEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEhMKC25leHRfY3Vyc29yGAIgASgJEhAKCHBvc2l0aW9uGAMgASgEEhQKDGVuZF9wb3NpdGlvbhgEIAEoBCJbCg1Gb3VuZE91dGNvbWVzEisKCG91dGNvbWVzGAEgAygLMhkucXVvcmF0ZS52MS5TdG9yZWRPdXRjb21lEh0KFW91dHNpZGVfcmV0ZW50aW9uX2lkcxgCIAMoCSJGCglTdG9wU3RhdGUSEAoIZXhlY3V0b3IYASABKAkSEgoKaXNfc3RvcHBlZBgCIAEoCBITCgtxdW9ydW1fc2l6ZRgDIAEoDSJLCg1DbGVhcmVkQWxhcm1zEhAKCGV4ZWN1dG9yGAEgASgJEhMKC2FsYXJtX2NvdW50GAIgASgEEhMKC3F1b3J1bV9zaXplGAMgASgNYgZwcm90bzM");
 
 /**
  * @generated from message quorate.v1.ExecutorStatus
@@ -283,6 +283,13 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
    * @generated from field: uint64 damaged_outcome_count = 72;
    */
   damagedOutcomeCount: bigint;
+
+  /**
+   * The periods whose outcomes this executor has copied from its peers after it lost its own, as with a replaced disk.
+   *
+   * @generated from field: repeated quorate.v1.Period refilled_periods = 73;
+   */
+  refilledPeriods: Period[];
 };
 
 /**
@@ -291,6 +298,30 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
  */
 export const ExecutorStatusSchema: GenMessage<ExecutorStatus> = /*@__PURE__*/
   messageDesc(file_quorate_v1_status, 0);
+
+/**
+ * Unix times. The period excludes until_ms.
+ *
+ * @generated from message quorate.v1.Period
+ */
+export type Period = Message<"quorate.v1.Period"> & {
+  /**
+   * @generated from field: uint64 since_ms = 1;
+   */
+  sinceMs: bigint;
+
+  /**
+   * @generated from field: uint64 until_ms = 2;
+   */
+  untilMs: bigint;
+};
+
+/**
+ * Describes the message quorate.v1.Period.
+ * Use `create(PeriodSchema)` to create a new message.
+ */
+export const PeriodSchema: GenMessage<Period> = /*@__PURE__*/
+  messageDesc(file_quorate_v1_status, 1);
 
 /**
  * A cap, and this executor's count against it in the present period. Amounts are lamports or a mint's base units.
@@ -335,7 +366,7 @@ export type CapStatus = Message<"quorate.v1.CapStatus"> & {
  * Use `create(CapStatusSchema)` to create a new message.
  */
 export const CapStatusSchema: GenMessage<CapStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 1);
+  messageDesc(file_quorate_v1_status, 2);
 
 /**
  * A condition of docs/operations.md, and the executors that have it.
@@ -364,7 +395,7 @@ export type Problem = Message<"quorate.v1.Problem"> & {
  * Use `create(ProblemSchema)` to create a new message.
  */
 export const ProblemSchema: GenMessage<Problem> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 2);
+  messageDesc(file_quorate_v1_status, 3);
 
 /**
  * @generated from message quorate.v1.LedgerStatus
@@ -418,7 +449,7 @@ export type LedgerStatus = Message<"quorate.v1.LedgerStatus"> & {
  * Use `create(LedgerStatusSchema)` to create a new message.
  */
 export const LedgerStatusSchema: GenMessage<LedgerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 3);
+  messageDesc(file_quorate_v1_status, 4);
 
 /**
  * What decides whether an executor signs. Executors with equal hashes agree in all of it.
@@ -482,7 +513,7 @@ export type Configuration = Message<"quorate.v1.Configuration"> & {
  * Use `create(ConfigurationSchema)` to create a new message.
  */
 export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 4);
+  messageDesc(file_quorate_v1_status, 5);
 
 /**
  * @generated from message quorate.v1.FeePayerStatus
@@ -518,7 +549,7 @@ export type FeePayerStatus = Message<"quorate.v1.FeePayerStatus"> & {
  * Use `create(FeePayerStatusSchema)` to create a new message.
  */
 export const FeePayerStatusSchema: GenMessage<FeePayerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 5);
+  messageDesc(file_quorate_v1_status, 6);
 
 /**
  * @generated from message quorate.v1.PeerStatus
@@ -604,7 +635,7 @@ export type PeerStatus = Message<"quorate.v1.PeerStatus"> & {
  * Use `create(PeerStatusSchema)` to create a new message.
  */
 export const PeerStatusSchema: GenMessage<PeerStatus> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 6);
+  messageDesc(file_quorate_v1_status, 7);
 
 /**
  * A cumulative histogram bucket. The last one has no upper bound.
@@ -628,7 +659,7 @@ export type LatencyBucket = Message<"quorate.v1.LatencyBucket"> & {
  * Use `create(LatencyBucketSchema)` to create a new message.
  */
 export const LatencyBucketSchema: GenMessage<LatencyBucket> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 7);
+  messageDesc(file_quorate_v1_status, 8);
 
 /**
  * What one executor knows of one intent. Only the outcome is kept permanently.
@@ -691,7 +722,7 @@ export type Explanation = Message<"quorate.v1.Explanation"> & {
  * Use `create(ExplanationSchema)` to create a new message.
  */
 export const ExplanationSchema: GenMessage<Explanation> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 8);
+  messageDesc(file_quorate_v1_status, 9);
 
 /**
  * @generated from message quorate.v1.ExplainedRequest
@@ -720,7 +751,7 @@ export type ExplainedRequest = Message<"quorate.v1.ExplainedRequest"> & {
  * Use `create(ExplainedRequestSchema)` to create a new message.
  */
 export const ExplainedRequestSchema: GenMessage<ExplainedRequest> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 9);
+  messageDesc(file_quorate_v1_status, 10);
 
 /**
  * @generated from message quorate.v1.ExplainedVote
@@ -761,7 +792,7 @@ export type ExplainedVote = Message<"quorate.v1.ExplainedVote"> & {
  * Use `create(ExplainedVoteSchema)` to create a new message.
  */
 export const ExplainedVoteSchema: GenMessage<ExplainedVote> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 10);
+  messageDesc(file_quorate_v1_status, 11);
 
 /**
  * `executor`, which may be the reporting one, built other bytes than the others for the same request.
@@ -787,7 +818,7 @@ export type Mismatch = Message<"quorate.v1.Mismatch"> & {
  * Use `create(MismatchSchema)` to create a new message.
  */
 export const MismatchSchema: GenMessage<Mismatch> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 11);
+  messageDesc(file_quorate_v1_status, 12);
 
 /**
  * @generated from message quorate.v1.TimelineEvent
@@ -818,7 +849,7 @@ export type TimelineEvent = Message<"quorate.v1.TimelineEvent"> & {
  * Use `create(TimelineEventSchema)` to create a new message.
  */
 export const TimelineEventSchema: GenMessage<TimelineEvent> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 12);
+  messageDesc(file_quorate_v1_status, 13);
 
 /**
  * A final outcome. Executors store the key of an intent, not its id.
@@ -923,7 +954,7 @@ export type StoredOutcome = Message<"quorate.v1.StoredOutcome"> & {
  * Use `create(StoredOutcomeSchema)` to create a new message.
  */
 export const StoredOutcomeSchema: GenMessage<StoredOutcome> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 13);
+  messageDesc(file_quorate_v1_status, 14);
 
 /**
  * @generated from message quorate.v1.OutcomePage
@@ -960,7 +991,7 @@ export type OutcomePage = Message<"quorate.v1.OutcomePage"> & {
  * Use `create(OutcomePageSchema)` to create a new message.
  */
 export const OutcomePageSchema: GenMessage<OutcomePage> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 14);
+  messageDesc(file_quorate_v1_status, 15);
 
 /**
  * @generated from message quorate.v1.FoundOutcomes
@@ -986,7 +1017,7 @@ export type FoundOutcomes = Message<"quorate.v1.FoundOutcomes"> & {
  * Use `create(FoundOutcomesSchema)` to create a new message.
  */
 export const FoundOutcomesSchema: GenMessage<FoundOutcomes> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 15);
+  messageDesc(file_quorate_v1_status, 16);
 
 /**
  * @generated from message quorate.v1.StopState
@@ -1015,7 +1046,7 @@ export type StopState = Message<"quorate.v1.StopState"> & {
  * Use `create(StopStateSchema)` to create a new message.
  */
 export const StopStateSchema: GenMessage<StopState> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 16);
+  messageDesc(file_quorate_v1_status, 17);
 
 /**
  * @generated from message quorate.v1.ClearedAlarms
@@ -1042,5 +1073,5 @@ export type ClearedAlarms = Message<"quorate.v1.ClearedAlarms"> & {
  * Use `create(ClearedAlarmsSchema)` to create a new message.
  */
 export const ClearedAlarmsSchema: GenMessage<ClearedAlarms> = /*@__PURE__*/
-  messageDesc(file_quorate_v1_status, 17);
+  messageDesc(file_quorate_v1_status, 18);
 
