@@ -1,4 +1,4 @@
-# A Prometheus configuration for the machines of cluster.toml. Put the cluster's ca.pem beside it, and the
+# A Prometheus configuration for the machines of cluster.toml. Put its client's ca.pem beside it, and the
 # file `token` of `quorate token add prometheus --scopes read`.
 global:
   scrape_interval: 5s

@@ -1,22 +1,27 @@
 //! The cluster's certificate authority and the executors' TLS identities.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::path::Path;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, NameConstraints,
 };
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, WithPath};
 use crate::files::{read_secret_text, read_text};
+use crate::keys::generate_secret_bytes;
 
 /// The SHA-256 of a DER certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,12 +43,19 @@ impl TlsIdentity {
     /// A name in every executor's certificate. Peers tell executors apart by certificate hash.
     pub const PEER_SERVER_NAME: &str = "executor.quorate.invalid";
 
-    /// Reads two PEM files. Refuses a key file that other users can access.
+    /// Reads two PEM files. Refuses a key file that other users can access, or that belongs to another certificate.
     pub fn load(certificate_path: &Path, key_path: &Path) -> Result<Self, ConfigError> {
         let private_key = PrivateKeyDer::from_pem_slice(read_secret_text(key_path)?.as_bytes())
             .map_err(|_| ConfigError::from_message("expected a private key in PEM format"))
             .with_path(key_path)?;
-        Ok(Self { certificate_chain: load_certificates(certificate_path)?, private_key })
+        let certificate_chain = load_certificates(certificate_path)?;
+        if let Err(error) =
+            CertifiedKey::from_der(certificate_chain.clone(), private_key.clone_key(), &default_provider())
+        {
+            let message = format_args!("expected the key of the certificate {}: {error}", certificate_path.display());
+            return Err(ConfigError::from_message(message)).with_path(key_path);
+        }
+        Ok(Self { certificate_chain, private_key })
     }
 }
 
@@ -59,15 +71,29 @@ pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'stati
     certificates.ok_or_else(|| ConfigError::from_message("expected certificates in PEM format")).with_path(path)
 }
 
+fn parse_authorities(ca_pem: &str) -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem.as_bytes()).flatten());
+    roots
+}
+
+/// Returns the subject of the first certificate in `ca_pem`.
+pub(crate) fn parse_subject(ca_pem: &str) -> Option<Vec<u8>> {
+    parse_authorities(ca_pem).roots.first().map(|root| root.subject.to_vec())
+}
+
+/// Returns whether a client that trusts `ca_pem` accepts `chain`, which is not empty, from `host`.
+pub(crate) fn is_trusted(chain: &[CertificateDer], ca_pem: &str, host: &str) -> bool {
+    let verifier =
+        WebPkiServerVerifier::builder_with_provider(parse_authorities(ca_pem).into(), default_provider().into())
+            .build();
+    let (Ok(verifier), Ok(name)) = (verifier, host.try_into()) else { return false };
+    verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).is_ok()
+}
+
 /// Returns whether the authority at `ca_path` has issued the certificate at `path` to an executor.
 pub(crate) fn is_executor_certificate(path: &Path, ca_path: &Path) -> Result<bool, ConfigError> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(load_certificates(ca_path)?);
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build();
-    let verifier = verifier.map_err(ConfigError::from_message).with_path(ca_path)?;
-    let name = TlsIdentity::PEER_SERVER_NAME.try_into().expect("it is a DNS name");
-    Ok(verifier.verify_server_cert(&load_certificates(path)?[0], &[], &name, &[], UnixTime::now()).is_ok())
+    Ok(is_trusted(&load_certificates(path)?, &read_text(ca_path)?, TlsIdentity::PEER_SERVER_NAME))
 }
 
 fn convert_error(error: rcgen::Error) -> ConfigError {
@@ -81,7 +107,7 @@ pub(crate) struct IssuedCertificate {
 }
 
 /// Certificates do not expire, because an expiry would stop the cluster and a wrong clock must not. Peers pin each
-/// other's certificate hash, which revokes a replaced certificate.
+/// other's certificate hash, which revokes a replaced certificate. For bots, a name constraint does.
 pub(crate) struct CertificateAuthority {
     parameters: CertificateParams,
     key: KeyPair,
@@ -102,7 +128,7 @@ impl CertificateAuthority {
     fn new(cluster_id: ClusterId, key: KeyPair) -> Self {
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name.push(DnType::CommonName, format!("quorate cluster {cluster_id}"));
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Self { parameters, key }
     }
@@ -113,6 +139,43 @@ impl CertificateAuthority {
 
     pub fn create_certificate_pem(&self) -> Result<String, ConfigError> {
         Ok(self.parameters.self_signed(&self.key).map_err(convert_error)?.pem())
+    }
+
+    /// Returns another certificate of this authority, under which no certificate for one of `excluded_hosts` is valid.
+    pub fn create_constrained_pem(&self, excluded_hosts: &[&String]) -> Result<String, ConfigError> {
+        let convert_host = |host: &&String| match host.parse() {
+            Ok(IpAddr::V4(address)) => GeneralSubtree::IpAddress(CidrSubnet::from_v4_prefix(address.octets(), 32)),
+            Ok(IpAddr::V6(address)) => GeneralSubtree::IpAddress(CidrSubnet::from_v6_prefix(address.octets(), 128)),
+            Err(_) => GeneralSubtree::DnsName((*host).clone()),
+        };
+        let mut parameters = self.clone_parameters();
+        let excluded_subtrees = excluded_hosts.iter().map(convert_host).collect();
+        parameters.name_constraints = Some(NameConstraints { permitted_subtrees: Vec::new(), excluded_subtrees });
+        Ok(parameters.self_signed(&self.key).map_err(convert_error)?.pem())
+    }
+
+    /// Like [`Self::issue_certificate`], but through a new authority whose key is then discarded. Also returns that
+    /// authority's self-signed certificate. A client that trusts either authority accepts the chain.
+    pub fn issue_through_new_authority(
+        &self,
+        executor_name: &str,
+        hosts: &[String],
+    ) -> Result<(IssuedCertificate, String), ConfigError> {
+        // With the same name it is a change of key, which the path length of 0 in earlier releases' authorities permits.
+        let other = Self { parameters: self.parameters.clone(), key: KeyPair::generate().map_err(convert_error)? };
+        let mut parameters = other.clone_parameters();
+        parameters.use_authority_key_identifier_extension = true;
+        let issuer = Issuer::from_params(&self.parameters, &self.key);
+        let mut certificate = other.issue_certificate(executor_name, hosts)?;
+        certificate.certificate_pem += &parameters.signed_by(&other.key, &issuer).map_err(convert_error)?.pem();
+        Ok((certificate, other.create_certificate_pem()?))
+    }
+
+    /// The default serial number follows from the key, and a browser rejects two certificates that share one.
+    fn clone_parameters(&self) -> CertificateParams {
+        let mut parameters = self.parameters.clone();
+        parameters.serial_number = Some(generate_secret_bytes::<16>().to_vec().into());
+        parameters
     }
 
     /// Issues the certificate that `executor_name` presents to peers, and to bots that connect to one of `hosts`.

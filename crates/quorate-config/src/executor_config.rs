@@ -108,8 +108,24 @@ pub struct ExecutorConfig {
 
 impl ExecutorConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let config = Self::parse(&read_text(path)?).with_path(path)?;
-        Ok(Self { base_directory: get_directory(path).to_owned(), ..config })
+        Self::parse_file(path, &read_text(path)?)
+    }
+
+    /// Reads a later version of this configuration. Fails if the file ends within a line and has lost a limit, as a copy
+    /// that is cut short does if the limits come last.
+    pub fn load_newer(&self, path: &Path) -> Result<Self, ConfigError> {
+        let text = read_text(path)?;
+        let newer = Self::parse_file(path, &text)?;
+        let count_lines = |config: &Self| toml::to_string(&config.limits).map_or(0, |text| text.lines().count());
+        if !text.ends_with('\n') && count_lines(&newer) < count_lines(self) {
+            let message = "the file has lost a limit and does not end with a line break, so it may be cut short";
+            return Err(ConfigError::from_message(message)).with_path(path);
+        }
+        Ok(newer)
+    }
+
+    fn parse_file(path: &Path, text: &str) -> Result<Self, ConfigError> {
+        Ok(Self { base_directory: get_directory(path).to_owned(), ..Self::parse(text).with_path(path)? })
     }
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
@@ -231,11 +247,8 @@ impl ExecutorConfig {
         self.load_identity(&self.identity.certificate_file, &self.identity.key_file)
     }
 
-    /// Fails if the next start would, because of a certificate file.
+    /// Fails if the next start would, because of a certificate or its key.
     pub fn check_certificate_files(&self) -> Result<(), ConfigError> {
-        if let Some(files) = &self.api_tls {
-            load_certificates(&self.base_directory.join(&files.certificate_file))?;
-        }
         let path = self.base_directory.join(&self.identity.certificate_file);
         let hash = CertificateHash::from_certificate(&load_certificates(&path)?[0]);
         if hash != self.executors[self.get_own_index()].certificate_sha256 {
@@ -246,7 +259,10 @@ impl ExecutorConfig {
             );
             return Err(ConfigError::from_message(message)).with_path(&path);
         }
-        Ok(())
+        self.load_api_identity()?;
+        self.load_peer_identity()?;
+        self.load_ca_certificates()?;
+        self.load_peer_key().map(drop)
     }
 
     pub fn load_ca_certificates(&self) -> Result<Vec<CertificateDer<'static>>, ConfigError> {

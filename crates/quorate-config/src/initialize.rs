@@ -83,7 +83,7 @@ pub struct InitializedCluster {
 pub(crate) struct ExecutorSecrets {
     pub peer_key: Keypair,
     pub certificate: IssuedCertificate,
-    api_certificate: IssuedCertificate,
+    pub api_certificate: IssuedCertificate,
 }
 
 impl ExecutorSecrets {

@@ -13,6 +13,11 @@ const CLIENTS: &str = "clients";
 const DATA: &str = "data";
 const EXECUTORS: &str = "executors";
 
+/// An unreadable `directory` has none.
+pub(crate) fn list_entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
+    directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
 #[derive(Clone, Debug)]
 pub struct ClusterLayout {
     pub root: PathBuf,
@@ -43,6 +48,20 @@ impl ClusterLayout {
         self.root.join(AUTHORITY).join(CA_FILE)
     }
 
+    /// What bots trust. It exists once a machine has been replaced.
+    pub(crate) fn get_client_ca_path(&self) -> PathBuf {
+        self.root.join(AUTHORITY).join("client-ca.pem")
+    }
+
+    /// It is missing or empty unless the executor's API has the host of a replaced machine.
+    pub(crate) fn get_api_ca_path(&self, executor_name: &str) -> PathBuf {
+        self.root.join(AUTHORITY).join(format!("api-ca-{executor_name}.pem"))
+    }
+
+    pub(crate) fn get_replaced_hosts_path(&self) -> PathBuf {
+        self.root.join(AUTHORITY).join("replaced-hosts.txt")
+    }
+
     pub fn get_ca_key_path(&self) -> PathBuf {
         self.root.join(AUTHORITY).join("ca-key.pem")
     }
@@ -60,7 +79,6 @@ impl ClusterLayout {
 
     pub(crate) fn check_unused(&self) -> Result<(), ConfigError> {
         // An empty data directory may be the mount point of its own disk.
-        let list_entries = |path: PathBuf| path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
         let data_paths = list_entries(self.root.join(DATA)).flat_map(list_entries);
         let data_paths = data_paths.filter(|path| !path.ends_with("lost+found"));
         let paths = [EXECUTORS, CLIENTS, AUTHORITY].map(|name| self.root.join(name));
@@ -68,6 +86,12 @@ impl ClusterLayout {
             let requirement = format_args!("{} exists, and init never overwrites a cluster", path.display());
             check_value(!path.exists(), "output directory", &self.root, requirement)
         })
+    }
+
+    /// Returns the directories in which commands write files.
+    pub(crate) fn list_written_directories(&self) -> impl Iterator<Item = PathBuf> {
+        let directories = [EXECUTORS, CLIENTS].into_iter().flat_map(|name| list_entries(self.root.join(name)));
+        directories.chain([self.root.join(AUTHORITY)])
     }
 
     pub(crate) fn list_executor_config_paths(&self) -> Vec<PathBuf> {

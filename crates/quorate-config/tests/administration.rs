@@ -3,11 +3,12 @@
 mod common;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use common::{CLUSTER_FILE, assert_error, create_cluster};
 use quorate_config::{
-    ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, KeyAlgorithm, Keypair, Machine, Scope, TokenGrant,
-    initialize_cluster,
+    ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, IdentityFiles, InitializedCluster, KeyAlgorithm,
+    Keypair, Machine, Scope, TlsFiles, TlsIdentity, TokenGrant, initialize_cluster,
 };
 use quorate_protocol::{IntentKey, Request};
 use quorate_simulated_ledger::market::{ActionKind, Market};
@@ -259,22 +260,111 @@ fn renewing_keys_and_rotating_a_secret_change_no_setting() {
     assert_eq!(fs::read_to_string(&client_path).unwrap(), client_text);
 }
 
-/// A bot trusts the cluster's authority, and has no list of revoked certificates.
-#[test]
-#[should_panic(expected = "a bot accepts the replaced certificate")]
-fn known_issue_bot_accepts_the_certificate_of_a_replaced_machine() {
-    let (initialized, directory) = create_cluster(CLUSTER_FILE);
-    let old_certificate = initialized.configs[4].load_api_identity().unwrap().unwrap().certificate_chain.remove(0);
-    let machine = Machine::from_address("10.3.0.1".parse().unwrap());
-    ClusterDirectory::open(directory.path()).unwrap().replace_machine("ap-northeast-1", &machine).unwrap();
+fn load_client_ca_pem(cluster: &InitializedCluster, token_name: &str) -> String {
+    ClientConfig::load(&cluster.layout.get_client_config_path(token_name)).unwrap().load_ca_pem().unwrap().unwrap()
+}
 
-    let client = ClientConfig::load(&initialized.layout.get_client_config_path("liquidator")).unwrap();
+fn is_accepted(identity: &TlsIdentity, ca_pem: &str, host: &str) -> bool {
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(client.load_ca_pem().unwrap().unwrap().as_bytes()).unwrap()).unwrap();
+    CertificateDer::pem_slice_iter(ca_pem.as_bytes()).for_each(|root| roots.add(root.unwrap()).unwrap());
     let provider = rustls::crypto::aws_lc_rs::default_provider();
     let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build().unwrap();
-    let result = verifier.verify_server_cert(&old_certificate, &[], &machine.address.into(), &[], UnixTime::now());
-    assert!(result.is_err(), "a bot accepts the replaced certificate");
+    let (certificate, intermediates) = identity.certificate_chain.split_first().unwrap();
+    verifier.verify_server_cert(certificate, intermediates, &host.try_into().unwrap(), &[], UnixTime::now()).is_ok()
+}
+
+#[test]
+fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_still_works() {
+    for host_name in [None, Some("tokyo.example.com")] {
+        let api_host = host_name.map(|name| format!(", api_host = {name:?}")).unwrap_or_default();
+        let (initialized, directory) =
+            create_cluster(&CLUSTER_FILE.replace("\"10.3.0.1\"", &format!("\"10.3.0.1\"{api_host}")));
+        // Earlier releases gave the API the peers' certificate.
+        let mut config = initialized.configs[4].clone();
+        let IdentityFiles { certificate_file, key_file, .. } = config.identity.clone();
+        config.api_tls = Some(TlsFiles { certificate_file, key_file });
+        config.save(&initialized.layout.get_executor_config_path(&config.name)).unwrap();
+        let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+        let (first_pem, mut replaced) = (load_client_ca_pem(&initialized, "liquidator"), Vec::new());
+        let mut host = host_name.unwrap_or("10.3.0.1");
+        for (index, address) in ["10.3.0.1", "10.3.0.1", "10.3.0.9", "10.3.0.1"].into_iter().enumerate() {
+            let old = &cluster.get_configs()[4];
+            replaced.extend(
+                [old.load_api_identity().unwrap().unwrap(), old.load_peer_identity().unwrap()]
+                    .map(|identity| (identity, host)),
+            );
+            let machine =
+                Machine { api_host: host_name.map(str::to_owned), ..Machine::from_address(address.parse().unwrap()) };
+            assert!(cluster.replace_machine("ap-northeast-1", &machine).unwrap().is_empty());
+            host = host_name.unwrap_or(address);
+            let grant = TokenGrant { name: format!("new{index}"), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
+            cluster.add_token(&grant).unwrap();
+
+            let ca_pem = load_client_ca_pem(&initialized, "liquidator");
+            assert_eq!(load_client_ca_pem(&initialized, &grant.name), ca_pem);
+            assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, &ca_pem, host)), "index={index}");
+            for (executor, host) in [(4, host), (0, "10.1.0.1")] {
+                let identity = cluster.get_configs()[executor].load_api_identity().unwrap().unwrap();
+                assert!([&first_pem, &ca_pem].iter().all(|pem| is_accepted(&identity, pem, host)), "index={index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_authorities_stay() {
+    let add_host = |text: String, address: &str, port: u16| {
+        text.replace(&format!("{address:?}"), &format!("{address:?}, api_host = \"eu.example.com\", api_port = {port}"))
+    };
+    let (initialized, directory) =
+        create_cluster(&add_host(add_host(CLUSTER_FILE.into(), "10.2.0.1", 7400), "10.2.0.2", 7500));
+    let foreign_pem = load_client_ca_pem(&create_cluster(CLUSTER_FILE).0, "liquidator");
+    let ca_path = initialized.layout.get_client_config_path("liquidator").with_file_name("ca.pem");
+    fs::write(ca_path, foreign_pem.clone() + &load_client_ca_pem(&initialized, "liquidator")).unwrap();
+    let old_identity = initialized.configs[3].load_api_identity().unwrap().unwrap();
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
+    for (name, address, expected_names) in
+        [("eu-central-1", "10.2.0.1", &["eu-central-2"][..]), ("eu-central-2", "10.2.0.2", &[])]
+    {
+        let names = cluster.replace_machine(name, &Machine::from_address(address.parse().unwrap())).unwrap();
+        let ca_pem = load_client_ca_pem(&initialized, "liquidator");
+        assert_eq!(Vec::from_iter(&names), expected_names);
+        assert_eq!(is_accepted(&old_identity, &ca_pem, "eu.example.com"), !names.is_empty());
+        assert!(ca_pem.ends_with(&foreign_pem), "{ca_pem}");
+    }
+}
+
+#[test]
+fn key_that_would_fail_the_next_start_is_reported() {
+    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
+    let config = &initialized.configs[0];
+    for file_name in ["api-key.pem", "certificate-key.pem", "peer-key.json"] {
+        let path = config.base_directory.join(file_name);
+        let own_key = fs::read(&path).unwrap();
+        fs::copy(initialized.configs[1].base_directory.join(file_name), &path).unwrap();
+        assert_error(config.check_certificate_files(), file_name);
+        fs::write(&path, own_key).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        assert_error(config.check_certificate_files(), file_name);
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+        config.check_certificate_files().unwrap();
+    }
+}
+
+#[test]
+fn file_that_is_cut_within_a_line_lifts_no_limit() {
+    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
+    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
+    let first_text = fs::read_to_string(&path).unwrap();
+    let text = format!("{first_text}\n[limits.token.liquidator]\n# A day's fees.\nmax_fee_lamports_per_period = 9\n");
+    fs::write(&path, &text).unwrap();
+    let config = ExecutorConfig::load(&path).unwrap();
+    for length in (0..text.len()).filter(|&length| !text[..length].ends_with('\n')) {
+        fs::write(&path, &text[..length]).unwrap();
+        assert!(config.load_newer(&path).ok().is_none_or(|newer| newer.limits == config.limits), "length={length}");
+    }
+    fs::write(&path, first_text).unwrap();
+    assert_eq!(config.load_newer(&path).unwrap(), initialized.configs[0]);
 }
 
 #[test]

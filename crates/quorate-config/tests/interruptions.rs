@@ -156,3 +156,17 @@ fn interrupted_replacement_is_repeated() {
         assert_eq!(config.executors[4].peer_address.ip(), machine.address);
     }
 }
+
+#[test]
+fn next_command_removes_the_temporary_file_of_an_interrupted_write() {
+    let (cluster, _directory) = create_cluster(CLUSTER_FILE);
+    let neighbors = [
+        cluster.layout.get_executor_config_path("us-east-2"),
+        cluster.layout.get_client_config_path("liquidator"),
+        cluster.layout.get_ca_key_path(),
+    ];
+    let paths = neighbors.map(|path| path.with_file_name(".tmpAb12Cd"));
+    paths.iter().for_each(|path| fs::write(path, "secret").unwrap());
+    open_directory(&cluster);
+    assert_eq!(paths.map(|path| path.exists()), [false; 3]);
+}

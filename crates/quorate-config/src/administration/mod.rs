@@ -5,6 +5,7 @@
 mod fee_payers;
 mod key_lists;
 mod replacement;
+mod revocation;
 mod signers;
 mod tokens;
 
@@ -13,6 +14,7 @@ use std::path::Path;
 
 use crate::error::{ConfigError, WithPath, check_value};
 use crate::executor_config::ExecutorConfig;
+use crate::files::remove_temporary_files;
 use crate::layout::ClusterLayout;
 
 /// The configurations of all executors, under a lock that excludes concurrent changes.
@@ -32,6 +34,7 @@ impl ClusterDirectory {
             paths.first().ok_or_else(|| ConfigError::from_value("cluster directory", root, requirement))?;
         let lock = File::open(&directory).with_path(&directory)?;
         lock.lock().with_path(&directory)?;
+        layout.list_written_directories().try_for_each(remove_temporary_files)?;
         let first = ExecutorConfig::load(first_path)?;
         let load_config = |name: &String| {
             let path = layout.get_executor_config_path(name);

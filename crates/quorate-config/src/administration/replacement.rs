@@ -1,5 +1,6 @@
 //! Moving an executor to another machine.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use super::ClusterDirectory;
@@ -7,16 +8,18 @@ use crate::certificates::CertificateAuthority;
 use crate::client_config::{ClientConfig, parse_api_host};
 use crate::cluster_file::Machine;
 use crate::error::ConfigError;
-use crate::executor_config::ExecutorConfig;
-use crate::files::write_toml;
+use crate::executor_config::{ExecutorConfig, TlsFiles};
+use crate::files::{write_text, write_toml};
 use crate::initialize::ExecutorSecrets;
 use crate::ledger::LedgerConfig;
 
 impl ClusterDirectory {
-    /// Gives executor `name` a new address, peer key and certificate, so that peers no longer accept the old machine.
+    /// Gives executor `name` a new address, peer key and certificate, so that peers and bots no longer accept the old machine.
     /// `[api_tls]` and any port that `machine` omits stay as they were, and at the old address everything that it omits.
     /// No data directory is formatted: the executor starts empty and copies from its peers.
-    pub fn replace_machine(&mut self, name: &str, machine: &Machine) -> Result<(), ConfigError> {
+    ///
+    /// Returns the executors whose API certificates keep bots from rejecting a replaced machine, because they share its host.
+    pub fn replace_machine(&mut self, name: &str, machine: &Machine) -> Result<BTreeSet<String>, ConfigError> {
         let topology = &self.configs[0].topology;
         let index = topology.find_executor(name).ok_or_else(|| {
             ConfigError::from_value(
@@ -47,7 +50,7 @@ impl ClusterDirectory {
         let addresses = machine.get_public_addresses();
         let api_url = if keeps_api_url { previous.executors[index].api_url.clone() } else { machine.get_api_url() };
         let authority = CertificateAuthority::load(self.configs[0].cluster_id, &self.layout.get_ca_key_path())?;
-        let secrets = ExecutorSecrets::generate(&authority, name, &api_url)?;
+        let mut secrets = ExecutorSecrets::generate(&authority, name, &api_url)?;
         let mut configs = self.prepare_configs(|config| {
             let member = &mut config.executors[index];
             member.api_url.clone_from(&api_url);
@@ -72,12 +75,23 @@ impl ClusterDirectory {
             self.update_client_configs(name, &api_url)?;
         }
         self.save_retired_fee_payers()?;
+        let (replaced_hosts, host) = (self.add_replaced_host(previous)?, parse_api_host("api_url", &api_url)?);
+        let mut api_ca_pem = String::new();
+        if replaced_hosts.contains(&host) {
+            (secrets.api_certificate, api_ca_pem) = authority.issue_through_new_authority(name, &[host])?;
+            // Earlier releases gave the API the peers' certificate, which the cluster's authority issues.
+            let ExecutorConfig { api_tls, identity, .. } = &mut configs[index];
+            let shared_files = api_tls.iter_mut().filter(|files| files.certificate_file == identity.certificate_file);
+            shared_files.for_each(|files| *files = TlsFiles::default());
+        }
+        write_text(&self.layout.get_api_ca_path(name), &api_ca_pem)?;
         let save_config = |config: &ExecutorConfig| config.save(&self.layout.get_executor_config_path(&config.name));
         configs.iter().filter(|config| config.name != name).try_for_each(save_config)?;
         secrets.save(&configs[index], &self.layout.get_ca_certificate_path())?;
+        let dependent_names = self.update_client_authorities(&authority, &configs, &replaced_hosts)?;
         save_config(&configs[index])?;
         self.configs = configs;
-        Ok(())
+        Ok(dependent_names)
     }
 
     /// A Solana node that only this executor uses belongs to the old machine, so a move must name the new one's.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use super::ClusterDirectory;
 use crate::error::{ConfigError, WithPath, check_name, check_value};
 use crate::executor_config::ExecutorConfig;
-use crate::files::{get_directory, read_text};
+use crate::files::get_directory;
 use crate::initialize::{write_client_directory, write_token_file};
 use crate::tokens::{Token, TokenGrant, TokenHash, TokenRecord, TokenSet};
 
@@ -85,7 +85,7 @@ impl ClusterDirectory {
 
     fn write_client_files(&self, name: &str, token: &Token) -> Result<PathBuf, ConfigError> {
         let path = self.layout.get_client_config_path(name);
-        write_client_directory(&path, &self.configs[0], token, &read_text(&self.layout.get_ca_certificate_path())?)?;
+        write_client_directory(&path, &self.configs[0], token, &self.read_client_ca_pem()?)?;
         Ok(path)
     }
 

@@ -31,13 +31,19 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url } = arguments;
     let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address) };
-    cluster.open_directory()?.replace_machine(&executor, &machine)?;
+    let dependent_names = cluster.open_directory()?.replace_machine(&executor, &machine)?;
     print_line(format_args!("{executor} has new keys and the address {address}."))?;
     print_line("1. Stop the old machine's executor for good.")?;
     print_line("2. Copy executors/NAME to each other machine and restart its executor, one at a time.")?;
     print_line(format_args!(
         "3. Copy executors/{executor} to {address} and start it. With an empty data_dir it copies from its peers."
     ))?;
-    print_line("4. Give each bot its updated clients/NAME/client.toml.")?;
+    print_line("4. Give each bot its updated clients/NAME/client.toml and ca.pem, and restart it.")?;
+    if !dependent_names.is_empty() {
+        print_line(format_args!(
+            "Bots still accept a replaced machine, because the API certificates of {dependent_names:?} share its host. \
+             Run `quorate replace` for each, with its present address."
+        ))?;
+    }
     Ok(ExitCode::SUCCESS)
 }
