@@ -25,10 +25,11 @@ impl RejectedIntent {
     }
 
     /// Returns the request's result, given the `reply` to the read of its id. Returns `None` if `reply` is an error
-    /// that takes precedence, because it leaves open whether the id is known.
-    pub fn resolve_reply(&self, reply: Reply) -> Option<Result<IntentStatus, ApiError>> {
+    /// that takes precedence, because it leaves open whether the id is known. `may_have_outcome` is about this executor's store.
+    pub fn resolve_reply(&self, reply: Reply, may_have_outcome: bool) -> Option<Result<IntentStatus, ApiError>> {
         match reply {
             Reply::Answer(Answer::Unknown) => Some(Err(self.error.clone())),
+            Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) if may_have_outcome => None,
             Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) | Reply::Rejected(_)
                 if self.error.is_transient() =>
             {

@@ -57,23 +57,29 @@ pub(crate) enum CallKind {
 impl WaitingCall {
     /// Returns whether the engine's `rejection` of a request needs a read first, because its id may be known.
     pub fn needs_read(&self, service: &Service, rejection: Rejection) -> bool {
-        let may_have_outcome = || service.engine.get_outcome_store().probe(self.key) != Probe::Absent;
+        let has_quorum = service.get_engine_state().has_quorum;
         let has_time = matches!(self.kind, CallKind::Submit { deadline_ms, .. }
             if deadline_ms >= service.engine.get_time_ms() + MIN_STOPPED_READ_WINDOW_MS);
-        service.get_engine_state().has_quorum
-            && match rejection {
-                Rejection::Stopped => has_time || may_have_outcome(),
-                Rejection::StaleFeed | Rejection::LedgerUnavailable | Rejection::TableUnavailable => may_have_outcome(),
-                // A read gets the same rejection.
-                Rejection::Overloaded | Rejection::Recovering | Rejection::Damaged => false,
+        match rejection {
+            Rejection::Stopped => has_quorum && has_time || self.may_have_outcome(service),
+            // Without a quorum the read would take the whole wait, and the client must turn to another executor at once.
+            Rejection::StaleFeed | Rejection::LedgerUnavailable | Rejection::TableUnavailable => {
+                has_quorum && self.may_have_outcome(service)
             }
+            // A read gets the same rejection.
+            Rejection::Overloaded | Rejection::Recovering | Rejection::Damaged => false,
+        }
+    }
+
+    fn may_have_outcome(&self, service: &Service) -> bool {
+        service.engine.get_outcome_store().probe(self.key) != Probe::Absent
     }
 
     /// Converts the reply that ends the call.
     pub fn convert_reply(&self, service: &Service, reply: Reply) -> Result<IntentStatus, ApiError> {
         let Self { key, kind, .. } = self;
         if let CallKind::Rejected(intent) = kind
-            && let Some(result) = intent.resolve_reply(reply)
+            && let Some(result) = intent.resolve_reply(reply, self.may_have_outcome(service))
         {
             return result;
         }

@@ -83,7 +83,8 @@ async fn request_that_the_engine_rejects_gets_the_answer_of_a_known_id() {
     let long_window = Intent { window_ms: 60_000, ..create_intent("unused") };
     assert_eq!(get_error(&fixture.submit(&long_window).await), (503, "stopped"));
     fixture.engine.state.send_replace(NodeState { has_quorum: false, ..READY });
-    assert_eq!(get_error(&fixture.submit(&intent).await), (503, "stopped"));
+    assert_eq!(get_error(&fixture.submit(&long_window).await), (503, "stopped"));
+    assert_eq!(get_conflict(fixture.submit(&intent).await), false);
 }
 
 #[tokio::test]

@@ -133,3 +133,16 @@ async fn minority_answers_pending_and_the_sdk_follows_it_to_the_refusal() {
     assert!(matches!(answer.await.unwrap().status, IntentStatus::Refused { .. }));
     assert_eq!(cluster.list_sent_signatures("minority"), [""; 0]);
 }
+
+#[tokio::test]
+async fn stopped_executor_without_a_quorum_gives_no_error_for_an_id_that_landed() {
+    let cluster = TestCluster::start().await;
+    let intent = create_intent("landed", 1);
+    assert_eq!(cluster.submit(0, &intent).await["status"], "submitted");
+    assert_eq!(cluster.run_command(&["stop"]).0, 0);
+    cluster.apply_fault(FaultKind::Partition { one_way: false }, &cluster.description.executors[0].name);
+    wait_until(async || cluster.get(0, "/v1/status").await.1["has_quorum"] == false).await;
+    let (status, body) = cluster.post_intent(0, &intent, 0).await;
+    assert!(body["status"] == "submitted" || body["reason"] == "no_quorum", "status={status}: {body}");
+    assert_eq!(cluster.post_intent(0, &create_intent("unused", 1), 0).await.1["error"]["code"], "stopped");
+}
