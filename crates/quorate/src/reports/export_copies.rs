@@ -57,6 +57,10 @@ impl MergedOutcome {
         }));
     }
 
+    pub fn get_copy_count(&self) -> usize {
+        self.copies.len()
+    }
+
     fn iter_original_copies(&self) -> impl Iterator<Item = &CopyValues> {
         self.copies.iter().filter(|copy| !copy.is_refilled)
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
 use quorate_client::{ExecutorClient, OutcomeSubscription};
 use quorate_types::ExecutorSet;
@@ -36,7 +36,14 @@ impl OutcomePages {
         while !self.is_finished {
             let page = tokio::time::timeout(timeout, self.subscription.read_page()).await;
             let page = page.with_context(|| format!("no page in {timeout:?}"))??;
-            self.is_finished = page.position >= *self.end_position.get_or_insert(page.end_position);
+            let end_position = *self.end_position.get_or_insert(page.end_position);
+            // A restored backup keeps a cursor before its end valid.
+            ensure!(
+                page.end_position >= end_position,
+                "it had {end_position} outcomes, and now has {}",
+                page.end_position
+            );
+            self.is_finished = page.position >= end_position;
             self.row_count += page.outcomes.len();
             if !page.outcomes.is_empty() {
                 let mut times_ms: Vec<_> = page.outcomes.iter().map(|outcome| outcome.time_ms.unwrap_or(0)).collect();

@@ -28,6 +28,9 @@ use quorate_client::ExecutorClient;
 /// It covers a TLS handshake and a call over the longest link.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// An executor confirms a stop after up to 2 s, if a peer has just become unreachable.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// An executor that gave no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ExecutorFailure {
@@ -38,20 +41,30 @@ pub struct ExecutorFailure {
 
 async fn call_with_timeout<T>(
     executor: &ExecutorClient,
+    timeout: Duration,
     call: impl AsyncFn(&ExecutorClient) -> Result<T, ApiError>,
 ) -> Result<T, ApiError> {
-    let report_timeout = |_| Err(ErrorCode::Unreachable.with_message(format_args!("no answer in {CALL_TIMEOUT:?}")));
-    tokio::time::timeout(CALL_TIMEOUT, call(executor)).await.unwrap_or_else(report_timeout)
+    let report_timeout = |_| Err(ErrorCode::Unreachable.with_message(format_args!("no answer in {timeout:?}")));
+    tokio::time::timeout(timeout, call(executor)).await.unwrap_or_else(report_timeout)
 }
 
-/// Runs `call` on all executors at once. The timeout starts after the lookup of the host, which takes 5 s for each name
-/// server that is silent.
 async fn call_all<T>(
     executors: &[ExecutorClient],
     call: impl AsyncFn(&ExecutorClient) -> Result<T, ApiError>,
 ) -> (Vec<T>, Vec<ExecutorFailure>) {
+    call_all_with_timeout(executors, CALL_TIMEOUT, call).await
+}
+
+/// Runs `call` on all executors at once. The timeout starts after the lookup of the host, which takes 5 s for each name
+/// server that is silent.
+async fn call_all_with_timeout<T>(
+    executors: &[ExecutorClient],
+    timeout: Duration,
+    call: impl AsyncFn(&ExecutorClient) -> Result<T, ApiError>,
+) -> (Vec<T>, Vec<ExecutorFailure>) {
     let (mut answers, mut failures) = (Vec::new(), Vec::new());
-    let calls = executors.iter().map(async |executor| call_with_timeout(&executor.resolve_host().await?, &call).await);
+    let calls =
+        executors.iter().map(async |executor| call_with_timeout(&executor.resolve_host().await?, timeout, &call).await);
     for (executor, result) in executors.iter().zip(futures::future::join_all(calls).await) {
         match result {
             Ok(answer) => answers.push(answer),

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::{ExecutorFailure, call_all, find_unlisted_executors, write_failures};
+use super::{ExecutorFailure, STOP_TIMEOUT, call_all_with_timeout, find_unlisted_executors, write_failures};
 use quorate_client::ExecutorClient;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -19,7 +19,9 @@ pub struct StopReport {
 
 impl StopReport {
     pub async fn apply(executors: &[ExecutorClient], is_stopped: bool) -> Self {
-        let (states, mut failures) = call_all(executors, async |executor| executor.set_stopped(is_stopped).await).await;
+        let (states, mut failures) =
+            call_all_with_timeout(executors, STOP_TIMEOUT, async |executor| executor.set_stopped(is_stopped).await)
+                .await;
         let quorum_size = states.first().map(|state| state.quorum_size);
         let mut confirmed_by: Vec<String> = states.into_iter().map(|state| state.executor).collect();
         // Two endpoints of a wrong configuration may reach one executor.
