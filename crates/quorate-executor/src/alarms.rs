@@ -39,11 +39,15 @@ impl Alarms {
         *self.record.lock()
     }
 
-    /// Takes a peer's alarms if the directory has been refilled, and has not had an alarm since.
-    pub fn adopt_record(&self, peer_record: AlarmRecord) {
+    /// Takes a peer's alarms if the directory has been refilled, and has not had an alarm since. With `is_restored`, it
+    /// also takes those that are newer than the ones that it has cleared.
+    pub fn adopt_record(&self, peer_record: AlarmRecord, is_restored: bool) {
         let is_refilled = self.directory.get_state() == DirectoryState::Empty;
         let mut record = self.record.lock();
-        if is_refilled && *record == AlarmRecord::EMPTY && peer_record.count > 0 {
+        let is_newer = record.count == 0
+            && peer_record.highest_slot >= record.highest_slot
+            && *record != AlarmRecord { count: 0, ..peer_record };
+        if peer_record.count > 0 && (is_refilled && *record == AlarmRecord::EMPTY || is_restored && is_newer) {
             *record = peer_record;
         }
         drop(record);
@@ -136,5 +140,18 @@ mod tests {
 
         std::fs::write(path.path().join("alarms"), [0; 8192]).unwrap();
         assert_eq!(open().get_count(), 1);
+    }
+
+    #[test]
+    fn restored_directory_adopts_the_alarms_that_it_has_not_cleared() {
+        let path = tempfile::tempdir().unwrap();
+        DataDirectory::format(path.path(), [1; 16], 0).unwrap();
+        let alarms = Alarms::open(DataDirectory::open(path.path(), [1; 16], 0).unwrap()).unwrap();
+        for (highest_slot, is_restored, expected) in
+            [(5, false, 0), (5, true, 2), (5, true, 0), (4, true, 0), (6, true, 2)]
+        {
+            alarms.adopt_record(AlarmRecord { count: 2, highest_slot, cause: 1, subject: [7; 64] }, is_restored);
+            assert_eq!(alarms.clear().unwrap(), expected, "highest_slot={highest_slot}");
+        }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use quorate_config::{ConfigError, ConfigurationSummary, ExecutorConfig};
-use quorate_protocol::SpendingMeter;
+use quorate_config::{ConfigError, ConfigurationSummary, ExecutorConfig, Scope, TokenRecord};
+use quorate_protocol::{SpendingMeter, TokenId};
 use quorate_transaction::{ActiveBuilder, StrategyRegistry};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,8 +15,22 @@ pub struct ConfigurationStatus {
     /// The configuration of the start, with the reloadable parts that are in force.
     pub config: ExecutorConfig,
     pub summary: ConfigurationSummary,
+    /// The tokens with the scope `submit`, each with its `max_fee_lamports`. It is empty while their file cannot be read.
+    pub submitting_tokens: Vec<(TokenId, u64)>,
     /// Why the file, or a part of it, is not in force.
     pub reload_error: Option<String>,
+}
+
+impl ConfigurationStatus {
+    fn new(config: ExecutorConfig, summary: ConfigurationSummary, reload_error: Option<String>) -> Self {
+        let records = config.load_tokens().into_iter().flat_map(|tokens| tokens.records);
+        let submitting = records.filter(|record| record.scopes.contains(&Scope::Submit));
+        let submitting_tokens = Vec::from_iter(submitting.map(|TokenRecord { name, .. }| {
+            let own_max_lamports = summary.transaction_limits.get(&format!("limits.token.{name}.max_fee_lamports"));
+            (TokenId::from_name(&name), *own_max_lamports.unwrap_or(&config.limits.max_fee_lamports))
+        }));
+        Self { config, summary, submitting_tokens, reload_error }
+    }
 }
 
 pub struct ActiveConfiguration {
@@ -29,7 +43,7 @@ impl ActiveConfiguration {
     /// `config` was read from `path`.
     pub fn new(path: PathBuf, config: ExecutorConfig, strategies: StrategyRegistry) -> Self {
         let summary = ConfigurationSummary::new(&config, &strategies);
-        let status = ArcSwap::from_pointee(ConfigurationStatus { config, summary, reload_error: None });
+        let status = ArcSwap::from_pointee(ConfigurationStatus::new(config, summary, None));
         Self { path, strategies, status }
     }
 
@@ -52,7 +66,7 @@ impl ActiveConfiguration {
             if let Some(error) = reload_error.as_ref().filter(|_| reload_error != previous.reload_error) {
                 tracing::error!(error, "the configuration file is not in force");
             }
-            self.status.store(Arc::new(ConfigurationStatus { config, summary, reload_error }));
+            self.status.store(Arc::new(ConfigurationStatus::new(config, summary, reload_error)));
         }
     }
 
@@ -64,7 +78,7 @@ impl ActiveConfiguration {
         builder: &ActiveBuilder,
         spending: &SpendingMeter,
     ) -> Result<(ExecutorConfig, Option<String>), ConfigError> {
-        let newer = ExecutorConfig::load(&self.path)?;
+        let newer = current.load_newer(&self.path)?;
         let file_error = newer.check_certificate_files().err().map(|error| error.to_string());
         let (config, fixed_keys) = current.merge_reloadable(newer)?;
         config.check_token_limits()?;

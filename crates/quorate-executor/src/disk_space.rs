@@ -26,6 +26,12 @@ pub struct DiskSpace {
 struct SpaceHistory(VecDeque<(u64, u64)>);
 
 impl SpaceHistory {
+    /// What a recovery copies is not the cluster's growth, so no later sample is compared with this one.
+    fn add_recovery_sample(&mut self, free_bytes: u64, total_bytes: u64) -> DiskSpace {
+        self.0.clear();
+        Self::default().add_sample(free_bytes, total_bytes, 0)
+    }
+
     fn add_sample(&mut self, free_bytes: u64, total_bytes: u64, outcome_count: u64) -> DiskSpace {
         self.0.drain(..self.0.len().saturating_sub(SAMPLE_COUNT));
         self.0.push_back((free_bytes, outcome_count));
@@ -39,14 +45,23 @@ impl SpaceHistory {
 }
 
 /// Passes each sample of the file system of `path` to `publish`. A failed sample keeps the previous one.
-pub fn watch_disk_space(path: &Path, store: &OutcomeStore, publish: impl Fn(DiskSpace)) -> ! {
+pub fn watch_disk_space(
+    path: &Path,
+    store: &OutcomeStore,
+    is_ready: impl Fn() -> bool,
+    publish: impl Fn(DiskSpace),
+) -> ! {
     let mut history = SpaceHistory::default();
     loop {
+        let was_ready = is_ready();
         match rustix::fs::statvfs(path) {
             Ok(status) => {
                 let free_bytes = status.f_bavail * status.f_frsize;
                 let total_bytes = status.f_blocks.saturating_sub(status.f_bfree) * status.f_frsize + free_bytes;
-                publish(history.add_sample(free_bytes, total_bytes, store.get_count()));
+                publish(match was_ready {
+                    true => history.add_sample(free_bytes, total_bytes, store.get_count()),
+                    false => history.add_recovery_sample(free_bytes, total_bytes),
+                });
             }
             Err(error) => tracing::warn!(%error, path = %path.display(), "cannot read the free disk space"),
         }
@@ -76,6 +91,14 @@ mod tests {
         // This disk lasts only 285 minutes.
         assert_eq!(find_warning_minutes(100 * GB, PEAK_COUNT_PER_SAMPLE), 244);
         assert!(SpaceHistory::default().add_sample(2 * GB, 100 * GB, 0).is_low);
+    }
+
+    #[test]
+    fn history_that_a_recovery_copies_raises_no_warning() {
+        let mut history = SpaceHistory::default();
+        assert!(!history.add_recovery_sample(100 * GB, 100 * GB).is_low);
+        assert!(!history.add_sample(50 * GB, 100 * GB, 50 * GB / DISK_BYTES_PER_OUTCOME).is_low);
+        assert!(history.add_recovery_sample(2 * GB, 100 * GB).is_low);
     }
 
     #[test]

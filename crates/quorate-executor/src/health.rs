@@ -7,7 +7,7 @@ use quorate_gateway::Problem;
 use quorate_protocol::node::{Control, PeerChannel};
 use quorate_protocol::{
     Budget, CapUsage, Condition, Coordinator, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts,
-    RefusalReason, Resource, Slot,
+    RefusalReason, Resource, Slot, TokenId,
 };
 use quorate_transaction::compute_fee_lamports;
 
@@ -57,7 +57,7 @@ impl HealthPublisher {
     {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
         self.update_ledger(control.get_coordinator());
-        let input = self.collect_input(control.get_followed_slot());
+        let input = self.collect_input(control.get_followed_slot(), control.get_state().pin_slot);
         let health = control.update_health(now_us, &mut self.monitor, &input);
         self.published.publish_status(health, now_us);
         if health != self.logged && now_us >= self.next_log_us {
@@ -76,11 +76,13 @@ impl HealthPublisher {
         ledger.set_independent_peers(|index| self.node.get_cluster().peers.filter(|peer| is_independent(peer, index)));
     }
 
-    fn collect_input(&self, followed_slot: Slot) -> HealthInput {
+    fn collect_input(&self, followed_slot: Slot, pin_slot: Slot) -> HealthInput {
         let driver = self.node.get_driver();
         let (report, counters) = (driver.ledger.get_report(), driver.sum_counters());
-        let default_fee_payer =
-            driver.builder.load().get_message_builder().get_default_fee_payer(driver.ledger.get_ledger_slot());
+        // The peers supply the pin while this executor's own ledger slot is frozen.
+        let default_slot = pin_slot.max(driver.ledger.get_ledger_slot());
+        let default_fee_payer = driver.builder.load().get_message_builder().get_default_fee_payer(default_slot);
+        let configuration = driver.configuration.get_status();
         // A probe takes the path of submissions, which can be slower than that of pings.
         let probe_round_trip_us = report.link.probe_round_trip_us.unwrap_or(0);
         let count_refusals = |reason| counters.refusal_counts.get(&reason).copied().unwrap_or(0);
@@ -96,7 +98,7 @@ impl HealthPublisher {
                 .get_fee_payers()
                 .usable
                 .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
-            is_cap_spent: self.node.get_spending().list_usage().iter().any(is_fee_cap_spent),
+            is_cap_spent: !can_pay_fee(&self.node.get_spending().list_usage(), &configuration.submitting_tokens),
             has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
             has_funded_fee_payer: report.fee_payer_balances.keys().any(|key| report.is_funded(key) == Some(true)),
@@ -108,7 +110,7 @@ impl HealthPublisher {
             final_slot: report.link.final_slot,
             followed_slot,
             backlog_us: self.node.get_max_build_delay_us() + driver.disk.log.get_backlog_age().as_micros() as u64,
-            configuration_hash: driver.configuration.get_status().summary.hash,
+            configuration_hash: configuration.summary.hash,
             node_hashes: self.node_hashes,
             counts: IntentCounts {
                 send_count: counters.send_count,
@@ -134,10 +136,16 @@ impl HealthPublisher {
     }
 }
 
-/// Returns whether `cap` is the one that every transaction counts against, and has less than the smallest fee left.
-fn is_fee_cap_spent(CapUsage { cap, spent, .. }: &CapUsage) -> bool {
-    cap.budget == Budget { token: None, resource: Resource::Fee }
-        && cap.maximum.saturating_sub(*spent) < compute_fee_lamports(1, 0, 0)
+/// Returns whether the limits leave the smallest fee to the cluster and, if any token may submit, to one of those.
+fn can_pay_fee(usage: &[CapUsage], submitting_tokens: &[(TokenId, u64)]) -> bool {
+    let min_fee_lamports = compute_fee_lamports(1, 0, 0);
+    let is_spent = |token| {
+        let mut caps = usage.iter().filter(|usage| usage.cap.budget == Budget { token, resource: Resource::Fee });
+        caps.any(|CapUsage { cap, spent, .. }| cap.maximum.saturating_sub(*spent) < min_fee_lamports)
+    };
+    let can_token_pay =
+        |&(token, max_lamports): &(TokenId, u64)| max_lamports >= min_fee_lamports && !is_spent(Some(token));
+    !is_spent(None) && (submitting_tokens.is_empty() || submitting_tokens.iter().any(can_token_pay))
 }
 
 pub fn list_problems(health: &HealthStatus, config: &ExecutorConfig) -> Vec<Problem> {

@@ -73,7 +73,12 @@ impl Tasks {
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
         tasks.spawn("disk-space", Placement::Any, |tasks| {
             let disk = &tasks.node.get_driver().disk;
-            watch_disk_space(disk.directory.get_path(), &disk.store, |space| *disk.space.lock() = space)
+            watch_disk_space(
+                disk.directory.get_path(),
+                &disk.store,
+                || tasks.node.is_ready(),
+                |space| *disk.space.lock() = space,
+            )
         });
         tasks.spawn("location", Placement::Any, |tasks| tasks.node.get_driver().disk.watch_location());
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());

@@ -59,7 +59,7 @@ define_conditions! {
     DiskLow, None, "disk_low", "The disk has under 5% free, or is full within 6 hours at the rate of the last hour.";
     DamagedOutcomes, None, "damaged_outcomes", "Stored outcomes are damaged, and no peer has supplied their copies yet.";
     SharedLedgerNode, None, "shared_ledger_node", "A quorum has one Solana node as its own, which could make it refuse a landed intent.";
-    CapSpent, NoVote, "cap_spent", "The cluster's fee cap has less than one fee left until its period ends.";
+    CapSpent, NoVote, "cap_spent", "The fee limits of the cluster, or of every token that may submit, leave less than one fee.";
 }
 
 /// A set of conditions. It is one byte in a heartbeat while it is empty.

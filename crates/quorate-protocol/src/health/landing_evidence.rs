@@ -1,8 +1,9 @@
-//! Whether recent landings show that a quorum builds equal bytes, whatever mismatches other intents have had.
+//! Whether recent landings show that a quorum builds equal bytes, whatever mismatches other intents have had, and
+//! however the executors' configurations differ.
 
 use super::IntentCounts;
 use super::monitor::MISMATCH_HOLD_US;
-use crate::ExecutorSet;
+use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 /// A landing counts for this long after a later `digest_mismatch` refusal, so that two bots' intents, of which one kind
 /// lands, do not make the verdict alternate.
@@ -14,9 +15,17 @@ pub(super) struct LandingEvidence {
     valid_until_us: u64,
     /// The executors that could vote at the last landing. Any of them may have been in its quorum.
     voters: ExecutorSet,
+    configuration_hashes: [[u8; 4]; MAX_EXECUTOR_COUNT],
 }
 
 impl LandingEvidence {
+    /// A landing under a voter's earlier configuration shows nothing about its present one.
+    pub fn record_configuration(&mut self, voter: ExecutorIndex, hash: [u8; 4]) {
+        if std::mem::replace(&mut self.configuration_hashes[voter], hash) != hash {
+            self.valid_until_us = 0;
+        }
+    }
+
     /// Returns whether the evidence holds for `voters`, the executors that can vote now.
     pub fn update_evidence(&mut self, now_us: u64, counts: &IntentCounts, voters: ExecutorSet) -> bool {
         let previous = std::mem::replace(&mut self.counts, *counts);
@@ -49,6 +58,16 @@ mod tests {
         for (time_s, submitted_count, digest_mismatch_count, voters, expected) in cases {
             let counts = IntentCounts { submitted_count, digest_mismatch_count, ..IntentCounts::default() };
             assert_eq!(evidence.update_evidence(time_s * 1_000_000, &counts, voters), expected, "time_s={time_s}");
+        }
+    }
+
+    #[test]
+    fn landing_counts_until_a_configuration_changes() {
+        let (mut evidence, counts) =
+            (LandingEvidence::default(), IntentCounts { submitted_count: 1, ..Default::default() });
+        for (hash, expected) in [(1, true), (1, true), (2, false)] {
+            evidence.record_configuration(4, [hash; 4]);
+            assert_eq!(evidence.update_evidence(0, &counts, ExecutorSet::from_count(5)), expected, "hash={hash}");
         }
     }
 }

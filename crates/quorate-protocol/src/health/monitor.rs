@@ -147,6 +147,9 @@ impl HealthMonitor {
         let can_vote =
             |index: usize| members[index].remove_mismatches().report.conditions.get_effect() < Effect::NoVote;
         let voters = cluster.members.filter(can_vote);
+        for voter in voters.iter() {
+            self.landing_evidence.record_configuration(voter, members[voter].report.configuration_hash);
+        }
         members[own_index].has_matching_quorum = self.landing_evidence.update_evidence(now_us, &input.counts, voters);
         evaluate_health(cluster, &members)
     }

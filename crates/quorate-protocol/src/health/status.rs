@@ -28,7 +28,7 @@ pub struct MemberHealth {
 impl MemberHealth {
     pub(super) fn remove_mismatches(mut self) -> Self {
         self.report.conditions = self.report.conditions.iter().filter(|&other| other != Condition::Divergent).collect();
-        self.report.mismatched = ExecutorSet::EMPTY;
+        (self.report.mismatched, self.report.configuration_hash) = Default::default();
         self
     }
 }

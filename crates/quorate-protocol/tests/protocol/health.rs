@@ -103,6 +103,12 @@ fn only_executors_with_one_configuration_form_a_quorum() {
         set_condition(&mut members[2..3], Unreachable);
     });
     assert_eq!(summarize(&health), ("not_serving", -1, true));
+    let health = evaluate_members(|members| {
+        change_configuration(members);
+        set_condition(&mut members[2..3], Unreachable);
+        members[0].has_matching_quorum = true;
+    });
+    assert_eq!(summarize(&health), ("degraded", 0, true));
 }
 
 #[test]

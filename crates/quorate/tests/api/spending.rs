@@ -99,7 +99,7 @@ async fn refused_and_failed_transfers_leave_the_cap_unused() {
         options.ledger_arguments.push("--failed-transaction-percent=100".into());
     })
     .await;
-    add_cap(&cluster).await;
+    let token_name = add_cap(&cluster).await;
     let stale = Intent { pinned_slot: Some(1), ..create_transfer(&cluster, "stale", 600) };
     assert_eq!(cluster.submit(0, &stale).await["reason"], "stale_pin");
     tokio::join!(
@@ -112,12 +112,22 @@ async fn refused_and_failed_transfers_leave_the_cap_unused() {
     wait_for_spending(&cluster, 0).await;
 
     // No fee fits, so nothing can land.
-    edit_configs(&cluster, |text| text.replace("[limits]\n", "[limits]\nmax_fee_lamports_per_period = 4999\n"));
-    wait_until(async || {
-        let (exit_code, text) = cluster.run_command(&["status"]);
-        exit_code == 1 && text.contains("cap_spent")
-    })
-    .await;
+    let token_table = format!("[limits.token.{token_name}]\n");
+    for (table, key) in [
+        ("[limits]\n", "max_fee_lamports_per_period"),
+        (&token_table, "max_fee_lamports_per_period"),
+        (&token_table, "max_fee_lamports"),
+    ] {
+        let edited_table = format!("{table}{key} = 4999\n");
+        edit_configs(&cluster, |text| text.replace(table, &edited_table));
+        wait_until(async || {
+            let (exit_code, text) = cluster.run_command(&["status"]);
+            exit_code == 1 && text.contains("cap_spent")
+        })
+        .await;
+        edit_configs(&cluster, |text| text.replace(&edited_table, table));
+        wait_until(async || !cluster.run_command(&["status"]).1.contains("cap_spent")).await;
+    }
 }
 
 #[tokio::test]
