@@ -41,7 +41,8 @@ def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: fl
     audit.repin_intents(ids)
     audit.stream_readers.wait_for_outcomes()
     if audit.history.retention is None:
-        export = audit.exporter.export_outcomes(loaded_at)
+        # Once most disks have been replaced, the period of an outcome within 1 s of the bound is uncertain.
+        export = audit.exporter.export_outcomes(loaded_at - 2)
         # Only a lost disk may take a landing's token with it.
         assert export.exit_code == 0, f"a healthy cluster's export exited with {export.exit_code}: {export.error_text}"
 

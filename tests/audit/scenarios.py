@@ -356,9 +356,9 @@ def outlast_retention(audit: Audit) -> None:
     with audit.record_period("ledger_delay", audit.names, delay_s=1.2):
         ids = [audit.bots.create_id("retained", is_slot_bound=True) for _ in audit.names]
         for name, intent_id in zip(audit.names, ids, strict=True):
-            audit.bots.call_intent(
-                name, audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS), 0
-            )
+            request = audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS)
+            exchange = audit.bots.call_intent(name, request, 0)
+            assert exchange.status_code == 202, f"expected an intent in flight: exchange={exchange}"
         time.sleep(0.3)
         audit.cluster.apply_fault("power_loss", [killed])
         audit.cluster.apply_fault("pause", [paused])
@@ -366,9 +366,19 @@ def outlast_retention(audit: Audit) -> None:
     audit.heal_cluster()
     audit.cluster.apply_fault("wipe", [wiped])
     audit.heal_cluster()
-    for exchange in audit.bots.call_intents([(name, item) for item in ids for name in audit.names], "final"):
+    holders: dict[str, set[str]] = {item: set() for item in ids}
+    for name in audit.names:
+        for outcome in audit.cluster.call_executor(name, "POST", "/v1/outcomes/find", {"intent_ids": ids})[1][
+            "outcomes"
+        ]:
+            holders[outcome["intent_id"]].add(name)
+    for intent_id, names in holders.items():
+        # No segment is full, so the two executors that had no fault have dropped nothing.
+        assert names >= set(audit.list_others([killed, paused, wiped])), f"{intent_id=} is stored only by {names}"
         # An outcome that a quorum still stores is answered. The history's checks compare it with the ledger.
-        assert exchange.status_code in (200, 410), f"expected an outcome or 410: exchange={exchange}"
+        for exchange in audit.bots.call_intents([(name, intent_id) for name in audit.names], "final"):
+            has_quorum = exchange.executor in names and 2 * len(names) > len(audit.names)
+            assert exchange.status_code in ((200,) if has_quorum else (200, 410)), f"holders={names}, {exchange=}"
     unused_ids = [f"{item}-unused" for item in ids]
     for exchange in audit.bots.call_intents([(name, item) for item in unused_ids for name in audit.names], "final"):
         assert exchange.status_code == 410, f"the retention has no effect: exchange={exchange}"

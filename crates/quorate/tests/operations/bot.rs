@@ -10,16 +10,17 @@ use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_simulated_ledger::{Arrival, LedgerRecords};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::MissedTickBehavior;
 
 use crate::deployment::{ACCOUNT_COUNT, Deployment, EXECUTOR_NAMES};
 
 /// Two slow cores run all seven processes, so the defaults are a low rate and a window above the product's 300 ms.
 const DEFAULT_RATE_PER_S: u32 = 100;
 const DEFAULT_WINDOW_MS: u32 = 1_000;
-/// The bot runs for this long before and after a procedure.
-const MARGIN: Duration = Duration::from_millis(500);
 /// A bot's history starts with this many calls that had ended when [`Bot::start`] returned.
-pub const INITIAL_CALL_COUNT: usize = 40;
+pub const INITIAL_CALL_COUNT: usize = 50;
+/// It ends with at least this many calls that were triggered after [`Bot::stop`] was called.
+const FINAL_CALL_COUNT: usize = 50;
 const READ_WAIT: Duration = Duration::from_secs(10);
 const READ_CONCURRENCY: usize = 64;
 
@@ -54,7 +55,13 @@ impl Bot {
         let task = tokio::spawn(async move {
             let period = Duration::from_secs(1) / read_setting("QUORATE_TEST_RATE", DEFAULT_RATE_PER_S);
             let (mut interval, mut calls) = (tokio::time::interval(period), JoinSet::new());
-            while stop_receiver.try_recv() == Err(oneshot::error::TryRecvError::Empty) {
+            // The burst after a stall of this process would overload a slow machine.
+            interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            let mut end_count = usize::MAX;
+            while calls.len() < end_count {
+                if end_count == usize::MAX && stop_receiver.try_recv() != Err(oneshot::error::TryRecvError::Empty) {
+                    end_count = calls.len() + FINAL_CALL_COUNT;
+                }
                 interval.tick().await;
                 let intent = create_intent(&format!("{name}/{}", calls.len()), calls.len());
                 let answer = client.submit(&intent);
@@ -63,7 +70,6 @@ impl Bot {
             }
             calls.join_all().await;
         });
-        tokio::time::sleep(MARGIN).await;
         let mut history = Vec::new();
         while history.len() < INITIAL_CALL_COUNT {
             history.push(result_receiver.recv().await.unwrap());
@@ -72,7 +78,6 @@ impl Bot {
     }
 
     pub async fn stop(mut self) -> Vec<Call> {
-        tokio::time::sleep(MARGIN).await;
         self.stop_sender.send(()).unwrap();
         self.task.await.unwrap();
         self.result_receiver.recv_many(&mut self.history, usize::MAX).await;

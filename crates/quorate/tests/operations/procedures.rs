@@ -48,7 +48,10 @@ async fn replaced_machine_catches_up_and_the_old_one_is_refused() {
     deployment.start_executor(INDEX);
     let old_machine = ExecutorClient::new(&old_options.endpoints[INDEX], &old_options).unwrap();
     wait_until("the old machine answers", async || old_machine.get_status().await.is_ok()).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    let get_newest_slot = async || old_machine.get_status().await.unwrap().newest_slot;
+    wait_until("the old machine reads the ledger", async || get_newest_slot().await > 0).await;
+    let first_slot = get_newest_slot().await;
+    wait_until("it has run for five slots", async || get_newest_slot().await >= first_slot + 5).await;
     let status = old_machine.get_status().await.unwrap();
     assert!(!status.is_ready && status.peers.iter().all(|peer| peer.health == "unreachable"), "{status:?}");
     deployment.kill_executor(INDEX);
