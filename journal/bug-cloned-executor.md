@@ -65,11 +65,7 @@ An independent tester (a model) showed both on real processes.
 - **`two_empty_peers_excuse_restored_copy`:** a copy did not wait for peers with an empty disk, although two of those may be the other holders of a refusal. A copy,
   or a disk with a later incarnation, now needs three replies. A disk with a gap or an unknown landing [now does too](bug-log-gap-beside-empty-peers.md).
   **Test:** `moved_disk_does_not_start_beside_two_empty_ones`.
-- **`chown_blocks_cold_start`:** a `chown -R` made every directory look restored. An active executor now records its location again within 500 ms,
-  but only if no file was replaced (`refresh_does_not_accept_a_replaced_control_file`). A `cp` in place over a running executor goes undetected
-  (`known_issue_restore_in_place_under_a_running_executor_is_a_move`).
-  **Test:** `active_executor_records_its_location_again_after_a_chmod`. A `chown` of a stopped executor still counts, because only the change time shows
-  a restore in place. **Expected failure:** `known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine`.
+- **`chown_blocks_cold_start`:** a `chown -R` made every directory look restored. It has [its own entry](bug-chown-counts-as-move.md).
 
-**Open: one_chmod_beside_two_lost_disks.** An independent tester (a model) showed that one stopped directory that only looks moved, beside two lost disks, never
-starts, where 2571404 did. That is the price of demanding three replies for a copied disk. Deleting its `location` ends the wait, and `status` does not say so yet.
+**Open.** A directory that was really moved waits for a dead machine, and never starts beside two lost disks, until its `location` is deleted. That is the price of demanding three replies
+for a copied disk. **Expected failure:** `known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine`.

@@ -16,5 +16,18 @@ need all five disks.
 
 **Tests.** `flipped_bits_in_the_last_frame_are_not_a_torn_write`; the crash-point tests show that torn writes are still no gap.
 
-**Open.** A whole sector that reads back as other bytes cannot be told from one that was never written, without a second sync before each vote:
-`known_issue_overwritten_sector_of_the_last_frame_is_not_a_torn_write`.
+## An overwritten sector
+
+A whole sector that reads back as other bytes cannot be told from one that was never written, so the same refusal could still be lost.
+
+**Fix.** A frame with a close, a refusal or a progress record is written twice, in one write and one sync. The replay takes either copy. The blocks make up for a lost vote or landing.
+
+**Cost.** Those frames take twice the bytes, and one sync then covers at most 4 MiB of records instead of 8. An idle log grows by one more block per checkpoint. 7eb1caa erases the copy as an orphan,
+so the format version stays.
+
+**Rejected.** A second sync before the acknowledgement delays the votes in the same frame too, since tickets are synced in order. With 60 ms per sync those would miss, and their closes would delay
+the next frames. It also protects no better: the marker is one more block that can be overwritten.
+
+**Tests.** `overwritten_sector_of_the_last_mirrored_frame_loses_nothing`, `cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write`.
+
+**Limit.** If sectors of both copies are overwritten, the disk is one that was [rolled back](bug-cloned-executor.md) by one write.

@@ -9,5 +9,9 @@ Rows 37, 40, 46 and 50 of the known bugs, which a model collected from the journ
 | A burst of loss takes both copies of a datagram. | A delayed copy needs a timer and a buffer for each link, and its gain was not measured. | `known_issue_duplicates_repair_short_bursts_of_loss` |
 | Past `filter_budget_bytes`, most new keys need a disk read before their vote. | A filter needs about 10 bits per key for 1%, so bounded memory and an unbounded history exclude each other. | `known_issue_new_keys_need_no_read_beyond_the_filter_budget` |
 
+The reads before a vote cannot be avoided: a filter with a false positive rate p needs log2(1/p) bits per key, and one day at the peak leaves 1.8 bits, so at least 28% of new keys need a read.
+Their cost could be reduced. The executor had four threads for them, and four readers got 24,000 to 28,000 uncached reads per second from the test machine's disk, which is below the peak. It now has 32, and
+32 readers got 61,000 to 67,000 (two runs each, on a loaded machine). The p99 with such a history was not measured.
+
 That jitter or a route step stops the duplicates of a lossy link did not reproduce in the link's simulation: with 10% loss, jitter of 5 to 50 ms and steps of 10 to 40 ms, about 99% arrived.
 `jitter_and_route_steps_do_not_stop_the_duplicates_of_a_lossy_link` keeps it so.

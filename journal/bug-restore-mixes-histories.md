@@ -7,27 +7,33 @@ Covers `restore_keeps_foreign_index` and `restored_store_keeps_newer_log`. An in
 
 **Cause.** A refill gives the same sequence numbers to other outcomes, and every checksum still holds. Nothing tied an index run to its segments, and only a count tied the log to the store.
 
-**Fix.** Each start looks up about 256 records per run, and at least two per segment, in that run. Each checkpoint logs up to 64 records' sequence numbers and key hashes, which the next
-start looks up in the index, so damaged records count too. A dropped one matches only below the log's retention floor. Any difference is a loss that the disk cannot name: it keeps every
-record, rebuilds the run, and copies all outcomes from three active peers.
+**Fix.** A segment's digest is a sum with one term per key and sequence number, so a run gives it too. The file `manifest` has each segment's digest and a stamp (inode, length,
+modification time) of each file that the store has written or verified. A start verifies every file with another stamp: the run must list exactly the intact records of its segments. Each progress record is
+logged with the digest of the whole store, which the next start compares. A foreign run beside segments that match the log is rebuilt, so three such disks start. Any other difference is a loss that
+the disk cannot name: it keeps every record, and copies all outcomes from three active peers.
 
-**Cost.** A start reads four blocks per segment. A mixed directory counts as lost until it is refilled, even if only a run was foreign, because the segments may be mixed too.
+The same kind had three more cases. The segments' time ranges, by which exports skip, moved into the manifest. The store's control file names its epoch, so a foreign file `epochs` validates
+no cursor. A log segment in which the truncation falls inside a record is corrupt; before, it replayed as an empty log.
+
+**Cost.** The first start after a copy or after the upgrade reads the whole store: 4.5 s for 20 million outcomes, against 0.08 to 0.10 s for an ordinary restart (a development build, on a
+machine with a load of 86 on 32 cores). Each segment and each merge add one sync. The format version stays 4: 7eb1caa ignores the new file and fields.
 
 **Rejected.** A store id misses two histories that continue one backup. An epoch id in the log would make one flipped bit in `epochs` a lost disk. A digest in each segment's header
-does nothing for existing segments.
+does nothing for existing segments. Starting any mixed disk with the replies of all peers is unsafe: the stores have nearly the same order, so one mistake on all of them can lose the same key.
 
 **Undone.** A log without samples beside a `location` that does not match first counted as a loss too. A tester (a model) rolled an upgrade back with `cp -aT` and repeated it, and all five
 disks became incomplete (`second_upgrade_ends_cluster`).
 
-**The first fix skipped unreadable samples.** A backup's unfinished segment over a full one then gave none, and ids landed twice again (`short_foreign_segment_passes`, by a tester, a model).
-A damaged segment is now sampled among its intact records, and a read that finds another key's record under an index entry fails instead of reporting an absence.
+**The first fix compared samples,** about 256 per run and 64 per log. It skipped unreadable ones, and ids landed twice again (`short_foreign_segment_passes`, by a tester, a model). Two histories
+that differed only between the samples passed too. After such a start, 3 of 7 recoveries never ended (`mixed_segment_hangs_recovery`, by an independent tester, a model), because an import
+waited for a run that nobody rebuilt. A read that finds another key under an index entry now ends the process, and makes the next start verify that run.
 
-**Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `outcome_store_of_another_history_beside_the_log_is_refilled`.
+**Found in the fix.** The random test failed on one of about 16,000 mixtures: another history's sparse segment with a damaged header passed as a damaged own one, and a record that only the
+other history had dropped read as absent. A segment that does not match its digest beside an unchanged run now has every missing record quarantined. While looking for that cause, a model
+saw that a gap in the log could keep a progress record and lose the digest, which was a frame of its own. Both are now one append.
 
-**Limits.** These are samples: two histories that differ only between two of them pass the start, and the ids that the index lists there then get 503. An outcome that only the segment has reads as absent. A log of an earlier release beside another history's store is detected only if that store is shorter.
+**Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `segment_of_another_history_is_corruption`, `outcome_store_of_another_history_beside_the_log_is_refilled`, and
+`crates/quorate-executor/src/disk_files/tests.rs`, which starts on random mixtures of three histories with random damage.
 
-**Expected failure:** `known_issue_foreign_run_that_differs_only_between_the_samples_hides_a_landing`.
-
-**Open: mixed_segment_hangs_recovery.** An independent tester (a model) showed that after an undetected mix, 3 of 7 recoveries never ended, and that the affected ids
-got `pending` and not 503. `Importer::look_up_key` takes the error `MixedHistories` for an index run that is being rebuilt, and polls forever. Treating the key as
-damaged would let that disk vote, so the fix should record a loss and refill it. That is not built.
+**Limits.** A log of an earlier release has no digest: a foreign run beside it is a loss even if the segments are whole, and a foreign store is detected only by the samples or its length. The
+digests of outcomes that the retention has dropped exist only in the manifest. If that is lost too, a directory that has not moved is checked by the samples, and one that has moved counts as lost.

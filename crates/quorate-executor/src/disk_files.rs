@@ -9,7 +9,7 @@ use quorate_storage::{
     StoreOptions, salvage_log,
 };
 
-use crate::fingerprint::{FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint};
+use crate::fingerprint::{FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress};
 use crate::upgrade::{check_version_1_log, migrate_spending_file};
 
 pub struct DiskFiles {
@@ -55,16 +55,19 @@ impl DiskFiles {
         if let Some(damage) = assess_disk_damage(&mut records, gap_index, store.as_ref().map(OutcomeStore::get_count)) {
             tracing::error!("{damage}");
             let mut batch = RecordBatch::new();
-            records.iter().for_each(|record| batch.push_with(|output| record.encode(output)));
+            store.iter().try_for_each(|store| fingerprints.update_fingerprint(store))?;
+            fingerprints.encode_records(&records, &mut batch);
             log.append_mirrored(&batch);
-            // A new log must not replace the old one without a fingerprint.
-            store.iter().try_for_each(|store| fingerprints.update_fingerprint(store, &log))?;
             log.sync()?;
             directory.commit_log_replacement()?;
         }
         let store =
             store.map_or_else(|| open_store(StoreOptions { drops_unknown_records: true, ..store_options }), Ok)?;
-        fingerprints.update_fingerprint(&store, &log)?;
+        // This start may have changed the digest, by dropping records or by replacing a lost manifest.
+        let mut batch = RecordBatch::new();
+        fingerprints.update_fingerprint(&store)?;
+        fingerprints.encode_fingerprint(&mut batch);
+        log.append_mirrored(&batch);
         log.sync()?;
         directory.claim_location()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
@@ -79,7 +82,7 @@ struct OpenedLog {
     records: Vec<LogRecord>,
     /// The log has lost records from this index on.
     gap_index: Option<usize>,
-    /// The last one, on each side of a gap.
+    /// Those of the progress records that count: the last one on each side of a gap.
     fingerprints: Vec<StoreFingerprint>,
 }
 
@@ -98,12 +101,15 @@ fn open_log(
     let salvaged = salvage_log(directory)?;
     // The gap may hide every later progress. Any other discarded record would count twice.
     let discarded = salvaged.discarded.iter().filter_map(|bytes| LogRecord::decode(bytes).ok());
-    let mut records = Vec::from_iter(discarded.filter(|record| matches!(record, LogRecord::Progress(_))).last());
-    records.extend(decode_records(&salvaged.before_gap, has_retention)?);
+    let mut records = Vec::from_iter(discarded.filter(is_progress).last());
+    let before_gap = decode_records(&salvaged.before_gap, has_retention)?;
+    let discarded_fingerprint =
+        find_last_fingerprint(&salvaged.discarded).filter(|_| !before_gap.iter().any(is_progress));
+    records.extend(before_gap);
     let gap_index = records.len();
     records.extend(decode_records(&salvaged.after_gap, has_retention)?);
-    let before_gap = find_last_fingerprint(&salvaged.before_gap).or_else(|| find_last_fingerprint(&salvaged.discarded));
-    let fingerprints = before_gap.into_iter().chain(find_last_fingerprint(&salvaged.after_gap)).collect();
+    let kept_fingerprints = [&salvaged.before_gap, &salvaged.after_gap].into_iter().filter_map(find_last_fingerprint);
+    let fingerprints = discarded_fingerprint.into_iter().chain(kept_fingerprints).collect();
     directory.begin_log_replacement()?;
     Ok(OpenedLog { log: open()?.0, records, gap_index: Some(gap_index), fingerprints })
 }

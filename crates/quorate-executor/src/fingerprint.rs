@@ -1,12 +1,16 @@
 //! Ties the log to the history of its outcome store. The log's progress says which outcomes need no copy, which is true
 //! only of that history.
 //!
-//! A fingerprint is a log record that starts with a zero, which is no version of the protocol's records.
+//! A fingerprint is a log record that starts with a zero, which is no version of the protocol's records. One follows every
+//! progress record in the same append, so neither damage nor a truncation leaves a progress without it.
 
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use quorate_protocol::Slot;
 use quorate_protocol::wire::LogRecord;
-use quorate_storage::{Log, OutcomeStore, RecordBatch, StorageError, StoreFingerprint};
+use quorate_storage::{OutcomeStore, RecordBatch, StorageError, StoreFingerprint};
 
 const RECORD_TAG: u8 = 0;
 
@@ -34,27 +38,42 @@ pub fn check_fingerprints(
     })
 }
 
-/// The synced count and the fingerprint that were appended last.
 #[derive(Default)]
-pub struct FingerprintWriter(Mutex<Option<(u64, RecordBatch)>>);
+pub struct FingerprintWriter {
+    /// The synced count that `fingerprint` covers. Its lock is held during reads.
+    synced_count: Mutex<Option<u64>>,
+    fingerprint: ArcSwapOption<StoreFingerprint>,
+}
 
 impl FingerprintWriter {
-    /// Appends a fingerprint unless the last one covers the synced outcomes.
-    pub fn update_fingerprint(&self, store: &OutcomeStore, log: &Log) -> Result<(), StorageError> {
-        let (mut last, synced_count) = (self.0.lock(), store.get_synced_count());
-        if last.as_ref().is_none_or(|last| last.0 != synced_count) {
-            let (fingerprint, mut batch) = (store.create_fingerprint()?, RecordBatch::new());
-            batch.push_with(|output| {
-                output.push(RECORD_TAG);
-                fingerprint.encode(output);
-            });
-            log.append(&last.insert((synced_count, batch)).1);
+    /// Reads a new fingerprint unless the last one covers the synced outcomes.
+    pub fn update_fingerprint(&self, store: &OutcomeStore) -> Result<(), StorageError> {
+        let (mut covered_count, synced_count) = (self.synced_count.lock(), Some(store.get_synced_count()));
+        if *covered_count != synced_count {
+            self.fingerprint.store(Some(Arc::new(store.create_fingerprint()?)));
+            *covered_count = synced_count;
         }
         Ok(())
     }
 
-    /// Appends the last fingerprint again, so that it outlasts a truncation.
-    pub fn renew_fingerprint(&self, log: &Log) {
-        self.0.lock().iter().for_each(|(_, batch)| _ = log.append(batch));
+    /// Adds `records` to `batch`, and the last fingerprint if they include a progress. It takes no lock.
+    pub fn encode_records(&self, records: &[LogRecord], batch: &mut RecordBatch) {
+        records.iter().for_each(|record| batch.push_with(|output| record.encode(output)));
+        if records.iter().any(is_progress) {
+            self.encode_fingerprint(batch);
+        }
     }
+
+    pub fn encode_fingerprint(&self, batch: &mut RecordBatch) {
+        if let Some(fingerprint) = self.fingerprint.load().as_ref() {
+            batch.push_with(|output| {
+                output.push(RECORD_TAG);
+                fingerprint.encode(output);
+            });
+        }
+    }
+}
+
+pub fn is_progress(record: &LogRecord) -> bool {
+    matches!(record, LogRecord::Progress(_))
 }

@@ -162,6 +162,24 @@ fn start_reads_no_segment_that_the_store_has_written_or_verified() {
 }
 
 #[test]
+fn record_that_a_sparse_segment_without_its_header_lacks_is_quarantined() {
+    let root = tempfile::tempdir().unwrap();
+    let create = |index| Outcome { is_slot_bound: index < 100, ..create_outcome(index) };
+    let fingerprint = create_store(root.path(), &Vec::from_iter((0..=COUNT).map(create)));
+    let store = open_store(root.path()).unwrap();
+    store.set_retention_floor(100);
+    wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
+    drop(store);
+    modify_file(&root.path().join("outcomes/0000000000.segment"), |bytes| {
+        bytes[0] ^= 1;
+        bytes.truncate(bytes.len() - RECORD_BYTES);
+    });
+    let store = open_store(root.path()).unwrap();
+    assert!(store.matches_fingerprint(&fingerprint, 100).unwrap());
+    wait_until(|| store.is_quarantined(create(255).key));
+}
+
+#[test]
 fn epochs_of_another_history_validate_no_position() {
     let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     create_similar_stores(own.path(), other.path(), 0);

@@ -57,12 +57,11 @@ fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_floor:
     let mark = log.get_mark();
     store.import(&Vec::from_iter(indexes.iter().copied().map(create_outcome))).unwrap();
     let outcome_count = store.sync().unwrap();
-    fingerprints.update_fingerprint(&store, &log).unwrap();
+    fingerprints.update_fingerprint(&store).unwrap();
     let progress = Progress { followed_slot: end_index, outcome_count, retention_floor, ..Progress::from_init() };
     let mut batch = RecordBatch::new();
-    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
-    log.append(&batch);
-    fingerprints.renew_fingerprint(&log);
+    fingerprints.encode_records(&[LogRecord::Progress(Box::new(progress))], &mut batch);
+    log.append_mirrored(&batch);
     log.truncate_before(mark);
     log.sync().unwrap();
     wait_until(|| store.get_statistics().index_entry_count == outcome_count / 256 * 256);
@@ -140,6 +139,34 @@ fn segments_that_lack_one_outcome_between_them_are_a_loss() {
     assert!(!check_start(&own).unwrap().is_complete);
 }
 
+#[test]
+fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
+    let root = tempfile::tempdir().unwrap();
+    let [own, other] = ["own", "other"].map(|name| root.path().join(name));
+    extend_history(&own, &[0, 1], 2, 0);
+    extend_history(&other, &[0, 2], 1, 0);
+    copy_file(&other, &own, Path::new("outcomes/0000000000.segment"));
+    // The first two blocks hold the fingerprint of the start, and the next two the progress.
+    let path = own.join("log/000000000001.segment");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[..2 * 4096].fill(0);
+    bytes.truncate(3 * 4096);
+    fs::write(path, bytes).unwrap();
+    assert!(!check_start(&own).unwrap().is_complete);
+}
+
+/// See `bug-log-start-damage.md`.
+#[test]
+#[should_panic(expected = "the disk cannot take part in a cold start")]
+fn known_issue_whole_store_whose_progress_2571404_has_reset_is_complete() {
+    let root = tempfile::tempdir().unwrap();
+    extend_history(root.path(), &[0, 1], 2, 0);
+    let mut batch = RecordBatch::new();
+    batch.push_with(|output| LogRecord::Progress(Box::default()).encode(output));
+    open_files(root.path()).unwrap().0.log.append(&batch);
+    assert!(check_start(root.path()).unwrap().is_complete, "the disk cannot take part in a cold start");
+}
+
 /// Creates a backup, a continuation of it, and a refill. Their orders differ in a few outcomes.
 fn create_histories(root: &Path, random: &mut StdRng) -> [PathBuf; 3] {
     let paths = ["backup", "continuation", "refill"].map(|name| root.join(name));
@@ -188,7 +215,8 @@ fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
             // The manifest then has the stamps of these files.
             drop(open_files(&path).unwrap());
             println!("seed={seed}, round={round}, base={base:?}");
-            for _ in 0..random.random_range(0..3) {
+            let source_count = random.random_range(0..3);
+            for _ in 0..source_count {
                 let source = histories.choose(random).unwrap();
                 let mut names = list_files(source);
                 names.shuffle(random);
@@ -197,14 +225,18 @@ fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
                 names.iter().for_each(|name| copy_file(source, &path, name));
             }
             let names = list_files(&path);
-            for name in names.choose_multiple(random, round % 3) {
+            let damaged_names = Vec::from_iter(names.choose_multiple(random, round % 3));
+            for name in &damaged_names {
                 println!("damaging name={name:?}");
                 damage_file(&path.join(name), random);
             }
             // A failure that the store finds later ends the process, and the next start must settle it.
             let progress = check_start(&path).or_else(|| check_start(&path));
             assert!(progress.is_some() || DataDirectory::open(&path, [7; 16], 0).is_err(), "the start keeps failing");
-            complete_count += usize::from(progress.is_some_and(|progress| progress.is_complete));
+            let is_complete = progress.is_some_and(|progress| progress.is_complete);
+            let is_tolerated = damaged_names.len() < 2 && damaged_names.iter().all(|name| name.starts_with("outcomes"));
+            assert!(is_complete || source_count > 0 || !is_tolerated, "damage to one file of the store is a loss");
+            complete_count += usize::from(is_complete);
             check_start(&path);
             fs::remove_dir_all(path).unwrap();
         }

@@ -74,11 +74,12 @@ impl IndexRebuild<'_> {
             return Err(DecodeError::UnknownKeys { record_count }.into_corrupt(&path, 0));
         }
         // While the store is open, the repair rewrites such a segment.
-        if !unknown_sequences.is_empty() && self.verifier.is_some() {
+        if let Some(verifier) = self.verifier.filter(|_| !unknown_sequences.is_empty()) {
             for sequence in unknown_sequences {
                 records[layout.split_sequence(sequence).1] = Record::Dropped;
             }
-            write_segment(layout, number, &records, self.pace)?;
+            let dropped_count = write_segment(layout, number, &records, self.pace)?;
+            verifier.rewritten_segments.lock().push((number, dropped_count));
             summary.stamp = create_stamp(&path);
         }
         match self.verifier {

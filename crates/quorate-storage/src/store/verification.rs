@@ -8,11 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+
 use super::digest::Digest;
 use super::filter::FilterEncoder;
-use super::manifest::{Manifest, SegmentEntry, read_stamp};
+use super::manifest::{Manifest, SegmentEntry, create_stamp, read_stamp};
+use super::output::Pace;
 use super::run::{Run, RunCursor};
-use super::segment::{Layout, Record, RetainedSet, SegmentReader, salvage_segment};
+use super::segment::{Layout, Record, RetainedSet, salvage_segment, write_segment};
 use super::time_ranges::{TimeRange, find_legacy_range};
 use crate::error::{DecodeError, Result};
 
@@ -66,11 +69,13 @@ pub(super) struct Verifier<'a> {
     pub manifest: &'a Manifest,
     /// The first segment whose digest is lost, because it lacks both records and its entry in the manifest.
     first_unknown_segment: AtomicU64,
+    /// The number and the new dropped count of each segment that this start has rewritten.
+    pub rewritten_segments: Mutex<Vec<(u64, u32)>>,
 }
 
 impl<'a> Verifier<'a> {
     pub fn new(layout: &'a Layout, manifest: &'a Manifest) -> Self {
-        Self { layout, manifest, first_unknown_segment: u64::MAX.into() }
+        Self { layout, manifest, first_unknown_segment: u64::MAX.into(), rewritten_segments: Mutex::default() }
     }
 
     /// Returns how many segments, from the first on, still have their original digests if they are of one history.
@@ -98,12 +103,33 @@ impl<'a> Verifier<'a> {
         if !is_run_unchanged || !summaries.iter().all(has_recorded_keys) {
             compare_entries(layout, run, &mut summaries)?;
         }
-        for (number, summary) in summaries {
-            // Without its header or bitmap, a segment does not show which records it had retained.
-            let is_known = is_run_unchanged && SegmentReader::open(layout, number).is_err();
-            self.record_segment(number, &summary, is_known)?;
+        for (number, mut summary) in summaries {
+            let matches_digest = |entry: SegmentEntry| entry.matches_digest(summary.get_retained_digest());
+            if is_run_unchanged && !manifest.find_entry(number).is_some_and(matches_digest) {
+                summary = self.mark_missing_records(run, number)?;
+            }
+            self.record_segment(number, &summary, is_run_unchanged)?;
         }
         manifest.record_run(segments, run_stamp)
+    }
+
+    /// Rewrites a segment so that every record that it lacks, and that `run` lists, is damaged. The file has lost its
+    /// bitmap or has another history's, so it does not show which of them the retention had dropped.
+    fn mark_missing_records(&self, run: &Run, number: u64) -> Result<SegmentSummary> {
+        let sequences = number * self.layout.segment_capacity..(number + 1) * self.layout.segment_capacity;
+        let hashes = run.find_hashes(&BTreeSet::from_iter(sequences.clone()))?;
+        let mut records = salvage_segment(self.layout, number, &|_| Ok(hashes.clone()))?;
+        let mut damaged_digest = Digest::default();
+        for (sequence, record) in sequences.zip(&mut records).filter(|(_, record)| !matches!(record, Record::Intact(_)))
+        {
+            let digest = hashes.get(&sequence).map(|&hash| Digest::from_hash(sequence, hash));
+            *record = if digest.is_some() { Record::Damaged } else { Record::Dropped };
+            damaged_digest += digest.unwrap_or_default();
+        }
+        let dropped_count = write_segment(self.layout, number, &records, Pace::Unlimited)?;
+        self.rewritten_segments.lock().push((number, dropped_count));
+        let stamp = create_stamp(&self.layout.get_segment_path(number));
+        Ok(SegmentSummary { damaged_digest, ..SegmentSummary::new(self.layout, number, &records, stamp) })
     }
 
     /// Enters a segment into the manifest. It keeps its digest if `is_known`, or if it is a version of the recorded one.
