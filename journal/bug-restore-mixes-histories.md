@@ -35,5 +35,6 @@ saw that a gap in the log could keep a progress record and lose the digest, whic
 **Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `segment_of_another_history_is_corruption`, `outcome_store_of_another_history_beside_the_log_is_refilled`, and
 `crates/quorate-executor/src/disk_files/tests.rs`, which starts on random mixtures of three histories with random damage.
 
-**Limits.** A log of an earlier release has no digest: a foreign run beside it is a loss even if the segments are whole, and a foreign store is detected only by the samples or its length. The
+**Limits.** A log of an earlier release has no digest: a foreign run or a newer release's control file beside it is a loss even if the segments are whole. Foreign segments with their own
+runs are otherwise detected only by the samples or the length, since nothing else in such a log describes the store (`known_issue_fingerprint_of_an_earlier_release_detects_every_foreign_store`). The
 digests of outcomes that the retention has dropped exist only in the manifest. If that is lost too, a directory that has not moved is checked by the samples, and one that has moved counts as lost.

@@ -29,6 +29,13 @@ pub fn check_fingerprints(
     records: &[LogRecord],
     has_gap: bool,
 ) -> Result<bool, StorageError> {
+    if store.expects_digest()
+        && records.iter().any(is_progress)
+        && !fingerprints.iter().any(StoreFingerprint::has_digest)
+    {
+        // The progress that records a loss has no fingerprint, and relies on no outcome.
+        return Ok(records.iter().rfind(|record| is_progress(record)) == Some(&LogRecord::Progress(Box::default())));
+    }
     let floors = records
         .iter()
         .map(|record| if let LogRecord::Progress(progress) = record { progress.retention_floor } else { 0 });

@@ -187,3 +187,15 @@ fn epochs_of_another_history_validate_no_position() {
     fs::copy(other.path().join("outcomes/epochs"), own.path().join("outcomes/epochs")).unwrap();
     assert!(!open_store(own.path()).unwrap().has_kept_prefix(epoch, 1));
 }
+
+/// The histories differ only at sequence number 0, which is no sample. See `bug-restore-mixes-histories.md`.
+#[test]
+#[should_panic(expected = "the samples match another history")]
+fn known_issue_fingerprint_of_an_earlier_release_detects_every_foreign_store() {
+    let ([own, other], mut bytes) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Vec::new());
+    create_similar_stores(own.path(), other.path(), 0).encode(&mut bytes);
+    // The last 24 bytes are the digest.
+    let fingerprint = StoreFingerprint::decode(&bytes[..bytes.len() - 24]);
+    let is_match = open_store(other.path()).unwrap().matches_fingerprint(&fingerprint, 0).unwrap();
+    assert!(!is_match, "the samples match another history");
+}

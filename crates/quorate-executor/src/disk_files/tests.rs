@@ -155,6 +155,20 @@ fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
     assert!(!check_start(&own).unwrap().is_complete);
 }
 
+#[test]
+fn log_of_an_earlier_release_beside_a_newer_store_is_a_loss() {
+    let root = tempfile::tempdir().unwrap();
+    extend_history(root.path(), &[0, 2], 1, 0);
+    let (log, mut batch) = (open_files(root.path()).unwrap().0.log, RecordBatch::new());
+    let progress = Progress { followed_slot: 2, outcome_count: 2, ..Progress::from_init() };
+    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
+    let mark = log.get_mark();
+    log.append(&batch);
+    log.truncate_before(mark);
+    drop(log);
+    assert!(!check_start(root.path()).unwrap().is_complete);
+}
+
 /// See `bug-log-start-damage.md`.
 #[test]
 #[should_panic(expected = "the disk cannot take part in a cold start")]

@@ -114,6 +114,12 @@ impl OutcomeStore {
         Ok(true)
     }
 
+    /// Returns whether a release that logs digests had added outcomes before this start. A log without a digest is then
+    /// older than the store, and may be of another history.
+    pub fn expects_digest(&self) -> bool {
+        self.shared.expects_digest
+    }
+
     /// Returns whether the digest shows that the store has every key of `fingerprint` at its sequence number.
     pub fn is_proven_by(&self, fingerprint: &StoreFingerprint) -> Result<bool> {
         Ok(self.compare_digest(fingerprint)? == Some(true))
