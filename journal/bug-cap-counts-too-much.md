@@ -11,10 +11,14 @@
 | A landing that a node omits counted more than once, and the reports spread that. | An adoption subtracts only the reservation, which can be a rival's: smaller, or pinned after the report's slot. The outcome then added the whole charge. | The outcome adds at most what the adoption subtracted. | `landing_that_a_report_includes_counts_once_beside_the_reservation_of_a_rival` |
 | One executor with an earlier, longer `period_s` made all five refuse. | Its sum carried over into the short period, and peers adopted it from reports and in recoveries. | The log and the recovery name the period's length. A sum that began before the present period is not passed on. | `no_peer_adopts_the_sum_of_a_period_that_began_before_its_own` |
 
+The first refund compared a peer's confirmed sum with the own total. In seed 32008351 an unconfirmed landing at every executor hid a presumed one, which was then refunded
+although it had landed. Reports now carry their unconfirmed part too (`presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount`).
+
 The checker no longer excuses a voter that lacked an outcome. It waits for the reports instead, and then permits only what has landed.
 
 **What cannot be known.** While a peer is down, a presumed amount stays: that peer may be the only voter that saw the landing. It affects only its executor, so
-a refusal needs three of them (`presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down`).
+a refusal needs three of them (`presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down`). And the reports are sums: a presumed landing is
+refunded wrongly if every peer that has counted it lacks as much of this executor's other landings.
 
 **Cost.** Two new kinds of log record, in version 5. An executor with a cap sends its reports also while it has spent nothing.
 

@@ -21,6 +21,10 @@ The reports take the largest sum, not the union: if every executor lacks another
 ended period's landings to all five. The log has no time of the vote, so such a charge is now shared only if the longest possible window began in this period
 (`no_peer_adopts_a_logged_charge_whose_window_may_have_started_in_an_earlier_period`).
 
+**Long charges and many counters.** A tester (a model) read that a charge of over 20 resources had no notice, and that a pass of reports over 32,768 counters takes 20 s. A notice now has
+the first 20, those with a cap first, and past 256 counters the caps get passes of their own (`charge_that_is_too_long_for_a_notice_keeps_the_resources_with_a_cap`,
+`cap_is_reported_within_a_pass_interval_among_many_counters`).
+
 **Cost.** Only with a cap: two notices of about 70 bytes per first copy, and the reports. The peer protocol and the log have version 4.
 
 **Tests.** In the simulator's `bookkeeping.rs`: `executor_that_gets_the_requests_too_late_to_vote_counts_them_at_once` and

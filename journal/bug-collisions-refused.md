@@ -10,5 +10,6 @@ are in the simulator's `collisions.rs`.
 | One executor sends but hears nobody. | Its heartbeats arrived, so no vote excluded it. Its suspicion of all others also made them look impaired. | A peer that reports no quorum is excluded, and its suspicions are ignored. | `executor_that_hears_nobody_does_not_keep_a_tie_open` |
 | One disk stalls, and the window is long. | The peer's delay was compared with the window, but the bytes expire first. | With 600 ms left, every confirmed suspect is excluded: a later round makes up for a needless exclusion. | `stalled_disk_does_not_keep_a_tie_open_until_the_bytes_expire` |
 | One executor is dead, and all others are 60 ms slower. | An exclusion needed a quorum without any slow executor. | A slow peer counts if two rounds at its measured delay fit, and with 600 ms left every active one does. | `dead_executor_does_not_keep_a_tie_open_while_all_others_are_slow` |
+| One executor is dead, and a link between two others is cut. | Both ends of the link counted as impaired, so no healthy quorum seemed left, and no vote excluded the dead one. | A silence that only a peer reports no longer prevents an exclusion. | `dead_executor_does_not_keep_a_tie_open_while_a_link_between_two_others_is_cut` |
 
 **Cost.** An executor builds up to 28 requests of one id instead of four. Safety is unaffected, because any exclusion and any skip is safe.

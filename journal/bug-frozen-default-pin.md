@@ -19,3 +19,7 @@ each ingress had heard of its return ([restart-without-margin.md](restart-withou
 **ledger_outage_uses_up_ids.** Another tester (a model) cut four or five executors off from the ledger, and ids were used up with an expired pin. The pin expired with
 time only if the quorum was missing too, but a quorum's slots can all be frozen. It now expires whenever the ledger does not reply and no known slot advances.
 `ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin` has both outages.
+
+**pause_uses_up_ids_as_stale_pin.** After about one pause in ten, a tester's (a model's) id was refused as `stale_pin`. The gateway read the old pin, and the node then the expiry
+of the new one. For 1 s after an expired pin was replaced, an open request with a stale pin now gets 503 `stale_feed`, whoever chose that pin
+(`pin_from_before_a_pause_uses_up_no_id_although_its_successor_is_known`).

@@ -13,3 +13,10 @@ simulator's `known_issues.rs`.
 | In an overload, more than 3.8 executors sign each admitted intent. 6fe0289 had removed this bound. | `known_issue_backups_do_not_stay_deferred_in_an_overload` |
 
 The misses that separate machines showed around one power loss ([separate-machines.md](separate-machines.md)) were not traced, and have no test of their own.
+
+**One executor dead and one cut.** A tester (a model) once saw 6 of 20 collisions miss, against none on 2571404. With the second executor partitioned in either or both directions, the
+simulator missed none, for every pair on `global`. Real processes missed 1 of 320 on 7eb1caa, and 27 on 2571404. With one cut link instead, 176 of 2,160 simulated collisions missed at
+windows of 300 and 400 ms, because no vote excluded the dead executor. After [that fix](bug-collisions-refused.md) 57 do, which were not traced.
+
+**`two-executors-fail.toml`.** Its 4 to 9 misses on real processes were not traced. In the simulator at a tenth of the rate, every miss falls into or within one window of
+a partition or an outage, and none follows the cold start.

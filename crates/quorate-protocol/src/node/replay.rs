@@ -21,7 +21,7 @@ pub struct Replay {
 pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u64) -> Replay {
     let mut progress = if is_formatted { Progress::from_init() } else { Progress::default() };
     let (mut outcomes, mut unfinished) = (Vec::new(), BTreeMap::new());
-    let mut spending = LoggedSpending::default();
+    let (mut spending, mut close_tokens) = (LoggedSpending::default(), BTreeMap::new());
     for record in records {
         spending.apply_record(&record);
         match record {
@@ -32,8 +32,10 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
                 if max_expiry_slot == 0 {
                     requests.iter_mut().for_each(|request| request.charge.clear());
                 }
-                unfinished.insert(terms.key, UnfinishedIntent { terms, max_expiry_slot, requests });
+                let (close, close_token) = (record.close, close_tokens.remove(&terms.key));
+                unfinished.insert(terms.key, UnfinishedIntent { terms, max_expiry_slot, requests, close, close_token });
             }
+            LogRecord::CloseToken(key, token) => _ = close_tokens.insert(key, token),
             LogRecord::Outcome(outcome) => {
                 unfinished.remove(&outcome.key);
                 outcomes.push(outcome);

@@ -9,14 +9,20 @@ const REPORT_INTERVAL_US: u64 = 10_000;
 const REPORT_LAG_SLOTS: Slot = 2;
 
 #[derive(Default)]
-pub(super) struct SpendingReporter {
-    /// `None` before the first call.
-    next_report_us: Option<u64>,
+struct Pass {
+    next_report_us: u64,
     previous_budget: Option<Budget>,
 }
 
+#[derive(Default)]
+pub(super) struct SpendingReporter {
+    has_started: bool,
+    /// Over the budgets with a cap, and over all.
+    passes: [Pass; 2],
+}
+
 impl SpendingReporter {
-    /// Returns the report that is due, once the recovery is complete. Nothing has landed after `max_slot` so far.
+    /// Returns a report that is due, once the recovery is complete. Nothing has landed after `max_slot` so far.
     pub fn poll_report<'a>(
         &mut self,
         now_us: u64,
@@ -24,17 +30,40 @@ impl SpendingReporter {
         max_slot: Slot,
         get_spending: impl FnOnce() -> &'a SpendingMeter,
     ) -> Option<SpendingReport> {
-        if self.next_report_us.is_some_and(|time_us| now_us < time_us) {
-            return None;
-        }
+        let mut passes = self.passes.iter_mut().zip([SpendingMeter::create_cap_report, SpendingMeter::create_report]);
+        let (pass, create_report) = passes.find(|(pass, _)| now_us >= pass.next_report_us)?;
         let spending = get_spending();
-        if self.next_report_us.is_none() {
+        if !std::mem::replace(&mut self.has_started, true) {
             spending.set_recovered_slots(followed_slot, max_slot);
         }
-        let report = spending.create_report(followed_slot.saturating_sub(REPORT_LAG_SLOTS), self.previous_budget);
-        self.previous_budget = report.as_ref().and_then(|report| report.amounts.last()).map(|&(budget, _)| budget);
-        self.next_report_us = Some(now_us + if report.is_some() { REPORT_INTERVAL_US } else { PASS_INTERVAL_US });
+        let report = create_report(spending, followed_slot.saturating_sub(REPORT_LAG_SLOTS), pass.previous_budget);
+        pass.previous_budget = report.as_ref().and_then(|report| report.amounts.last()).map(|&(budget, _)| budget);
+        pass.next_report_us = now_us + if report.is_some() { REPORT_INTERVAL_US } else { PASS_INTERVAL_US };
         // After a recovery a report can end at a slot whose landings are not all counted yet.
         report.filter(|report| report.slot <= followed_slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Cap, Counter, PeriodCaps, Resource};
+
+    #[test]
+    fn cap_is_reported_within_a_pass_interval_among_many_counters() {
+        let create_budget = |number: u16| Budget {
+            token: None,
+            resource: Resource::Mint(std::array::from_fn(|index| number.to_be_bytes()[index % 2])),
+        };
+        let (spending, budget) = (SpendingMeter::default(), create_budget(30_000));
+        spending.set_caps(PeriodCaps { period_s: 60, caps: vec![Cap { name: "mint".into(), budget, maximum: 9 }] });
+        let counter = Counter { updated_s: 0, spent: 1 };
+        spending.merge_counters(&(0..=30_000).map(|number| (create_budget(number), counter)).collect());
+        let mut reporter = SpendingReporter::default();
+        let times_us = (0..PASS_INTERVAL_US).step_by(1_000);
+        let reports: Vec<_> = times_us.filter_map(|now_us| reporter.poll_report(now_us, 9, 0, || &spending)).collect();
+        for expected in [(budget, 1), (create_budget(100), 1)] {
+            assert!(reports.iter().any(|report| report.amounts.contains(&expected)), "expected={expected:?}");
+        }
     }
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::Event;
 use crate::wire::{IntentTerms, LogRecord, Message};
 use crate::{
-    ActionHash, CertifiedTransaction, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails,
-    OutcomeStatus, RequestSummary, Signature, Slot, SpendingMeter,
+    ActionHash, CertifiedTransaction, Close, Execution, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails,
+    OutcomeStatus, RequestSummary, Signature, Slot, SpendingMeter, TokenId,
 };
 
 /// Orders the log appends of one shard or coordinator. It starts above zero and never decreases.
@@ -51,6 +51,10 @@ pub struct UnfinishedIntent {
     pub terms: IntentTerms,
     pub max_expiry_slot: Slot,
     pub requests: Vec<RequestSummary>,
+    /// The earlier close, whose reason the recovery repeats.
+    pub close: Option<Close>,
+    /// The token for a refusal that none of `requests` explains.
+    pub close_token: Option<TokenId>,
 }
 
 /// The order in which a link sends what waits for it.

@@ -181,6 +181,17 @@ impl SpendingMeter {
         }
     }
 
+    /// Shortens the charge of `request` to `max_count` resources, of which those with a cap come first.
+    pub fn truncate_charge(&self, request: &mut RequestSummary, max_count: usize) {
+        if request.charge.len() > max_count {
+            let (state, tokens) = (self.state.lock(), [None, request.token]);
+            let has_cap =
+                |resource| tokens.iter().any(|&token| state.capped_budgets.contains(&Budget { token, resource }));
+            request.charge.sort_by_key(|&(resource, _)| !has_cap(resource));
+            request.charge.truncate(max_count);
+        }
+    }
+
     /// Returns whether a vote of this executor has reserved a charge for the intent.
     pub fn has_reservation(&self, key: IntentKey) -> bool {
         self.state.lock().reservations.contains_key(&key)

@@ -44,8 +44,9 @@ impl SpendingMeter {
         if report.slot < expiry_slot || report.period_start_s != state.get_period_start_s(state.now_s) {
             return;
         }
-        for &(budget, amount) in &report.amounts {
-            if state.get_presumed(budget) > 0 && amount <= state.compute_spent_through(budget, report.slot) {
+        for (&(budget, amount), &unconfirmed) in report.amounts.iter().zip(&report.unconfirmed_amounts) {
+            let total = amount.saturating_add(unconfirmed);
+            if state.get_presumed(budget) > 0 && total <= state.compute_spent_through(budget, report.slot) {
                 let reporters = state.presumed.reporters.entry(budget).or_default();
                 reporters.insert(sender);
                 if *reporters == cluster.peers {

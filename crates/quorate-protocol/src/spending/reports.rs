@@ -16,6 +16,8 @@ use crate::{Budget, Slot};
 
 /// So many amounts fit one packet.
 const MAX_AMOUNT_COUNT: usize = 16;
+/// Past this many counters a pass over all of them is too slow for the caps, which then get passes of their own.
+const MAX_SINGLE_PASS_COUNT: usize = 16 * MAX_AMOUNT_COUNT;
 
 /// What the sender knows to have landed in the period from `period_start_s`, in the blocks through `slot`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub struct SpendingReport {
     pub period_start_s: u64,
     pub slot: Slot,
     pub amounts: Vec<(Budget, u64)>,
+    /// For each of `amounts`, what may have landed in an earlier period instead. It is not adopted, but prevents a refund.
+    pub unconfirmed_amounts: Vec<u64>,
 }
 
 impl SpendingMeter {
@@ -36,16 +40,14 @@ impl SpendingMeter {
     /// Returns the amounts of the next budgets after `previous_budget`, through `slot` or a later one, if any are left.
     pub fn create_report(&self, slot: Slot, previous_budget: Option<Budget>) -> Option<SpendingReport> {
         let state = self.state.lock();
-        let slot = slot.max(state.min_report_slot);
-        let later = state.counters.range((previous_budget.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let amounts = later.map(|(&budget, _)| {
-            (budget, state.compute_spent_through(budget, slot).saturating_sub(state.get_unconfirmed(budget)))
-        });
-        // A receiver's refund needs the amount of a cap even if that is zero.
-        let is_reported = |(budget, amount): &(Budget, u64)| *amount > 0 || state.capped_budgets.contains(budget);
-        let amounts: Vec<_> = amounts.filter(is_reported).take(MAX_AMOUNT_COUNT).collect();
-        let period_start_s = state.get_period_start_s(state.now_s);
-        (!amounts.is_empty()).then_some(SpendingReport { period_start_s, slot, amounts })
+        state.create_report(slot, state.counters.range(find_later_range(previous_budget)).map(|(&budget, _)| budget))
+    }
+
+    /// Does the same for the budgets with a cap, if there are so many counters that their reports would be rare.
+    pub fn create_cap_report(&self, slot: Slot, previous_budget: Option<Budget>) -> Option<SpendingReport> {
+        let state = self.state.lock();
+        let budgets = state.capped_budgets.range(find_later_range(previous_budget)).copied();
+        (state.counters.len() > MAX_SINGLE_PASS_COUNT).then(|| state.create_report(slot, budgets))?
     }
 
     /// Raises the counters that are below a peer's `report`. Every landing through `followed_slot` has had its outcome.
@@ -86,7 +88,25 @@ impl SpendingMeter {
     }
 }
 
+fn find_later_range(previous_budget: Option<Budget>) -> (Bound<Budget>, Bound<Budget>) {
+    (previous_budget.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+}
+
 impl State {
+    fn create_report(&self, slot: Slot, budgets: impl Iterator<Item = Budget>) -> Option<SpendingReport> {
+        let slot = slot.max(self.min_report_slot);
+        let totals = budgets.map(|budget| (budget, self.compute_spent_through(budget, slot)));
+        // A receiver's refund needs the amount of a cap even if that is zero.
+        let reported = totals.filter(|(budget, total)| *total > 0 || self.capped_budgets.contains(budget));
+        let split_total = |(budget, total): (Budget, u64)| {
+            let unconfirmed = self.get_unconfirmed(budget).min(total);
+            ((budget, total - unconfirmed), unconfirmed)
+        };
+        let (amounts, unconfirmed_amounts): (Vec<_>, _) = reported.take(MAX_AMOUNT_COUNT).map(split_total).unzip();
+        let period_start_s = self.get_period_start_s(self.now_s);
+        (!amounts.is_empty()).then_some(SpendingReport { period_start_s, slot, amounts, unconfirmed_amounts })
+    }
+
     /// Returns the spent amount without the landings that are known to be after `slot`.
     pub(super) fn compute_spent_through(&self, budget: Budget, slot: Slot) -> u64 {
         let later = self.recent_amounts.range((Bound::Excluded(slot), Bound::Unbounded));

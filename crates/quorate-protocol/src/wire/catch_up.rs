@@ -114,13 +114,15 @@ mod tests {
     #[test]
     fn frame_has_a_stable_encoding() {
         let frame = CatchUpFrame::Unfinished(vec![UnfinishedIntent {
+            close: None,
+            close_token: None,
             terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
             max_expiry_slot: 9,
             requests: Vec::new(),
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("19000000050201{}0101ac020900", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("1b000000050201{}0101ac0209000000", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{DecodeError, IntentTerms, check_version, decode_value, encode_value};
 use crate::{
     Checkpoint, Counters, ExecutorSet, FeePayerTable, InheritedDamage, IntentKey, IntentKind, Outcome, Progress,
-    Record, RequestSummary, Slot, StopIds,
+    Record, RequestSummary, Slot, StopIds, TokenId,
 };
 
 pub const LOG_FORMAT_VERSION: u8 = 5;
@@ -34,6 +34,8 @@ pub enum LogRecord {
     PresumedSpending(Slot, Counters),
     /// The `period_s` of the spending counters.
     SpendingPeriod(u64),
+    /// The token of a call that has closed an intent without a request. It precedes the close.
+    CloseToken(IntentKey, TokenId),
 }
 
 impl LogRecord {

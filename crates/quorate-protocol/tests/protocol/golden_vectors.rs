@@ -121,7 +121,7 @@ pub fn list_frames() -> Vec<Frame> {
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
     let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
     let amounts = vec![(Budget { token: OUTCOME.details.token, resource: Resource::Transfer }, 19)];
-    let spending = SpendingReport { period_start_s: 18, slot: 299, amounts };
+    let spending = SpendingReport { period_start_s: 18, slot: 299, amounts, unconfirmed_amounts: vec![20] };
     messages
         .into_iter()
         .map(Frame::Message)
@@ -129,7 +129,7 @@ pub fn list_frames() -> Vec<Frame> {
         .collect()
 }
 
-fn list_log_records() -> [LogRecord; 9] {
+fn list_log_records() -> [LogRecord; 10] {
     let progress = Progress {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -150,6 +150,7 @@ fn list_log_records() -> [LogRecord; 9] {
         LogRecord::UnconfirmedSpending([(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
         LogRecord::PresumedSpending(300, [(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
         LogRecord::SpendingPeriod(60),
+        LogRecord::CloseToken(KEY, TokenId::from_name("bot")),
     ]
 }
 

@@ -8,6 +8,8 @@ use quorate_protocol::{
     SpendingMeter, TokenId, Version, Vote, split_counters,
 };
 
+use crate::coordinators::create_cluster;
+
 const FEE_LAMPORTS: u64 = 5;
 /// Its window starts after every time in these tests.
 const DEADLINE_MS: u64 = 1_000_000;
@@ -446,4 +448,35 @@ fn no_peer_adopts_the_sum_of_a_period_that_began_before_its_own() {
             );
         }
     }
+}
+
+/// Both executors have a landing of 10 that may be from the earlier period, and the peer also has the presumed one.
+#[test]
+fn presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount() {
+    let (cluster, key) = (create_cluster(5), IntentKey::from_intent_id("b"));
+    for has_landed in [false, true] {
+        let [meter, peer] = [59, 59].map(create_meter);
+        for meter in [&meter, &peer] {
+            check_reservations(meter, &[("a", "small", 10, true)]);
+            meter.set_time(Some(60));
+            land_transfer(meter, "a", 10);
+            check_reservations(meter, &[("b", "small", 10, true)]);
+        }
+        meter.spend_reservation(key);
+        if has_landed {
+            land_transfer(&peer, "b", 10);
+        }
+        pass_reports(&peer, &meter, 1_000);
+        let report = peer.create_report(1_000, None).unwrap();
+        cluster.peers.iter().for_each(|sender| meter.refund_presumed_spending(&report, sender, &cluster));
+        assert_eq!(list_amounts(&meter)[1].0, list_amounts(&peer)[1].0, "has_landed={has_landed}");
+    }
+}
+
+#[test]
+fn charge_that_is_too_long_for_a_notice_keeps_the_resources_with_a_cap() {
+    let mut request = create_transfer("small", 10);
+    request.charge.splice(0..0, (0..30).map(|number| (create_mint(number), 1)));
+    create_meter(0).truncate_charge(&mut request, 2);
+    assert_eq!(request, create_transfer("small", 10));
 }

@@ -286,3 +286,19 @@ fn presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down() {
     world.run_for(5 * SECOND);
     assert!(matches!(list_usage(&world)[..], [(1.., 0), (0, 0), (0, 0), (0, 0)]), "{:?}", list_usage(&world));
 }
+
+#[test]
+fn settlement_keeps_its_token_and_its_reason_through_restarts() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+    world.fire_trigger(&Trigger { settles: true, is_abandoned: true, ..create_capped_trigger(0, A) });
+    for _ in 0..2 {
+        world.run_for(3 * SECOND);
+        restart_executor(&mut world, A, FaultKind::Kill);
+    }
+    finish_run(&mut world);
+    world.run_for(SECOND);
+    let outcomes =
+        ALL.map(|index| world.list_outcomes(index)[0]).map(|outcome| (outcome.status, outcome.details.token));
+    assert_eq!(outcomes, [(OutcomeStatus::Refused { reason: RefusalReason::NotStarted }, Some(get_token())); 5]);
+}

@@ -95,3 +95,13 @@ fn dead_executor_does_not_keep_a_tie_open_while_all_others_are_slow() {
         assert_tie_is_broken(&mut world, [A, C], 0, window_ms);
     }
 }
+
+#[test]
+fn dead_executor_does_not_keep_a_tie_open_while_a_link_between_two_others_is_cut() {
+    for (dead, [first, second], ingresses, interval_us) in [(E, [A, B], [C, D], 0), (A, [B, E], [C, D], 0)] {
+        let mut world = start_global_world();
+        world.apply_fault(FaultKind::Kill.with_targets([dead]));
+        world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[second]) }.with_targets([first]));
+        assert_tie_is_broken(&mut world, ingresses, interval_us, 400);
+    }
+}

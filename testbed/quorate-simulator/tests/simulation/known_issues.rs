@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quorate_protocol::TokenId;
 use quorate_simulator::load::LoadSettings;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
@@ -92,18 +92,38 @@ fn assert_no_avoidable_miss(seeds: &[u64], max_rate: f64) {
     assert!(report.is_success(), "avoidable misses:\n{report}");
 }
 
+/// The votes reach the other regions after 110 ms, and fetching the request takes them 220 ms more.
 #[test]
-#[should_panic(expected = "avoidable misses")]
+#[should_panic(expected = "missed: is_lost=true")]
 fn known_issue_request_that_is_lost_between_distant_regions_misses() {
-    assert_no_avoidable_miss(&[40037, 80391], 2_000.0);
+    for is_lost in [false, true] {
+        let topology = create_topology(&[2, 2, 1], |_, _| 220);
+        let mut world = start_world(Settings { sync_us: 5 * MS..=5 * MS, ..Settings::new(1, topology) });
+        let loss = drop_messages(&mut world, &[A], if is_lost { &[C, D, E] } else { &[] });
+        let call = world.fire_trigger(&create_trigger(A));
+        world.run_for(3 * MS);
+        world.undo_fault(loss);
+        assert!(await_outcome(&mut world, call).get_signature().is_some(), "missed: is_lost={is_lost}");
+    }
 }
 
+/// C still receives, so it could complete a certificate with the vote of A, if that did not exclude it.
 #[test]
-#[should_panic(expected = "avoidable misses")]
+#[should_panic(expected = "no certificate: fault_age_us=0")]
 fn known_issue_exclusion_that_meets_a_second_fault_misses() {
-    assert_no_avoidable_miss(&[100867], 2_000.0);
+    for fault_age_us in [SECOND, 0] {
+        let mut world = start_world(Settings::new(1, create_topology(&[1; 3], |_, _| 10)));
+        world.apply_fault(FaultKind::Partition { is_one_way: true }.with_targets([C]));
+        world.run_for(SECOND);
+        world.apply_fault(FaultKind::Kill.with_targets([B]));
+        world.run_for(fault_age_us);
+        world.fire_trigger(&create_trigger(A));
+        world.run_for(SECOND);
+        assert!(get_intent(&world).certified_us.is_some(), "no certificate: fault_age_us={fault_age_us}");
+    }
 }
 
+/// It fails while any of these scenarios misses.
 #[test]
 #[should_panic(expected = "avoidable misses")]
 fn known_issue_failure_of_both_executors_with_the_request_misses() {

@@ -180,6 +180,15 @@ fn dry_run_is_certified_at_an_ingress_whose_feed_lags() {
 }
 
 #[test]
+fn dry_run_is_certified_although_its_votes_are_synced_long_after_its_arrival() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 400 * MS }.with_targets(ALL));
+    let call = world.fire_trigger(&Trigger { flags: DRY_RUN, window_ms: 3_000, ..create_trigger(A) });
+    world.run_for(SECOND);
+    assert!(matches!(world.get_result(call), Some(Answer::DryRunCertified { .. })), "{:?}", world.get_result(call));
+}
+
+#[test]
 fn dry_run_at_a_minority_stays_pending() {
     let mut world = start_world(create_settings());
     world.apply_fault(PARTITION.with_targets([A]));
@@ -187,6 +196,22 @@ fn dry_run_at_a_minority_stays_pending() {
     world.run_for(2 * SECOND);
     assert_eq!(world.get_result(call), None);
     finish_run(&mut world);
+}
+
+#[test]
+fn pin_from_before_a_pause_uses_up_no_id_although_its_successor_is_known() {
+    let mut world = start_world(create_settings());
+    let pause = world.apply_fault(FaultKind::Pause.with_targets([A]));
+    world.run_for(3 * SECOND);
+    world.undo_fault(pause);
+    world.run_for(600 * MS);
+    world.fire_trigger(&Trigger { pin: Pin::Default(-8), is_abandoned: true, ..create_trigger(A) });
+    world.run_for(100 * MS);
+    let call = world.fire_trigger(&create_trigger(A));
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    world.run_for(2 * SECOND);
+    let call = world.fire_trigger(&Trigger { intent_number: 1, pin: Pin::Default(-8), ..create_trigger(A) });
+    assert_eq!(await_outcome(&mut world, call).status, OutcomeStatus::Refused { reason: RefusalReason::StalePin });
 }
 
 #[test]

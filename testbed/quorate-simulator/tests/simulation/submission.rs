@@ -23,7 +23,7 @@ fn last_voter_of_a_region_sends_its_first_copy_whatever_the_tie_order() {
             copy_count += senders.len();
         }
         // The neighbor sends too if the notice is not in the packet of the vote, which happens to a fifth of them.
-        assert!(copy_count <= 32 + 16, "copy_count={copy_count}");
+        assert!(copy_count <= 32 + 10, "copy_count={copy_count}");
         finish_run(&mut world);
     }
 }

@@ -142,7 +142,11 @@ impl Records {
 
     fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
         if record.close.is_some() {
-            self.close_token = candidates.find_first_token().or(self.close_token);
+            let request_token = candidates.find_first_token();
+            self.close_token = request_token.or(self.close_token);
+            if let (None, Some(token)) = (request_token, self.close_token) {
+                context.append_log(LogRecord::CloseToken(context.header.key, token));
+            }
         }
         self.leave_log_epoch(context);
         self.log_epoch = Some(context.shared.log_epoch);
@@ -205,8 +209,14 @@ impl Records {
     ) {
         let own_index = context.shared.cluster.get_own_index();
         if !self.has_own_record() || unfinished.max_expiry_slot > self.get_own_record(own_index).get_max_expiry_slot() {
+            let mut record = Record::from_recovery(unfinished.max_expiry_slot);
+            if let (Some(close), Some(earlier)) =
+                (&mut record.close, self.get_own_record(own_index).close.or(unfinished.close))
+            {
+                close.reason = earlier.reason;
+            }
             self.tally.discard_record(own_index);
-            self.write_record(context, candidates, Record::from_recovery(unfinished.max_expiry_slot));
+            self.write_record(context, candidates, record);
         }
     }
 

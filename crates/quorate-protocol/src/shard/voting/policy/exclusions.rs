@@ -33,8 +33,9 @@ fn find_possible_origins(view: &View, remaining_us: u64) -> ExecutorSet {
     (view.suspected - view.inactive).filter(|peer| remaining_us + view.suspect_delays_us[peer] < DEFAULT_WINDOW_US)
 }
 
-/// Returns the executors that show any sign of a fault, here or at a peer that shows none.
-fn find_impaired_executors(context: &Context, faulty: ExecutorSet) -> ExecutorSet {
+/// Returns the executors that show any sign of a fault, here or at a peer that shows none. A silence that only such a peer
+/// reports is a cut link, and counts only with `includes_cut_links`.
+fn find_impaired_executors(context: &Context, faulty: ExecutorSet, includes_cut_links: bool) -> ExecutorSet {
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
     let suspects = view.suspected | view.overdue | view.lagging | context.get_divergent_peers();
     // A backlog makes every executor slow, and votes without an exclusion would then add copies to the ledger.
@@ -42,7 +43,10 @@ fn find_impaired_executors(context: &Context, faulty: ExecutorSet) -> ExecutorSe
         return suspects;
     }
     let observed = suspects | view.slow | view.unable_to_submit | context.find_isolated_peers();
-    (cluster.peers - observed).iter().fold(observed, |union, peer| union | view.suspected_at[peer])
+    let find_ignored = |peer: ExecutorIndex| if includes_cut_links { ExecutorSet::EMPTY } else { view.silent_at[peer] };
+    (cluster.peers - observed)
+        .iter()
+        .fold(observed, |union, peer| union | (view.suspected_at[peer] - find_ignored(peer)))
 }
 
 /// Returns the executors whose votes in two rounds are not expected within `remaining_us`. A peer that is only as slow as
@@ -64,11 +68,13 @@ pub fn choose_first_exclusions(context: &Context, ingress: ExecutorIndex, mismat
     let failed = find_late_suspects(cluster, view, remaining_us) | context.find_isolated_peers();
     let faulty = (failed - ExecutorSet::from_index(ingress)) | mismatched;
     // A certificate without a lagging or divergent executor, or without two impaired ones, may need the spare one.
-    let (spare, impaired) = (cluster.get_spare_executors(ingress), find_impaired_executors(context, faulty));
+    let (spare, impaired) = (cluster.get_spare_executors(ingress), find_impaired_executors(context, faulty, true));
     let unreliable = view.lagging | context.get_divergent_peers();
     let can_spare = (faulty | (unreliable - spare)).is_empty() && impaired.len() <= 1;
     let excluded = (if can_spare { spare } else { faulty }) - find_possible_origins(view, remaining_us);
     // An exclusion serves only a later round, and without a healthy quorum or the time for one any vote is welcome.
+    // The ends of a cut link still vote, because their peers relay the requests.
+    let impaired = if faulty.is_empty() { impaired } else { find_impaired_executors(context, faulty, false) };
     let delay_us = cluster.find_quorum_delay_us(find_unavailable_executors(context, impaired, remaining_us) | excluded);
     let two_rounds_us = delay_us.map(|delay_us| 2 * (delay_us + view.quorum_excess_us));
     let has_time = two_rounds_us.is_some_and(|time_us| context.now_us + time_us <= context.get_deadline_us());

@@ -25,7 +25,7 @@ const LAST_CHANCE_MARGIN_US: u64 = 10_000;
 const HELD_COPY_INTERVAL_US: u64 = 5_000;
 /// Without receipts, the connection gets the bytes again at this interval.
 const BLIND_RESEND_INTERVAL_US: u64 = 100_000;
-/// A longer charge may not fit a packet, and reaches the other executors with the spending reports.
+/// A longer charge may not fit a packet. Its rest reaches the other executors with the spending reports.
 const MAX_ANNOUNCED_RESOURCE_COUNT: usize = 20;
 
 #[derive(Clone, Copy)]
@@ -96,8 +96,9 @@ impl Submission {
             return context.header.timers.set(Timer::Send, now_us + HELD_COPY_INTERVAL_US);
         };
         context.effects.transactions.push(transaction);
-        if !self.has_sent() && (1..=MAX_ANNOUNCED_RESOURCE_COUNT).contains(&built.charge.len()) {
-            let (terms, request) = (context.header.get_terms(), Box::new(candidate.to_summary()));
+        if !self.has_sent() && !built.charge.is_empty() {
+            let (terms, mut request) = (context.header.get_terms(), Box::new(candidate.to_summary()));
+            context.queries.get_spending().truncate_charge(&mut request, MAX_ANNOUNCED_RESOURCE_COUNT);
             let receivers = context.shared.cluster.peers - certificate.voters;
             context.send_with_delivery(receivers, Message::ChargeNotice { terms, request }, Delivery::LIVE);
         }
