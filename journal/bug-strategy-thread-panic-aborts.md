@@ -9,9 +9,18 @@ every thread, so a thread that lacks its mark cannot die unnoticed there.
 
 **Test.** `test_dry_run_and_explain_have_the_values_of_a_refusal`, with the id `threaded`.
 
-## An endless loop or a stack overflow: open
+## An endless loop or a stack overflow (row 16)
 
-Neither unwinds, and Rust cannot end a thread safely. A larger stack only moves the limit. An independent tester (a model) pointed out two fixes, of which
-neither has been tried: abandon a looping thread, or run custom strategies in a worker process that serves the reads of `PinnedState`.
+One such request stopped every executor. Neither unwinds, and Rust cannot end a thread.
 
-**Expected failure.** `known_issue_stack_overflow_in_a_strategy_only_refuses_its_intent`.
+**Fix.** A custom strategy runs on a worker thread of its caller, with a copy of its input. A signal handler makes that thread sleep forever after an overflow,
+or when the caller's timeout asks it to. The caller treats that as a panic and starts another worker. The timeout counts polls, so a pause cannot trigger it.
+Built-in strategies still run on the caller's thread.
+
+**Failed.** Halting a thread that printed a panic's backtrace kept the backtrace's global lock, and the next panic hung. A panicking thread now runs on.
+
+**Cost.** Two context switches for each of a strategy's three methods. A loop holds its voting thread for about 100 ms, and a wait for 2 s. After 16 halted calls
+a version is rejected until a restart. A loop or an overflow on a thread that the strategy itself has started, and an abort, are not covered.
+
+**Tests.** `call_that_never_returns_only_refuses_its_intent`, `version_with_16_stuck_calls_gets_no_further_call`,
+`stack_overflow_outside_a_strategy_ends_the_process`, and the ids `looping` and `recursive` in `tests/interop/test_refusals.py`.

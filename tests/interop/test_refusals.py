@@ -39,9 +39,10 @@ def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> Non
             command = [str(binary), "explain", "--data-dir", str(tmp_path), reason]
             assert expected_text in subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
-        threaded_action = {"kind": "custom", "strategy": "panicking", "parameters": "AQ=="}
-        answer = cluster.submit_intent({"intent_id": "threaded", "window_ms": 2000, "action": threaded_action})
-        assert answer["reason"] == "strategy_panicked"
+        for intent_id, parameters in {"threaded": "AQ==", "looping": "Ag==", "recursive": "Aw=="}.items():
+            action = {"kind": "custom", "strategy": "panicking", "parameters": parameters}
+            answer = cluster.submit_intent({"intent_id": intent_id, "window_ms": 10_000, "action": action})
+            assert answer["reason"] == "strategy_panicked", answer
 
         action = {"kind": "instructions", "instructions": [MEMO]}
         assert (

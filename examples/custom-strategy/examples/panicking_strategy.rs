@@ -1,5 +1,6 @@
-//! An executor binary whose strategy always panics. `tests/interop/test_refusals.py` runs a cluster of it.
+//! An executor binary whose strategy panics, loops or overflows its stack. `tests/interop/test_refusals.py` runs a cluster of it.
 
+use std::hint::black_box;
 use std::process::ExitCode;
 use std::thread;
 
@@ -18,13 +19,20 @@ impl Strategy for Panicking {
 
     fn build_plan(&self, input: StrategyInput<'_>, _state: &PinnedState<'_>) -> Result<Plan, RefusalReason> {
         let build_plan = || panic!("addresses has {} entries", input.addresses.len());
-        // A library can start threads unseen.
-        if input.parameters.is_empty() {
-            build_plan()
-        } else {
-            thread::scope(|scope| scope.spawn(build_plan).join().unwrap())
+        match input.parameters {
+            [] => build_plan(),
+            // A library can start threads unseen.
+            [1] => thread::scope(|scope| scope.spawn(build_plan).join().unwrap()),
+            [2] => loop {
+                black_box(vec![0u8; 64]);
+            },
+            _ => panic!("depth={}", compute_depth(u64::MAX)),
         }
     }
+}
+
+fn compute_depth(count: u64) -> u64 {
+    if count == 0 { 0 } else { black_box(compute_depth(black_box(count - 1))) + 1 }
 }
 
 fn main() -> Result<ExitCode, SettingsError> {

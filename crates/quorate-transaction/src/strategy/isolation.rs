@@ -18,15 +18,22 @@ thread_local! {
 
 /// Runs `call`, which may execute only code of `strategy`. A panic becomes `strategy_panicked`.
 pub(crate) fn call_strategy<T>(strategy: &dyn Strategy, call: impl FnOnce() -> T) -> Result<T, ValidationError> {
+    catch_panic(call).map_err(|text| {
+        let (name, version) = (strategy.get_name(), strategy.get_version());
+        let message = format!("strategy {name:?} version {version} panicked: {text:.200}");
+        ValidationError::new(RefusalReason::StrategyPanicked, message)
+    })
+}
+
+/// Runs `call`, which may execute only code of a strategy. The error is the text of its panic.
+pub(super) fn catch_panic<T>(call: impl FnOnce() -> T) -> Result<T, String> {
     IS_IN_STRATEGY.set(true);
     // A strategy has no mutable state, so an unwound call leaves nothing inconsistent.
     let result = panic::catch_unwind(AssertUnwindSafe(call));
     IS_IN_STRATEGY.set(false);
     result.map_err(|payload| {
         let text = payload.downcast_ref::<String>().map(String::as_str).or_else(|| payload.downcast_ref().copied());
-        let (name, version, text) = (strategy.get_name(), strategy.get_version(), text.unwrap_or_default());
-        let message = format!("strategy {name:?} version {version} panicked: {text:.200}");
-        ValidationError::new(RefusalReason::StrategyPanicked, message)
+        text.unwrap_or_default().to_owned()
     })
 }
 

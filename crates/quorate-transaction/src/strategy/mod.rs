@@ -1,10 +1,13 @@
 //! The extension point: a versioned, pure function from a request and pinned state to instructions.
 
 mod determinism;
+mod haltable_thread;
 mod instruction_pool;
 mod isolation;
 mod pinned_state;
 mod registry;
+mod supervised;
+mod worker;
 
 pub use determinism::{DeterminismError, check_determinism};
 pub(crate) use instruction_pool::{create_instruction, release_instructions};
@@ -43,8 +46,8 @@ pub struct Plan {
 ///   mutable state. [`check_determinism`] tests this.
 /// - **Frozen per version.** A request names a version. Any change to the results needs a new version, registered
 ///   beside the old one, or executors disagree during a rolling upgrade.
-/// - **Free of panics.** A panic refuses the request as `strategy_panicked`.
-/// - **Fast.** It runs on a voting thread; the built-in strategies take about a microsecond.
+/// - **Free of panics.** A panic, an endless loop or a stack overflow refuses the request as `strategy_panicked`.
+/// - **Fast.** A voting thread waits for it; the built-in strategies take about a microsecond.
 ///
 /// ```
 /// use quorate_transaction::programs::build_transfer_instruction;

@@ -28,6 +28,12 @@ pub(crate) struct InputHashes {
 pub struct PinnedState<'a> {
     state: &'a SlotState,
     fee_payer: Address,
+    reads: Reads,
+}
+
+/// What a build has read.
+#[derive(Debug, Default)]
+pub(super) struct Reads {
     hashes: Cell<InputHashes>,
     last_read_address: Cell<Option<Address>>,
     /// A read needed a part of the block that this executor has missed, so the build's result counts for nothing.
@@ -38,14 +44,23 @@ pub struct PinnedState<'a> {
 
 impl<'a> PinnedState<'a> {
     pub fn new(state: &'a SlotState, fee_payer: Address) -> Self {
-        Self {
-            state,
-            fee_payer,
-            hashes: Cell::default(),
-            last_read_address: Cell::default(),
-            has_missed_input: Cell::default(),
-            described_refusal: RefCell::default(),
-        }
+        Self { state, fee_payer, reads: Reads::default() }
+    }
+
+    pub(super) fn get_slot_state(&self) -> &'a SlotState {
+        self.state
+    }
+
+    pub(super) fn into_reads(self) -> Reads {
+        self.reads
+    }
+
+    /// Replaces the reads with those of a copy on which the strategy has run.
+    pub(super) fn set_reads(&self, Reads { hashes, last_read_address, has_missed_input, described_refusal }: Reads) {
+        self.reads.hashes.swap(&hashes);
+        self.reads.last_read_address.swap(&last_read_address);
+        self.reads.has_missed_input.swap(&has_missed_input);
+        self.reads.described_refusal.swap(&described_refusal);
     }
 
     /// Returns the pinned slot, which on Solana is a block height.
@@ -57,13 +72,13 @@ impl<'a> PinnedState<'a> {
     pub fn read_solana_slot(&self) -> Result<Slot, RefusalReason> {
         let slot = self.state.get_watched_state().map_or(Some(self.get_slot()), |watched| watched.solana_slot);
         slot.ok_or_else(|| {
-            self.has_missed_input.set(true);
+            self.reads.has_missed_input.set(true);
             RefusalReason::PinUnavailable
         })
     }
 
     pub(crate) fn has_missed_input(&self) -> bool {
-        self.has_missed_input.get()
+        self.reads.has_missed_input.get()
     }
 
     /// Returns the only signer of the transaction.
@@ -90,13 +105,13 @@ impl<'a> PinnedState<'a> {
 
     /// Returns `reason`. If the strategy returns it in turn, the bot gets `detail` with the refusal.
     pub fn describe_refusal(&self, reason: RefusalReason, detail: impl Display) -> RefusalReason {
-        self.described_refusal.replace(Some((reason, detail.to_string())));
+        self.reads.described_refusal.replace(Some((reason, detail.to_string())));
         reason
     }
 
     /// Returns the description of `reason`, or else what the strategy read last.
     pub(crate) fn explain_refusal(&self, strategy: &dyn Strategy, reason: RefusalReason) -> ValidationError {
-        let detail = match (self.described_refusal.take(), self.last_read_address.get()) {
+        let detail = match (self.reads.described_refusal.take(), self.reads.last_read_address.get()) {
             (Some((described_reason, detail)), _) if described_reason == reason => detail,
             (_, Some(address)) => format!("{reason} after reading account {address}"),
             (_, None) => reason.to_string(),
@@ -119,7 +134,7 @@ impl<'a> PinnedState<'a> {
     }
 
     pub(crate) fn get_input_hashes(&self) -> InputHashes {
-        self.hashes.get()
+        self.reads.hashes.get()
     }
 
     fn read_into(
@@ -134,16 +149,16 @@ impl<'a> PinnedState<'a> {
         self.read_solana_slot()?;
         let entry = self.state.get_account_entry(address);
         self.record_read(select_hash, entry.map_or(0, |entry| entry.hash));
-        self.last_read_address.set(Some(*address));
+        self.reads.last_read_address.set(Some(*address));
         entry.map(|entry| &entry.account).ok_or_else(|| {
             self.describe_refusal(RefusalReason::AccountNotFound, format_args!("account {address} does not exist"))
         })
     }
 
     fn record_read(&self, select_hash: impl FnOnce(&mut InputHashes) -> &mut u64, value: u64) {
-        let mut hashes = self.hashes.get();
+        let mut hashes = self.reads.hashes.get();
         let hash = select_hash(&mut hashes);
         *hash = xxhash_rust::xxh3::xxh3_64_with_seed(&value.to_le_bytes(), *hash);
-        self.hashes.set(hashes);
+        self.reads.hashes.set(hashes);
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quorate_types::RefusalReason;
 
 use super::Strategy;
+use super::supervised::SupervisedStrategy;
 use crate::builtin::{InstructionsStrategy, LiquidationStrategy, RebalanceStrategy};
 use crate::{SettingsError, ValidationError};
 
@@ -35,7 +36,7 @@ impl StrategyRegistry {
         if self.find_strategy(name, version).is_ok() {
             return Err(SettingsError(format!("strategy {name:?} version {version} is already registered")));
         }
-        self.strategies.push(Arc::new(strategy));
+        self.strategies.push(Arc::new(SupervisedStrategy::new(strategy)));
         Ok(())
     }
 

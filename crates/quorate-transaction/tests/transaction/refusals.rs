@@ -32,8 +32,15 @@ impl Strategy for Fragile {
 
     fn validate_input(&self, input: StrategyInput<'_>) -> Result<(), String> {
         assert!(input.parameters != [0], "validation failed");
-        if input.parameters == [3] {
-            compute_depth(u64::MAX);
+        match input.parameters {
+            [3] => _ = compute_depth(u64::MAX),
+            [4] => loop {
+                std::hint::spin_loop();
+            },
+            [5] => loop {
+                std::thread::park();
+            },
+            _ => {}
         }
         Ok(())
     }
@@ -122,12 +129,34 @@ fn only_a_panic_outside_a_strategy_aborts_the_process() {
 }
 
 #[test]
-#[should_panic(expected = "has overflowed its stack")]
-fn known_issue_stack_overflow_in_a_strategy_only_refuses_its_intent() {
-    if std::env::var_os(CHILD_VARIABLE).is_some() {
-        _ = create_active_builder().load().validate(&create_fragile_action(3), &Default::default());
-        std::process::exit(0);
+fn call_that_never_returns_only_refuses_its_intent() {
+    for (method, cause) in [(3, "overflowed its stack"), (4, "did not return"), (5, "did not return")] {
+        let mut request = create_request(&create_liquidation(), &Default::default());
+        request.body = quorate_transaction::encode_body(&create_fragile_action(method), &Default::default()).unwrap();
+        let (reason, detail) = build_refusal(&request);
+        // On a busy machine a call may time out before it overflows.
+        let has_cause = detail.contains(cause) || detail.contains("did not return");
+        assert!(reason == StrategyPanicked && has_cause, "method={method}, detail={detail}");
     }
-    let output = run_child_test("known_issue_stack_overflow");
-    assert!(output.status.success(), "output={output:?}");
+}
+
+#[test]
+fn version_with_16_stuck_calls_gets_no_further_call() {
+    let builder = create_active_builder().load();
+    let validate = |method| builder.validate(&create_fragile_action(method), &Default::default());
+    for _ in 0..16 {
+        assert!(validate(2).is_ok());
+        assert!(validate(3).is_err());
+    }
+    assert!(validate(2).unwrap_err().to_string().contains("16 earlier calls have not returned"));
+}
+
+#[test]
+fn stack_overflow_outside_a_strategy_ends_the_process() {
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        create_active_builder().load().validate(&create_fragile_action(3), &Default::default()).unwrap_err();
+        compute_depth(u64::MAX);
+    }
+    let output = run_child_test("stack_overflow_outside_a_strategy");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has overflowed its stack"), "output={output:?}");
 }

@@ -1,0 +1,73 @@
+//! Makes an endless loop, a deadlock or a stack overflow in a custom strategy act like a panic.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use quorate_types::RefusalReason;
+
+use super::worker::{Failure, run_on_worker};
+use super::{PinnedState, Plan, Strategy, StrategyInput};
+
+/// Each halted call keeps its thread and its memory, so a version that has this many gets no further call.
+const MAX_HALTED_CALL_COUNT: usize = 16;
+
+pub(super) struct SupervisedStrategy {
+    strategy: Arc<dyn Strategy>,
+    halted_call_count: AtomicUsize,
+}
+
+impl SupervisedStrategy {
+    pub fn new(strategy: impl Strategy) -> Self {
+        Self { strategy: Arc::new(strategy), halted_call_count: AtomicUsize::new(0) }
+    }
+
+    /// Runs `call` with a copy of `input`, which a halted call keeps. Unwinds if there is no result.
+    fn run_call<T: Send + 'static>(
+        &self,
+        input: StrategyInput<'_>,
+        call: impl FnOnce(&dyn Strategy, StrategyInput<'_>) -> T + Send + 'static,
+    ) -> T {
+        if self.halted_call_count.load(Ordering::Relaxed) >= MAX_HALTED_CALL_COUNT {
+            resume_unwind(Box::new(format!("{MAX_HALTED_CALL_COUNT} earlier calls have not returned")));
+        }
+        let (strategy, addresses, parameters) =
+            (Arc::clone(&self.strategy), input.addresses.to_vec(), input.parameters.to_vec());
+        let result =
+            run_on_worker(move || call(&*strategy, StrategyInput { addresses: &addresses, parameters: &parameters }));
+        result.unwrap_or_else(|Failure { cause, is_halted }| {
+            self.halted_call_count.fetch_add(is_halted.into(), Ordering::Relaxed);
+            resume_unwind(Box::new(cause))
+        })
+    }
+}
+
+impl Strategy for SupervisedStrategy {
+    fn get_name(&self) -> &str {
+        self.strategy.get_name()
+    }
+
+    fn get_version(&self) -> u16 {
+        self.strategy.get_version()
+    }
+
+    fn validate_input(&self, input: StrategyInput<'_>) -> Result<(), String> {
+        self.run_call(input, |strategy, input| strategy.validate_input(input))
+    }
+
+    fn get_compute_unit_limit(&self, input: StrategyInput<'_>) -> u32 {
+        self.run_call(input, |strategy, input| strategy.get_compute_unit_limit(input))
+    }
+
+    fn build_plan(&self, input: StrategyInput<'_>, state: &PinnedState<'_>) -> Result<Plan, RefusalReason> {
+        let (slot_state, fee_payer) = (state.get_slot_state().clone(), state.get_fee_payer());
+        let (plan, reads) = self.run_call(input, move |strategy, input| {
+            let state = PinnedState::new(&slot_state, fee_payer);
+            // The reads count after a panic too: one that failed for a missed block may have caused it.
+            let plan = catch_unwind(AssertUnwindSafe(|| strategy.build_plan(input, &state)));
+            (plan, state.into_reads())
+        });
+        state.set_reads(reads);
+        plan.unwrap_or_else(|payload| resume_unwind(payload))
+    }
+}
