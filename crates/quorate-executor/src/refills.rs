@@ -1,10 +1,11 @@
-//! The periods of which this executor has lost its own outcomes, as with a replaced or restored disk.
+//! The periods of which this executor has lost its own outcomes, as with a replaced, restored or damaged disk.
 //!
-//! A recovery copies such an outcome with one peer's time and token. An export must not count those as this executor's.
+//! A recovery or a repair copies such an outcome with one peer's time and token. An export must not count those as this executor's.
 
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use quorate_protocol::Outcome;
 use quorate_storage::{DataDirectory, OutcomeStore, StorageError};
 
 /// The end of the period of a recovery that is not complete.
@@ -13,12 +14,17 @@ const OPEN_END_MS: u64 = u64::MAX;
 const SAMPLE_COUNT: usize = 1_000;
 /// A peer's time of the first lost outcome can precede the last one on this disk.
 const MARGIN_MS: u64 = 1_000;
+/// Beyond it, the two nearest periods are merged.
+const MAX_PERIOD_COUNT: usize = 64;
 
 pub struct Refills {
     directory: DataDirectory,
     /// The disk held the outcomes before this Unix time at the start.
     stored_until_ms: u64,
+    /// In ascending order.
     periods_ms: Mutex<Vec<Range<u64>>>,
+    /// Held during a write, for which no reader of `periods_ms` may wait.
+    write_lock: Mutex<()>,
 }
 
 impl Refills {
@@ -30,32 +36,54 @@ impl Refills {
             directory: directory.clone(),
             stored_until_ms: if is_intact { find_last_time_ms(store).saturating_sub(MARGIN_MS) } else { 0 },
             periods_ms: Mutex::new(periods_ms.unwrap_or_default()),
+            write_lock: Mutex::default(),
         };
         if !is_intact || directory.has_moved() {
-            refills.extend_period(OPEN_END_MS)?;
+            refills.update_periods(|periods_ms| periods_ms.push(refills.stored_until_ms..OPEN_END_MS))?;
         }
         Ok(refills)
     }
 
     /// Must precede the activation. `has_lost_history` is true if the peers have shown that the disk is old.
     pub fn complete_recovery(&self, time_ms: u64, has_lost_history: bool) -> Result<(), StorageError> {
-        let is_open = self.periods_ms.lock().last().is_some_and(|period| period.end == OPEN_END_MS);
-        if is_open || has_lost_history { self.extend_period(time_ms) } else { Ok(()) }
+        self.update_periods(|periods_ms| {
+            let open_period = periods_ms.pop_if(|period| period.end == OPEN_END_MS);
+            if open_period.is_some() || has_lost_history {
+                periods_ms.push(open_period.map_or(u64::MAX, |period| period.start).min(self.stored_until_ms)..time_ms);
+            }
+        })
+    }
+
+    /// Must precede the repair of damaged records with `copies`.
+    pub fn record_repair(&self, copies: &[Outcome]) -> Result<(), StorageError> {
+        let times_ms = copies.iter().filter_map(|copy| copy.details.time_ms).map(u64::from);
+        let period_ms = times_ms.clone().min().zip(times_ms.max()).map(|(first_ms, last_ms)| first_ms..last_ms + 1);
+        self.update_periods(|periods_ms| periods_ms.extend(period_ms))
     }
 
     pub fn list_periods_ms(&self) -> Vec<Range<u64>> {
         self.periods_ms.lock().clone()
     }
 
-    /// Adds the period from `stored_until_ms` to `end_ms`, merged with the earlier ones that reach into it.
-    fn extend_period(&self, end_ms: u64) -> Result<(), StorageError> {
-        let (mut periods_ms, mut start_ms) = (self.list_periods_ms(), self.stored_until_ms);
-        while let Some(period) = periods_ms.pop_if(|period| period.end >= start_ms) {
-            start_ms = start_ms.min(period.start);
+    /// Applies `change`, merges the periods that overlap, and stores the result if it differs.
+    fn update_periods(&self, change: impl FnOnce(&mut Vec<Range<u64>>)) -> Result<(), StorageError> {
+        let (_guard, mut periods_ms) = (self.write_lock.lock(), self.list_periods_ms());
+        change(&mut periods_ms);
+        periods_ms.sort_unstable_by_key(|period| period.start);
+        periods_ms.dedup_by(|period, previous| {
+            let has_overlap = period.start <= previous.end;
+            previous.end = if has_overlap { previous.end.max(period.end) } else { previous.end };
+            has_overlap
+        });
+        if periods_ms.len() > MAX_PERIOD_COUNT {
+            let gap_ms = |&index: &usize| periods_ms[index].start - periods_ms[index - 1].end;
+            let index = (1..periods_ms.len()).min_by_key(gap_ms).expect("there are several periods");
+            periods_ms[index - 1].end = periods_ms.remove(index).end;
         }
-        periods_ms.push(start_ms..end_ms);
-        self.directory.write_refilled_periods(&periods_ms)?;
-        *self.periods_ms.lock() = periods_ms;
+        if periods_ms != self.list_periods_ms() {
+            self.directory.write_refilled_periods(&periods_ms)?;
+            *self.periods_ms.lock() = periods_ms;
+        }
         Ok(())
     }
 }
@@ -69,7 +97,7 @@ fn find_last_time_ms(store: &OutcomeStore) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{ExecutorSet, IntentKey, Outcome, OutcomeDetails, OutcomeStatus, RefusalReason};
+    use quorate_protocol::{ExecutorSet, IntentKey, OutcomeDetails, OutcomeStatus, RefusalReason};
 
     use super::*;
 
@@ -97,6 +125,14 @@ mod tests {
         assert_eq!(list_bounds(), [(0, 5_000)]);
         restart(true).complete_recovery(20_000, true).unwrap();
         assert_eq!(list_bounds(), [(0, 5_000), (9_000 - MARGIN_MS, 20_000)]);
+        let repair = |time_ms: u64| {
+            let details = OutcomeDetails { time_ms: time_ms.try_into().ok(), ..refusal.details };
+            restart(true).record_repair(&[Outcome { details, ..refusal }]).unwrap();
+        };
+        [6_000, 9_000].into_iter().for_each(repair);
+        assert_eq!(list_bounds(), [(0, 5_000), (6_000, 6_001), (9_000 - MARGIN_MS, 20_000)]);
+        (3..=MAX_PERIOD_COUNT as u64).for_each(|index| repair(index * 10_000));
+        assert_eq!((list_bounds().len(), list_bounds()[0]), (MAX_PERIOD_COUNT, (0, 6_001)));
         std::fs::write(path.path().join("refills"), "damage").unwrap();
         assert_eq!(list_bounds(), [(0, OPEN_END_MS)]);
     }
