@@ -9,6 +9,13 @@ API listens only on loopback. The path still needs no token. A Prometheus withou
 **HTTP clients remove `.` and `..` from a path**, so those ids could not be read or settled. `@.` and `@..` are no valid ids, and now
 stand for them. Test: `ids_that_are_dot_segments_are_read_and_settled`.
 
-**Open: a bot accepts a replaced machine's certificate at the old address.** Revocation needs a list of certificate hashes in
-`client.toml` that all three SDKs enforce, or a second authority that bots trust during a change. Neither was built. Expected failure:
-`known_issue_bot_accepts_the_certificate_of_a_replaced_machine`.
+**A bot accepted a replaced machine's certificate at the old address**, and gave it its token, because it trusted every certificate of the
+cluster's authority. `replace` now writes each bot a `ca.pem` in which that authority has a name constraint against the old host. A new
+machine at that host gets its certificate from a new authority, which the file holds too and which the cluster's authority cross-signs,
+so earlier files still work. No SDK changed. A list of revoked hashes was rejected, because curl, browsers and Prometheus would ignore it.
+
+Python, curl, Node.js and Go were run against clusters that 2571404, 7eb1caa and this version had created. All reject the old certificate with the new file.
+Cost: Go counts the cross-signed certificate against the path length of 0 in the two earlier releases' authorities, so with such an earlier
+file it rejects a new machine at the same host. A host that several executors share is excluded only once all of them are replaced, and the
+command says so. Tests: `bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_still_works` and
+`host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_authorities_stay`.

@@ -23,3 +23,7 @@ window, and the last copy was refused and used up the id. With under 3 s of wind
 if its store may have the outcome.
 
 **Tests.** `crates/quorate-gateway/tests/api/known_ids.rs`.
+
+**Found later** by the models' own review. A stopped executor without a quorum skipped the read, and gave 503 for an id that it had stored. It
+now reads if its store may have the outcome, and answers that or `pending`. Cost: an unused id that the store's filters cannot rule out gets
+`pending` there too. Test: `stopped_executor_without_a_quorum_gives_no_error_for_an_id_that_landed`.

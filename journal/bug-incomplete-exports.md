@@ -29,9 +29,26 @@ a missing copy that could change it is a gap. export_period_moves_after_replaced
 them moved the median by the length of the outage. Copies that trail the second earliest by over 1 s no longer count, and a
 recovery that completes a landing from its peers takes their earliest time (`copy_takes_the_earliest_time`).
 
-**Open.** A replaced disk copies one peer's time and token. That can move the median by the milliseconds between the executors'
-receipts, change the token of most copies, or, if the peer was paused and only one timely copy is left, make the row late. Only values that the executors
-agree on would end that. Export adjacent periods before or after a replacement, or skip known keys.
+**Found in the second fix**, by the models' own review and by an independent tester (a model). A replaced disk copies one peer's time and
+token, which moved an outcome across a bound or between two tokens with exit code 0. export_period_with_region_down: the rule that dropped
+late copies was not monotone, so two missing copies could move the row outside the range that the export tried. A refill skips expired
+slot-bound outcomes, so replaced disks counted as witnesses of a period whose late refusal they never had. A closed pipe gave exit code 0.
 
-**Tests.** `landing_keeps_its_period_at_an_executor_that_was_paused` and `outcomes_are_exported_by_period_token_and_id` in
-`crates/quorate/tests/api/exports.rs`, and the unit tests of `export_copies.rs`, `export_source.rs` and `commands/outcomes.rs`.
+The row now has the plain median of all five times. With one or two unknown, the median lies in an exact range of the known ones, and a
+bound inside that range is a gap. An executor records in the file `refills` the periods that it has copied after losing its own outcomes:
+everything for an empty disk, the time since its last outcome for a restored or rolled-back one, and the times of repaired records.
+`/v1/status` has them as `refilled_periods`. The export counts those copies as unknown, and that executor as no witness for the
+retention. Once a majority is unknown, every outcome within 1 s of a bound is a gap. A restore during an export no longer hangs it, and
+under a retention an outcome that only a minority holds is a gap, because its timely copies may have been dropped.
+
+**Cost.** After a replacement, an export of an earlier period under load usually exits with 3, for good. An outcome that three executors
+recorded late has a late time. Disks that were replaced before this release count as originals.
+
+**Rejected.** A time on which the executors agree, such as the trigger's: an outcome is recorded seconds later, after the export of its period
+may have run. A refill that takes the median would have to fetch every outcome from three peers.
+
+**Open.** If a majority of the disks is refilled from a copy that is over 1 s late, or that names another token than most did, no disk
+shows the earlier value. Only exit code 3 for every period before such replacements would cover that. Expected failure:
+`known_issue_three_disks_that_are_refilled_from_a_late_copy_move_an_outcome`.
+
+**Tests.** `crates/quorate/tests/api/exports.rs`, and the unit tests of `refills.rs`, `export_copies.rs`, `export_source.rs` and `commands/outcomes.rs`.

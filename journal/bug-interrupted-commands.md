@@ -17,3 +17,7 @@ only keys. A rotation writes only the file `token`.
 **Cost.** A fee payer or authority that was added by hand to some executors but not the first is retired by the next key command.
 
 **Tests.** `crates/quorate-config/tests/interruptions.rs`, and `renewing_keys_and_rotating_a_secret_change_no_setting`.
+
+**Found in the fix** by another tester (a model). interrupted_import_leaves_key: a signal during a write left the temporary file, with a
+plaintext key, which was copied to the machine and outlived the key's retirement. Every command now removes such files under its lock.
+Test: `next_command_removes_the_temporary_file_of_an_interrupted_write`.

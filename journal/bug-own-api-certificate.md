@@ -11,3 +11,7 @@ In an existing cluster the names still coincide, so each reload checks the ident
 with the remedy within a second.
 
 **Test.** `api_certificate_is_replaced_without_the_identity_and_survives_a_replacement`.
+
+**Found in the fix** by another tester (a model). own_api_key_unchecked: the check read no key, so a renewed certificate beside the old key,
+or a key of mode 640, still failed only at the next start. It now loads both identities and the peer key as a start does, and compares each
+key with its certificate. Test: `key_that_would_fail_the_next_start_is_reported`.

@@ -21,3 +21,16 @@ ends `serving` until the next landing, or for 15 s, because nothing then shows t
 
 **Tests.** `landing_outweighs_mismatches_but_no_other_condition`, the unit test in `health/landing_evidence.rs`, and the end of
 `spending::refused_and_failed_transfers_leave_the_cap_unused`.
+
+## Found later
+
+An independent tester (a model) found the first three, and the models' own review the last.
+
+| Report | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| status_with_spent_token_caps: exit code 0 while every token's fee cap refused every intent | Only the cluster's cap counted. | `cap_spent` also holds if no token with the scope `submit` can pay the smallest fee, by its cap or its `max_fee_lamports`. | The end of `refused_and_failed_transfers_leave_the_cap_unused` |
+| status_during_limit_change: `not_serving` while all landed, with a changed limit at two of four executors | A landing outweighed mismatches, but not differing configuration hashes. | It outweighs both, until a voter's hash changes again. | `only_executors_with_one_configuration_form_a_quorum`, `landing_counts_until_a_configuration_changes` |
+| disk_low_after_refill: `disk_low` for an hour after a refill | The copied history counted as growth. | No sample from a recovery is compared with a later one. | `history_that_a_recovery_copies_raises_no_warning` |
+| An executor without the ledger judged an earlier default fee payer | Its own ledger slot was frozen. | It takes the default pin if that is newer. | `executor_without_the_ledger_judges_the_default_fee_payer_of_the_present_pin` |
+
+A cap whose rest pays the smallest fee, but not a bot's priority fee, is no problem in `status`: an intent without that fee would land.

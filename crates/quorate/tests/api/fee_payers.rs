@@ -109,3 +109,23 @@ async fn executor_that_overlooks_a_landing_neither_refuses_it_nor_omits_it_from_
         assert!(signatures.iter().all(|signature| text.contains(signature)), "{text}");
     }
 }
+
+#[tokio::test]
+async fn executor_without_the_ledger_judges_the_default_fee_payer_of_the_present_pin() {
+    let cluster = TestCluster::start().await;
+    // The paused executor confirms no new key, and the other's own slot stays before the switch.
+    cluster.apply_fault(FaultKind::Pause, "ap-northeast-1");
+    cluster.apply_fault(FaultKind::LedgerPartition, "us-east-1");
+    let has_problem = async |code: &str| {
+        let status = cluster.get(0, "/v1/status").await.1;
+        let is_own = |problem: &Value| problem["executors"].as_array().unwrap().contains(&status["name"]);
+        status["problems"].as_array().unwrap().iter().any(|problem| problem["code"] == code && is_own(problem))
+    };
+    wait_until(async || has_problem("stale_feed").await).await;
+    let (keypair, pin_slot) =
+        (Keypair::generate(KeyAlgorithm::Ed25519), cluster.get(1, "/v1/status").await.1["pin_slot"].as_u64().unwrap());
+    let mut directory = ClusterDirectory::open(cluster.cluster.get_ledger_directory().parent().unwrap()).unwrap();
+    directory.add_fee_payer(&keypair).unwrap();
+    directory.set_default_fee_payer(keypair.get_public_key(), pin_slot + 1).unwrap();
+    wait_until(async || has_problem("fee_payer_pending").await).await;
+}

@@ -30,7 +30,7 @@ export type Intent = Message<"quorate.v1.Intent"> & {
   intentId: string;
 
   /**
-   * Unix time. Defaults to the time of arrival.
+   * Unix time. Defaults to the time of arrival, which differs between copies, so set it before the first.
    *
    * @generated from field: optional uint64 triggered_at_ms = 2;
    */
@@ -44,7 +44,7 @@ export type Intent = Message<"quorate.v1.Intent"> & {
   windowMs?: number;
 
   /**
-   * Defaults to the slot of a slot-bound id, or else to the executor's ServerState.pin_slot.
+   * Defaults to the slot of a slot-bound id, or else to Call.default_pin_slot or the executor's ServerState.pin_slot.
    *
    * @generated from field: optional uint64 pinned_slot = 4;
    */
@@ -360,7 +360,7 @@ export type Submitted = Message<"quorate.v1.Submitted"> & {
   signature: Uint8Array;
 
   /**
-   * Absent if the executor knows the intent only from a block.
+   * Absent if the executors know the landing only from a block.
    *
    * @generated from field: optional uint64 pinned_slot = 2;
    */

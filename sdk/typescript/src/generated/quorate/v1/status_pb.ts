@@ -285,7 +285,7 @@ export type ExecutorStatus = Message<"quorate.v1.ExecutorStatus"> & {
   damagedOutcomeCount: bigint;
 
   /**
-   * The periods whose outcomes this executor has copied from its peers after it lost its own, as with a replaced disk.
+   * The periods whose outcomes this executor has copied from its peers after it lost its own, as on a replaced disk.
    *
    * @generated from field: repeated quorate.v1.Period refilled_periods = 73;
    */
