@@ -25,8 +25,17 @@ A range that too few peers have answered is stored, so it outlasts a restart.
 **Tests:** `omitted_landing_reaches_the_outcome_stream`, `landing_that_two_connected_executors_overlook_reaches_their_outcome_streams`,
 `landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream`.
 
-## Still open: a landing from the block alone (rows 23 and 53)
+## A landing from the block alone passed every token filter and outlasted the retention (rows 23 and 53)
 
-- A landing that it learns of from the block alone has no token and no pin, so it passes every token filter and outlasts the retention. Asking the peers
-  first would put a round trip before the followed slot, on which refusals wait, and a cut-off executor has nobody to ask.
-  **Expected failure:** `known_issue_landing_from_a_block_alone_outlasts_the_retention`.
+It has no token and no pin. Asking the peers first would put a round trip before the followed slot, on which refusals wait, and a cut-off executor has nobody to ask.
+
+**Fix** (`catch_up/completion.rs`, `store/completion.rs`): the scanner records the part of the store that has such landings. Once two peers are active, a task takes their details and
+rewrites the affected segments. The retention postpones a segment with many such landings until the floor has passed them.
+
+**Cost:** after a partition, 148 bytes from a peer per missed landing, at up to 20,000 per second, and one rewrite of each affected segment. The store's sync waits for a rewrite of the last segment,
+which takes up to 2 s and happens at most once a minute.
+
+**What remains:** a reader that passes the outcome before its completion gets it without a token. No executor can know the token while it is cut off. After a partition
+that outlasts the retention, no peer has the details any more.
+
+**Tests:** `landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention`, and `tests/completion.rs` in `quorate-storage`.

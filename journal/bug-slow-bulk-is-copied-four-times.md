@@ -7,6 +7,9 @@
 **Fix:** each expiry doubles the timeout, and a replaced bulk ends after its next large page. Counting bytes as progress was rejected, because a
 source with a capped uplink would then never be replaced.
 
-One run of the script then took 31 s and sent 2.0 times the history, so a part of the regression remains.
+One run of the script then took 31 s and sent 2.0 times the history.
 
-**Test:** `bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times`. Only the tester's script covers the end of the replaced bulk.
+**Second fix:** the lists of keys share the link, so they show whether it is this executor's own that is narrow. A bulk now expires only once they have stopped
+arriving, and after 16 times the fastest list's mean time per page. Before the first page of keys it has 3 s.
+
+**Tests:** `bulk_that_is_slow_from_every_source_is_replaced_only_a_few_times`, `bulk_is_replaced_unless_every_list_of_keys_is_slow_too`.

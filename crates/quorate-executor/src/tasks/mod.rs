@@ -85,6 +85,10 @@ impl Tasks {
         tasks.spawn("landing-compare", Placement::Idle, |tasks| {
             block_on(tasks.node.run_landing_comparisons(async |peer| tasks.connect(peer)))
         });
+        // It holds the lock of the store's writer at times, so it must not wait for an idle core.
+        tasks.spawn("completion", Placement::Any, |tasks| {
+            block_on(tasks.node.run_completions(async |peer| tasks.connect(peer)))
+        });
         tasks.spawn("annotations", Placement::Any, |tasks| {
             tasks.copy_annotations();
             Ok(())

@@ -16,6 +16,7 @@ mod stop;
 mod view;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -317,6 +318,11 @@ impl Coordinator {
     /// See [`Progress::uncompared_start`].
     pub fn set_uncompared_start(&mut self, start: Option<Checkpoint>) {
         self.progress.uncompared_start = start;
+    }
+
+    /// See [`Progress::incomplete_sequences`].
+    pub fn set_incomplete_sequences(&mut self, sequences: Option<Range<u64>>) {
+        self.progress.incomplete_sequences = sequences;
     }
 
     fn get_scanned_slot(&self) -> Slot {

@@ -1,6 +1,7 @@
 //! The executor-wide state that survives a restart.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +80,8 @@ pub struct Progress {
     pub suspect_sources: ExecutorSet,
     /// The progress from which too few peers have compared their landings with this executor's, if a comparison has failed.
     pub uncompared_start: Option<Checkpoint>,
+    /// The part of the store whose landings may lack details that a peer has.
+    pub incomplete_sequences: Option<Range<u64>>,
 }
 
 impl Progress {

@@ -19,6 +19,8 @@ const BULK_TIMEOUT_US: u64 = 500_000;
 const MAX_BULK_DOUBLING_COUNT: u32 = 5;
 /// A page of outcomes has eight times the bytes of a page of keys. The bulk gets twice that ratio of the time.
 const BULK_PAGE_TIME_FACTOR: u64 = 16;
+/// Until a page of keys has arrived, nothing shows that another source would be faster.
+const UNKNOWN_PAGE_TIME_US: u64 = 3_000_000;
 /// A cold start begins if the normal rule depends on a source whose copies have failed for this long.
 const SOURCE_TIMEOUT_US: u64 = 3_000_000;
 /// A slot that is further ahead of the ledger nodes of a whole quorum is not from their ledger. It is an hour on Solana.
@@ -88,7 +90,7 @@ pub(super) struct Source {
     first_attempt_us: Option<u64>,
     /// The last copy has failed.
     has_failed: bool,
-    /// The number of large pages of keys that have arrived, and the sum of their transfer times.
+    /// The number of pages of keys that have arrived, and the sum of their transfer times.
     key_pages: (u64, u64),
     reply: Option<CatchUpReply>,
 }
@@ -99,7 +101,7 @@ pub(super) struct Bulk {
     source: ExecutorIndex,
     /// It counts as stalled from this time on, unless the store grows.
     expiry_us: u64,
-    /// When it began, or the store last grew.
+    /// When it began, the store last grew, or the last page of keys arrived.
     progress_us: u64,
 }
 
@@ -140,10 +142,18 @@ impl Recovery {
         BULK_TIMEOUT_US << self.expired_bulk_count.min(MAX_BULK_DOUBLING_COUNT)
     }
 
+    fn extend_bulk(&mut self, now_us: u64) {
+        let expiry_us = now_us + self.get_bulk_timeout_us();
+        if let Some(bulk) = &mut self.bulk {
+            (bulk.expiry_us, bulk.progress_us) = (bulk.expiry_us.max(expiry_us), now_us);
+        }
+    }
+
     /// Returns how long a page of outcomes may take on this executor's own link, judging by the fastest list of keys.
     fn estimate_page_time_us(&self) -> u64 {
         let mean_times_us = self.sources.iter().filter_map(|source| source.key_pages.1.checked_div(source.key_pages.0));
-        (BULK_PAGE_TIME_FACTOR * mean_times_us.min().unwrap_or(0)).min(BULK_TIMEOUT_US << MAX_BULK_DOUBLING_COUNT)
+        let page_time_us = mean_times_us.min().map_or(UNKNOWN_PAGE_TIME_US, |time_us| BULK_PAGE_TIME_FACTOR * time_us);
+        page_time_us.min(BULK_TIMEOUT_US << MAX_BULK_DOUBLING_COUNT)
     }
 
     pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
@@ -218,8 +228,10 @@ impl Coordinator {
         }
     }
 
-    /// Reports that a copy from `peer` has waited `wait_us` for a large page of keys.
-    pub fn handle_key_page(&mut self, peer: ExecutorIndex, wait_us: u64) {
+    /// Reports that a copy from `peer` has waited `wait_us` for a page of keys.
+    pub fn handle_key_page(&mut self, now_us: u64, peer: ExecutorIndex, wait_us: u64) {
+        // The bulk has only a share of the link until the lists of keys wait for it.
+        self.recovery.extend_bulk(now_us);
         let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);
         let (count, sum_us) = &mut self.recovery.sources[peer].key_pages;
         // TCP's slow start takes round trips on a wide link too, most of them before the first page.
@@ -239,9 +251,8 @@ impl Coordinator {
     /// Forgets the bulk if the store has stopped growing. Its copy goes on until the next one replaces it.
     fn expire_bulk(&mut self, now_us: u64) {
         let previous_count = std::mem::replace(&mut self.recovery.stored_count, self.local.stored_count);
-        let timeout_us = self.recovery.get_bulk_timeout_us();
-        if let Some(bulk) = self.recovery.bulk.as_mut().filter(|_| previous_count < self.local.stored_count) {
-            (bulk.expiry_us, bulk.progress_us) = (bulk.expiry_us.max(now_us + timeout_us), now_us);
+        if previous_count < self.local.stored_count {
+            self.recovery.extend_bulk(now_us);
         }
         let page_time_us = self.recovery.estimate_page_time_us();
         if self.recovery.bulk.take_if(|bulk| bulk.expiry_us.max(bulk.progress_us + page_time_us) <= now_us).is_some() {

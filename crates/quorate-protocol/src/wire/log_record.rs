@@ -1,5 +1,7 @@
 //! The records of an executor's log.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -60,7 +62,10 @@ impl LogRecord {
     fn decode_version_4(mut input: &[u8]) -> Result<Self, DecodeError> {
         let [2, ..] = input else { return decode_value(&mut input) };
         let mut bytes = input.to_vec();
-        encode_value(&([StopIds::default(); 2], ExecutorSet::EMPTY, None::<Checkpoint>), &mut bytes);
+        encode_value(
+            &([StopIds::default(); 2], ExecutorSet::EMPTY, None::<Checkpoint>, None::<Range<u64>>),
+            &mut bytes,
+        );
         decode_value(&mut &bytes[..])
     }
 

@@ -226,7 +226,7 @@ fn unknown_landing_beside_two_empty_disks_ends_a_cold_start_only_if_one_of_them_
 fn bulk_is_replaced_unless_every_list_of_keys_is_slow_too() {
     for (waits_us, expected) in [([450_000; 3], true), ([450_000, 450_000, 10_000], false)] {
         let mut fixture = Fixture::new(create_coordinator(5));
-        (2..5).zip(waits_us).for_each(|(peer, wait_us)| fixture.coordinator.handle_key_page(peer, wait_us));
+        (2..5).zip(waits_us).for_each(|(peer, wait_us)| fixture.coordinator.handle_key_page(0, peer, wait_us));
         (0..2).for_each(|_| fixture.run_for_one_second(Phase::Active));
         assert_eq!(fixture.coordinator.is_copying_bulk(), expected, "waits_us={waits_us:?}");
     }

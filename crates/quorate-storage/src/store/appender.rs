@@ -7,7 +7,8 @@ use quorate_types::IntentKey;
 
 use super::digest::{Digest, PrefixDigest};
 use super::key_hashes::KeyHashFile;
-use super::segment::{Layout, encode_record, encode_segment_header};
+use super::output::Pace;
+use super::segment::{Layout, Record, encode_record, encode_segment_header, write_segment};
 use super::table::MemoryTable;
 use crate::control::ControlFile;
 use crate::error::{IoContext, Result};
@@ -147,6 +148,18 @@ impl Appender {
             self.key_hashes.write_hashes(self.checkpoint.synced_count, self.unsynced_keys.drain(..))?;
             self.checkpoint.synced_count = self.written_count;
             self.checkpoint.write()?;
+        }
+        Ok(())
+    }
+
+    /// Atomically replaces the last segment, unless that is full, with the same outcomes as `table` has them.
+    pub fn rewrite_tail(&mut self, table: &MemoryTable, pace: Pace) -> Result<()> {
+        self.sync()?;
+        if self.file.is_some() {
+            let (number, length) = self.layout.split_sequence(self.written_count);
+            let records = Vec::from_iter((0..length).map(|index| Record::Intact(table.get_outcome(index))));
+            write_segment(&self.layout, number, &records, pace)?;
+            self.file = Some(StorageFile::open_writable(&self.layout.get_segment_path(number), 0)?);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Drops slot-bound outcomes that are past their retention, one segment at a time and oldest first.
 
-use quorate_types::Slot;
+use quorate_types::{OutcomeStatus, Slot};
 
 use super::segment::{Layout, Record, salvage_segment};
 use super::segment_salvage::FindHashes;
@@ -24,21 +24,22 @@ pub(super) fn apply_retention(
     find_hashes: FindHashes,
 ) -> Result<RetentionResult> {
     let mut records = salvage_segment(layout, segment_number, find_hashes)?;
-    let (mut slot_bound_count, mut required_floor) = (0, 0);
+    let (mut slot_bound_count, mut unpinned_count, mut required_floor) = (0, 0, 0);
     for record in &mut records {
-        if let Record::Intact(outcome) = record
-            && let Some(slot) = outcome.pinned_slot.filter(|_| outcome.is_slot_bound)
-        {
+        let Record::Intact(outcome) = record else { continue };
+        if let (None, OutcomeStatus::Submitted { slot, .. }) = (outcome.pinned_slot, outcome.status) {
+            // Until the peers drop their copies, a completion may show that this id is slot-bound.
+            unpinned_count += 1;
+            required_floor = required_floor.max(slot + 1);
+        } else if let Some(slot) = outcome.pinned_slot.filter(|_| outcome.is_slot_bound) {
             slot_bound_count += 1;
             required_floor = required_floor.max(slot + 1);
             *record = Record::Dropped;
         }
     }
-    if slot_bound_count * MIN_DROPPED_RATIO < layout.segment_capacity {
-        return Ok(RetentionResult::Finished { records: None });
-    }
-    if floor < required_floor {
+    let is_worth_rewriting = |dropped_count: u64| dropped_count * MIN_DROPPED_RATIO >= layout.segment_capacity;
+    if floor < required_floor && is_worth_rewriting(slot_bound_count + unpinned_count) {
         return Ok(RetentionResult::Postponed { required_floor });
     }
-    Ok(RetentionResult::Finished { records: Some(records) })
+    Ok(RetentionResult::Finished { records: is_worth_rewriting(slot_bound_count).then_some(records) })
 }

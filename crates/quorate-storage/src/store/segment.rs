@@ -1,7 +1,7 @@
 //! Segment files: the outcomes in sequence order, as fixed-size records.
 //!
-//! Segment `n` covers the sequence numbers from `n * capacity`. A full segment never changes, except that retention
-//! or a repair replaces it. A sparse segment lacks some records, and has a bitmap of the others in front of them.
+//! Segment `n` covers the sequence numbers from `n * capacity`. A full segment never changes, except that retention,
+//! a repair or a completion replaces it. A sparse segment lacks some records, and has a bitmap of the others in front of them.
 //!
 //! The magic tells the format version. Full segments of version 1, whose records are shorter, are read as they are.
 

@@ -146,6 +146,14 @@ impl Store {
         }
     }
 
+    pub fn complete_outcome(&mut self, copy: &Outcome) {
+        if let Some(&index) = self.indexes.get(&copy.key).filter(|index| !self.damaged.contains_key(index)) {
+            let time_ms = self.outcomes[index].details.time_ms;
+            self.outcomes[index] = *copy;
+            self.outcomes[index].details.time_ms = time_ms;
+        }
+    }
+
     /// Returns false, and changes nothing, if the key is known.
     pub fn insert_outcome(&mut self, outcome: Outcome) -> bool {
         if self.indexes.contains_key(&outcome.key) {

@@ -56,6 +56,9 @@ impl Process {
 
     pub(super) fn start_repairs(&self) {
         self.spawn(async |node| node.run_repairs(async |peer| connect_to_peer(&node, peer).await).await);
+        if self.node.get_driver().get_machine().settings.completes_outcomes {
+            self.spawn(async |node| node.run_completions(async |peer| connect_to_peer(&node, peer).await).await);
+        }
         self.spawn(async |node| node.run_landing_comparisons(async |peer| connect_to_peer(&node, peer).await).await);
     }
 

@@ -172,7 +172,7 @@ fn recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down()
 
 /// Lands an intent that A and B learn of from its block alone. They are the nearest peers of every other executor.
 fn land_intent_without_nearest_peers() -> World {
-    let mut world = start_world(create_settings());
+    let mut world = start_world(Settings { completes_outcomes: false, ..create_settings() });
     let message_loss = drop_messages(&mut world, &[C, D, E], &[A, B]);
     let call = world.fire_trigger(&create_trigger(C));
     await_outcome(&mut world, call);

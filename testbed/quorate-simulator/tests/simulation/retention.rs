@@ -1,6 +1,6 @@
 //! A retention that only some executors have.
 
-use quorate_protocol::{Answer, RequestFlags};
+use quorate_protocol::{Answer, RequestFlags, TokenId};
 use quorate_simulator::{ChainSettings, FaultKind, SECOND, Settings, Trigger};
 
 use crate::fixture::*;
@@ -56,12 +56,21 @@ fn retention_of_one_executor_deletes_nothing_at_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "the outcome is kept")]
-fn known_issue_landing_from_a_block_alone_outlasts_the_retention() {
-    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
-    drop_messages(&mut world, &ALL, &[E]);
-    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
-    world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
-    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
-    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
+fn landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention() {
+    for restarts in [false, true] {
+        let mut world = start_world(Settings { retention_slots: Some(50), ..create_settings() });
+        world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
+        let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+        let expected = Some(TokenId::from_name("bot"));
+        let call = world.fire_trigger(&Trigger { flags, token: expected, ..create_trigger(A) });
+        await_outcome(&mut world, call);
+        world.run_for(3 * SECOND);
+        assert_eq!(world.list_outcomes(E)[0].details.token, None);
+        world.apply_fault(FaultKind::PowerLoss.with_targets(restarts.then_some(E)));
+        world.undo_all_faults();
+        let has_token = world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E)[0].details.token == expected);
+        assert!(has_token, "restarts={restarts}");
+        assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
+        finish_run(&mut world);
+    }
 }

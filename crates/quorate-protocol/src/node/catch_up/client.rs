@@ -15,7 +15,6 @@ use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey
 
 /// A list of keys runs at most this far ahead of the bulk, so that its outcomes are still in memory when it is checked.
 const MAX_UNKNOWN_KEY_COUNT: usize = 262_144;
-const LARGE_PAGE_COUNT: usize = CatchUpFrame::MAX_ITEM_COUNT / 4;
 const BULK_POLL_INTERVAL_US: u64 = 10_000;
 /// A copy stores its position this often, and resumes there after a failure or a restart.
 const POSITION_INTERVAL_US: u64 = 1_000_000;
@@ -111,7 +110,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
             let start_us = self.node.driver.get_monotonic_us();
             match stream.receive_frame().await? {
                 CatchUpFrame::OutcomePage(outcomes, position) => {
-                    let is_large = outcomes.len() > LARGE_PAGE_COUNT;
+                    let is_large = outcomes.len() > CatchUpFrame::MAX_ITEM_COUNT / 4;
                     self.import_outcomes(outcomes).await?;
                     self.position = Some(position);
                     // A long copy would share this executor's link with its replacement. It resumes as a list of keys.
@@ -120,10 +119,8 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                     }
                 }
                 CatchUpFrame::KeyPage(keys, position) => {
-                    if keys.len() > LARGE_PAGE_COUNT {
-                        let wait_us = self.node.driver.get_monotonic_us() - start_us;
-                        self.node.driver.send_to_control(&mut vec![ControlInput::KeyPage { peer: self.peer, wait_us }]);
-                    }
+                    let wait_us = self.node.driver.get_monotonic_us() - start_us;
+                    self.node.driver.send_to_control(&mut vec![ControlInput::KeyPage { peer: self.peer, wait_us }]);
                     self.unknown_keys.push_back((self.node.driver.list_unknown_keys(keys).await, position));
                     self.wait_for_bulk(MAX_UNKNOWN_KEY_COUNT, 0).await?;
                 }

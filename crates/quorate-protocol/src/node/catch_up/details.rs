@@ -1,7 +1,7 @@
 //! Both ends of the look-up of a landing's details.
 //!
 //! An executor that has learned of a landing from its block stores it without the request's token, action hash and pin.
-//! A stored outcome never changes, so whoever copies such a landing first asks the other peers. Replacing one disk after
+//! Whoever copies such a landing first asks the other peers. Replacing one disk after
 //! another would otherwise lose the details with the last voter's.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ const MAX_SILENCE_WAIT_US: u64 = 1_000_000;
 const POLL_INTERVAL_US: u64 = 10_000;
 
 /// An outcome without a time is from format version 1, which had no tokens.
-fn lacks_details(outcome: &Outcome) -> bool {
+pub(super) fn lacks_details(outcome: &Outcome) -> bool {
     let lacks_token = outcome.details.token.is_none() && outcome.details.time_ms.is_some();
     outcome.get_signature().is_some() && (outcome.action_hash.is_none() || lacks_token)
 }
@@ -63,6 +63,16 @@ impl<S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>> DetailSources
                 incomplete.insert(outcome.key, outcome);
             }
         }
+        self.ask_peers(node, source, incomplete).await
+    }
+
+    /// Completes `incomplete`, which are from the store of `source`, and returns what [`Self::complete_outcomes`] does.
+    pub async fn ask_peers<D: Driver>(
+        &mut self,
+        node: &Node<D>,
+        source: ExecutorIndex,
+        mut incomplete: BTreeMap<IntentKey, &mut Outcome>,
+    ) -> bool {
         let mut asked = ExecutorSet::from_index(source);
         let mut asked_active = asked;
         while !incomplete.is_empty() {

@@ -2,6 +2,7 @@
 
 mod client;
 mod comparison;
+mod completion;
 mod details;
 mod gaps;
 mod inherited_damage;

@@ -1,0 +1,65 @@
+//! Details that are added to stored outcomes.
+
+mod common;
+
+use common::*;
+use quorate_storage::OutcomeStore;
+use quorate_types::{ExecutorSet, Outcome, OutcomeDetails};
+
+/// Stores the outcomes of `indexes` as a block shows them.
+fn insert_bare_outcomes(store: &OutcomeStore, indexes: std::ops::Range<u64>) {
+    for outcome in indexes.map(create_outcome) {
+        let details = OutcomeDetails { token: None, ..outcome.details };
+        let bare = Outcome {
+            pinned_slot: None,
+            action_hash: None,
+            voters: ExecutorSet::EMPTY,
+            is_slot_bound: false,
+            details,
+            ..outcome
+        };
+        store.insert(&bare).unwrap();
+    }
+}
+
+#[test]
+fn completion_reaches_every_segment_beside_inserts_and_survives_a_restart() {
+    for count in [10, SEGMENT_CAPACITY, 5 * SEGMENT_CAPACITY + 10] {
+        for is_busy in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let store = open_store(root.path()).unwrap();
+            insert_bare_outcomes(&store, 0..count);
+            store.sync().unwrap();
+            let fingerprint = store.create_fingerprint().unwrap();
+            let mut copies = Vec::from_iter((0..count).map(create_outcome));
+            copies.iter_mut().for_each(|copy| copy.details.time_ms = 1.try_into().ok());
+            let end_count = if is_busy { count + 20 * SEGMENT_CAPACITY } else { count };
+            std::thread::scope(|scope| {
+                scope.spawn(|| insert_outcomes(&store, count..end_count));
+                wait_until(|| store.complete_outcomes(0..count, &copies).unwrap());
+            });
+            insert_outcomes(&store, end_count..end_count + 3);
+            assert_eq!((check_prefix(&store), store.sync().unwrap()), (end_count + 3, end_count + 3));
+            drop(store);
+            let store = open_store(root.path()).unwrap();
+            assert_eq!(check_prefix(&store), end_count + 3);
+            assert!(store.matches_fingerprint(&fingerprint, 0).unwrap());
+        }
+    }
+}
+
+#[test]
+fn retention_waits_for_the_details_of_landings_that_it_may_have_to_drop() {
+    let root = tempfile::tempdir().unwrap();
+    let store = open_store(root.path()).unwrap();
+    store.set_retention_floor(1);
+    insert_bare_outcomes(&store, 0..8 * SEGMENT_CAPACITY);
+    store.sync().unwrap();
+    wait_until(|| store.get_statistics().index_entry_count == 8 * SEGMENT_CAPACITY);
+    let copies =
+        Vec::from_iter((0..8 * SEGMENT_CAPACITY).map(|index| Outcome { is_slot_bound: true, ..create_outcome(index) }));
+    wait_until(|| store.complete_outcomes(0..store.get_count(), &copies).unwrap());
+    store.set_retention_floor(10 * SEGMENT_CAPACITY);
+    // The newest segments stay readable in memory.
+    wait_until(|| store.scan(0, 4 * SEGMENT_CAPACITY as usize).unwrap().outcomes.is_empty());
+}
