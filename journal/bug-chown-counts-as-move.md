@@ -14,4 +14,11 @@ within 100 ms, and the end of a recovery does not record them. The comparison pr
 **Cost.** 768 KiB of disk, and two more syncs per start. A file system without `fallocate` still uses the change time, and there a `chown` of a running executor now counts too.
 A directory that 7eb1caa has left, and whose owner changes before the upgrade, counts as moved once.
 
+**Found in the fix,** by an independent tester (a model), on real processes:
+
+- `restore_without_truncation`: `restic` overwrites without truncating, so a snapshot from the same run kept every sign, and a refused id landed. The executor now replaces `location` directly after a close,
+  a refusal or a stop, at most every 100 ms, and every second while its store grows. Each replacement takes two syncs off the path of a vote, and an idle executor makes none. A crash before the first
+  replacement after the snapshot still hides the restore. The change time would show that, but it cannot tell a restore from a `chown` to the same owner.
+- `interrupted_upgrade_counts_as_move`: a crash between the preallocation and the new record looked like a move. A record of the inodes alone now precedes the preallocation.
+
 **Tests.** `crates/quorate-storage/tests/location.rs`, `executor_exits_when_a_backup_is_copied_over_it`, `cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write`.

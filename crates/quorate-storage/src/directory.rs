@@ -10,7 +10,7 @@ use quorate_types::ExecutorIndex;
 use crate::control::ControlFile;
 use crate::error::{DecodeError, IoContext, Result, StorageError};
 use crate::file::{rename_durably, sync_parent};
-use crate::location::{FileIdentity, detect_move};
+use crate::location::{Claim, detect_move};
 use crate::{log, store};
 
 const IDENTITY_FILE_NAME: &str = "identity";
@@ -45,9 +45,16 @@ struct LockedDirectory {
     /// The low and high halves of the cluster id, the executor index, and 1 if formatted.
     identity: Mutex<ControlFile<4>>,
     has_moved: bool,
-    /// The control files as of [`DataDirectory::claim_location`].
-    claimed_files: Mutex<Option<[FileIdentity; 3]>>,
-    _lock: File,
+    /// `None` before [`DataDirectory::claim_location`].
+    claim: Mutex<Option<Claim>>,
+    lock: File,
+}
+
+impl Drop for LockedDirectory {
+    fn drop(&mut self) {
+        // A child that another thread has forked shares the lock until its `exec`, so closing the file may not release it.
+        _ = self.lock.unlock();
+    }
 }
 
 impl DataDirectory {
@@ -96,8 +103,8 @@ impl DataDirectory {
             path: path.to_owned(),
             identity: Mutex::new(identity),
             has_moved,
-            claimed_files: Mutex::default(),
-            _lock: lock,
+            claim: Mutex::default(),
+            lock,
         }));
         if directory.get_state() == DirectoryState::Empty {
             directory.restore_corrupt_log()?;
@@ -116,8 +123,8 @@ impl DataDirectory {
         self.0.has_moved
     }
 
-    pub(crate) fn get_claimed_files(&self) -> &Mutex<Option<[FileIdentity; 3]>> {
-        &self.0.claimed_files
+    pub(crate) fn get_claim(&self) -> &Mutex<Option<Claim>> {
+        &self.0.claim
     }
 
     /// Returns the genesis hash of the ledger to which the outcomes refer, unless none is stored or the file is corrupt.

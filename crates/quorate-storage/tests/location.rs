@@ -111,6 +111,39 @@ fn restore_under_a_running_executor_is_an_error_and_a_move() {
 }
 
 #[test]
+fn snapshot_from_before_a_renewal_is_a_restore_even_without_a_truncation() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, path) = (record_location(root.path()), root.path().join("location"));
+    let snapshot = fs::read(&path).unwrap();
+    directory.renew_location().unwrap();
+    directory.check_location().unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&snapshot, 0).unwrap();
+    assert!(matches!(directory.renew_location(), Err(StorageError::Overwritten { .. })));
+    drop(directory);
+    let directory = open_directory(root.path());
+    directory.claim_location().and_then(|()| directory.renew_location()).unwrap();
+    drop(directory);
+    assert!(has_moved(root.path()));
+}
+
+#[test]
+fn start_that_ends_during_the_preallocation_is_no_move() {
+    let root = tempfile::tempdir().unwrap();
+    record_location(root.path());
+    let (directory, path) = (open_directory(root.path()), root.path().join("outcomes/control"));
+    // As in a directory of an earlier release, no control file is preallocated.
+    for name in CONTROL_FILE_NAMES {
+        modify_file(&root.path().join(name), |_| {});
+    }
+    // The last preallocation fails.
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert!(directory.claim_location().is_err());
+    drop(directory);
+    assert!(!has_moved(root.path()));
+}
+
+#[test]
 fn change_of_metadata_is_no_move() {
     let root = tempfile::tempdir().unwrap();
     let path = root.path().join("data");
@@ -138,7 +171,7 @@ fn upgrade_of_the_format_is_no_move() {
     record_location(root.path());
     for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
         let bytes = fs::read(root.path().join(name)).unwrap();
-        let record = ControlRecord::<5>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
+        let record = ControlRecord::<6>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
         let file = fs::File::options().write(true).open(root.path().join(name)).unwrap();
         for offset in [0, 4096] {
             file.write_all_at(&ControlRecord { version: FORMAT_VERSION - 1, ..record }.encode(), offset).unwrap();

@@ -149,7 +149,16 @@ async fn cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_t
 async fn executor_exits_when_a_backup_is_copied_over_it() {
     let cluster = TestCluster::start().await;
     let executor = &cluster.description.executors[0];
-    let path = executor.data_dir.join("identity");
-    fs::write(&path, fs::read(&path).unwrap()).unwrap();
-    wait_until(async || fs::read_to_string(&executor.log).unwrap().contains("has overwritten or replaced")).await;
+    let path = executor.data_dir.join("location");
+    let backup = fs::read(&path).unwrap();
+    let late_intent = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 0) };
+    assert_eq!(cluster.submit(0, &late_intent).await["status"], "refused");
+    wait_until(async || fs::read(&path).unwrap() != backup).await;
+    // No file is truncated. A renewal in progress replaces what one attempt writes.
+    let restore_backup = || File::options().write(true).open(&path).unwrap().write_all_at(&backup, 0).unwrap();
+    wait_until(async || {
+        restore_backup();
+        fs::read_to_string(&executor.log).unwrap().contains("has overwritten or replaced")
+    })
+    .await;
 }
