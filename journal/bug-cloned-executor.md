@@ -30,7 +30,7 @@ within one block's delay, and the blocks never show a refusal.
 
 **Fix: the ledger as a witness** (`coordinator/second_quorum.rs`). Every certificate has a voter in every quorum, and a voter's outcome has the
 landing's signature and action. An executor that hears at most a bare quorum reports the newest landing that it did not vote for. When a quorum has
-reported the same one, they act as if cut off: no sends and no messages about intents, so no refusals either. That lasts until they hear a fourth executor with the same
+reported the same one, they act as if cut off: no sends, votes, closes or denials. That lasts until they hear a fourth executor with the same
 incarnations. No crash, pause or partition produces the evidence, because one of any three is a voter.
 
 | Case | Result |
@@ -45,7 +45,9 @@ that missed a landing since the snapshot.
 **Cost:** a stolen key that lands a transaction with an intent address while two executors are down suspends the other three. So does a second cluster with the same fee payer.
 Both raise the alarm too. Restarting the three ends it.
 
-**Tests:** `simulation/second_quorum.rs`.
+The first version also dropped the acknowledgements of stored outcomes, so known ids stayed `pending`. An independent tester (a model) showed that as `theft_withholds_known_answers`.
+
+**Tests:** `simulation/second_quorum.rs`. On real processes, a copy without its `location` that missed one landing landed an id twice on 7eb1caa, and was suspended with the fix.
 
 **What remains impossible** for executors that only read the ledger: until the first landing that one side did not vote for is in its blocks, that side's
 messages, disks and blocks equal those of a run without a clone, in which it must land the id. An id that both sides get in that time lands twice, and one side can

@@ -22,3 +22,10 @@ a sign of staleness does not adopt a revoked stop. Any other disk decides as bef
 
 **Tests:** `missed_resume_does_not_stop_the_cluster_again_at_a_cold_start`, `resume_does_not_revoke_a_later_stop_of_the_executor_that_missed_it`,
 `lost_disks_adopt_a_revoked_stop_that_has_become_part_of_a_majority`.
+
+**Found in the fix** by an independent tester (a model):
+
+- `unheard_stop_undoes_resume`: executors that were down during the stop had never heard the remaining one's id. A source's revocation now counts if that source has also revoked this
+  executor's last stop, and all stops of an earlier version share one id. **Tests:** `resume_covers_a_stop_that_only_other_executors_have_heard_of`, `stops_of_an_earlier_version_share_one_id`.
+- `stop_times_out_on_slow_disks`: the command waited for the sync of the new id. It no longer does, because the id matters only after an undetected rollback of another disk.
+  **Test:** `stop_does_not_wait_for_the_log`.

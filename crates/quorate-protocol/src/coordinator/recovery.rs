@@ -92,7 +92,7 @@ pub(super) struct Source {
     has_failed: bool,
     /// The number of pages of keys that have arrived, and the sum of their transfer times.
     key_pages: (u64, u64),
-    reply: Option<CatchUpReply>,
+    pub reply: Option<CatchUpReply>,
 }
 
 /// The copy that sends every outcome, and for which the lists of keys wait.

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::Coordinator;
+use crate::wire::Message;
 use crate::{ExecutorIndex, ExecutorSet, IntentKey, Slot};
 
 /// The reports of about this many blocks are kept, so that they meet although the scanners are apart.
@@ -32,8 +33,17 @@ impl Coordinator {
         }
     }
 
-    pub fn has_second_quorum(&self) -> bool {
+    /// Returns whether `message` must be dropped. A suspended quorum still confirms the outcomes that it has, but neither
+    /// decides nor denies an intent.
+    pub fn is_message_suspended(&self, message: &Message) -> bool {
         self.view.has_second_quorum
+            && !matches!(
+                message,
+                Message::Outcome { .. }
+                    | Message::OutcomeAcknowledgement { .. }
+                    | Message::AcknowledgementRequest { .. }
+                    | Message::Query { .. }
+            )
     }
 
     pub(super) fn note_unvoted_landing(&mut self, reporter: ExecutorIndex, landing: Option<UnvotedLanding>) {

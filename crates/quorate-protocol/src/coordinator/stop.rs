@@ -8,6 +8,9 @@ use crate::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 pub type StopId = u64;
 pub type StopIds = [Option<StopId>; MAX_EXECUTOR_COUNT];
 
+/// Every stop of an earlier version has this id, so that a resume also covers the executors that are upgraded after it.
+const LEGACY_STOP_ID: StopId = 0;
+
 impl Coordinator {
     /// A peer that has lost its disk reports no stop until its recovery adopts one, so only an active peer revokes it.
     pub(super) fn note_stop(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
@@ -73,9 +76,11 @@ impl Coordinator {
 
     /// Gives an id to a stop that has none yet: one of an earlier version, or one whose command has not completed.
     pub(super) fn ensure_stop_id(&mut self) {
-        let id = self.progress.stop_ids[self.cluster.get_own_index()];
-        if self.local.is_stopped && (id.is_none() || self.is_stop_revoked(id)) {
-            self.renew_stop_id();
+        if self.local.is_stopped {
+            let id = *self.progress.stop_ids[self.cluster.get_own_index()].get_or_insert(LEGACY_STOP_ID);
+            if self.progress.revoked_stop_ids.contains(&Some(id)) {
+                self.renew_stop_id();
+            }
         }
     }
 
@@ -85,8 +90,14 @@ impl Coordinator {
         self.append_progress();
     }
 
+    /// Returns whether this executor's last resume has revoked `id`, here or at a source that had heard of more stops. The
+    /// source's resume is the same one if it has revoked this executor's last stop too.
     fn is_stop_revoked(&self, id: Option<StopId>) -> bool {
-        id.is_some() && self.progress.revoked_stop_ids.contains(&id)
+        let own_ids = &self.progress.revoked_stop_ids;
+        let lifted_id = own_ids[self.cluster.get_own_index()];
+        let mut replies = self.recovery.sources.iter().filter_map(|source| source.reply.as_ref());
+        let has_revoked_both = |ids: &StopIds| lifted_id.is_some() && ids.contains(&lifted_id) && ids.contains(&id);
+        id.is_some() && (own_ids.contains(&id) || replies.any(|reply| has_revoked_both(&reply.revoked_stop_ids)))
     }
 
     /// Takes over the revocations of a recovery's source that this disk has missed or lost.

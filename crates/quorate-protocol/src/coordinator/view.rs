@@ -61,7 +61,7 @@ pub struct View {
     pub may_be_temporary_disk: bool,
     /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.
     pub lease_end_us: u64,
-    /// The blocks show that another quorum is voting. This executor then exchanges no message about an intent.
+    /// The blocks show that another quorum is voting. This executor then decides no intent.
     pub has_second_quorum: bool,
 }
 

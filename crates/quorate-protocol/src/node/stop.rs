@@ -25,8 +25,8 @@ impl<D: Driver> Node<D> {
         if is_recovering {
             // Until the control knew of this command, the recovery could lift the stop as that of an old disk.
             self.driver.store_stop(true)?;
+            self.driver.sync_log().await;
         }
-        self.driver.sync_log().await;
         while self.get_view().acknowledged_stop != Some(self.driver.is_stopped())
             && self.driver.get_monotonic_us() < end_us
         {

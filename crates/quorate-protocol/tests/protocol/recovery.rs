@@ -231,3 +231,14 @@ fn bulk_is_replaced_unless_every_list_of_keys_is_slow_too() {
         assert_eq!(fixture.coordinator.is_copying_bulk(), expected, "waits_us={waits_us:?}");
     }
 }
+
+#[test]
+fn stops_of_an_earlier_version_share_one_id() {
+    let ids = [1, 2].map(|nonce| {
+        let mut fixture = Fixture::new(Coordinator::new(create_cluster(5).into(), Progress::from_init(), 0, nonce));
+        fixture
+            .list_copies_of_one_second(Phase::Recovering, LocalStatus { is_stopped: true, ..LocalStatus::default() });
+        fixture.coordinator.get_progress().stop_ids[0]
+    });
+    assert!(ids[0].is_some() && ids[0] == ids[1], "ids={ids:?}");
+}

@@ -226,6 +226,29 @@ fn missed_resume_does_not_stop_the_cluster_again_at_a_cold_start() {
 }
 
 #[test]
+fn resume_covers_a_stop_that_only_other_executors_have_heard_of() {
+    let mut world = start_world(create_settings());
+    let first_outage = world.apply_fault(FaultKind::Kill.with_targets([A, B]));
+    stop_executors(&mut world, &[C, D, E]);
+    world.run_for(SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.undo_fault(first_outage);
+    [A, B].into_iter().for_each(|index| await_activation(&mut world, index));
+    assert_eq!(world.find_stopped_executors(), to_set(&[A, B, C, D]));
+    world.set_stopped(to_set(&[A, B, C, D]), false);
+    world.run_for(SECOND);
+    world.undo_fault(outage);
+    assert_eq!(restart_cluster(&mut world), to_set(&[E]));
+}
+
+#[test]
+fn stop_does_not_wait_for_the_log() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets(ALL));
+    stop_executors(&mut world, &ALL);
+}
+
+#[test]
 fn resume_does_not_revoke_a_later_stop_of_the_executor_that_missed_it() {
     let mut world = start_world_with_missed_resume(false);
     stop_executors(&mut world, &[E]);

@@ -25,7 +25,7 @@ fn count_id_landings(world: &World, intent_number: u64) -> usize {
 }
 
 fn is_suspended(world: &World, index: ExecutorIndex) -> bool {
-    world.find_coordinator(index).unwrap().has_second_quorum()
+    world.find_coordinator(index).unwrap().get_view().has_second_quorum
 }
 
 #[test]
@@ -91,4 +91,20 @@ fn bare_quorum_with_one_voter_of_the_earlier_landings_is_not_suspended() {
         assert!(await_outcome(&mut world, call).get_signature().is_some(), "kind={kind:?}");
         finish_run(&mut world);
     }
+}
+
+#[test]
+fn suspended_quorum_answers_a_known_id_but_denies_no_other() {
+    let mut world = start_world(create_settings());
+    let call = world.fire_trigger(&create_trigger(D));
+    let expected = await_outcome(&mut world, call).status;
+    world.run_for(3 * SECOND);
+    start_clone(&mut world);
+    world.fire_trigger(&Trigger { intent_number: 9, ..create_trigger(B) });
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_clone_active(A) && is_suspended(world, D)));
+    let [known, unknown] =
+        [0, 1].map(|intent_number| world.fire_trigger(&Trigger { intent_number, is_query: true, ..create_trigger(D) }));
+    assert_eq!(await_outcome(&mut world, known).status, expected);
+    world.run_for(3 * SECOND);
+    assert_eq!(world.get_result(unknown), None);
 }

@@ -206,7 +206,8 @@ impl<W> Intent<W> {
             voting.get_tally().get_closed().len() >= cluster.get_quorum_size()
                 || !context.is_open() && voting.get_certificate().is_some()
         };
-        if cluster.find_quorum_delay_us(context.shared.view.inactive).is_none() {
+        if context.shared.view.has_second_quorum || cluster.find_quorum_delay_us(context.shared.view.inactive).is_none()
+        {
             PendingReason::NoQuorum
         } else if self.get_voting().is_some_and(awaits_expiry) {
             PendingReason::AwaitingExpiry
