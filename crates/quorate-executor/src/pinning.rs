@@ -32,14 +32,22 @@ pub fn pin_request(
         let (node, request) = (Arc::clone(node), request.clone());
         move |tables: &TableEntries| !is_too_large(node.get_driver(), &apply_pins(node.get_driver(), &request, tables))
     };
-    let node = Arc::clone(node);
-    cache.load_tables(addresses.to_vec(), is_sufficient, move |tables| match tables {
-        Some(tables) => {
-            node.submit([create_call(apply_pins(node.get_driver(), &request, &tables), waiter)].into_iter())
+    let (node, started_us) = (Arc::clone(node), node.get_cluster_time_us());
+    cache.load_tables(addresses.to_vec(), is_sufficient, move |tables| {
+        match tables.filter(|_| !is_read_too_slow(started_us, node.get_cluster_time_us(), request.deadline_ms * 1000)) {
+            Some(tables) => {
+                node.submit([create_call(apply_pins(node.get_driver(), &request, &tables), waiter)].into_iter())
+            }
+            None => waiter.send_reply(Reply::Rejected(Rejection::TableUnavailable)),
         }
-        None => waiter.send_reply(Reply::Rejected(Rejection::TableUnavailable)),
     });
     None
+}
+
+/// Returns whether the peers' reads, which follow the ingress's and take as long, would outlast the window and use up the
+/// id. A request that had expired before is refused in any case.
+fn is_read_too_slow(started_us: u64, ended_us: u64, deadline_us: u64) -> bool {
+    started_us <= deadline_us && ended_us + ended_us.saturating_sub(started_us) > deadline_us
 }
 
 /// A body that has no room for the pins stays as it is. No transaction of that size exists, so the build refuses it.
@@ -51,4 +59,15 @@ fn apply_pins(driver: &ProcessDriver, request: &Request, tables: &TableEntries) 
 
 fn is_too_large(driver: &ProcessDriver, request: &Request) -> bool {
     driver.ledger.feed.load().as_ref().is_some_and(|feed| driver.builder.load().is_too_large(request, &feed.window))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_of_tables_may_take_half_of_the_remaining_window() {
+        assert_eq!([250, 251, 500].map(|ended_us| is_read_too_slow(100, ended_us, 400)), [false, true, true]);
+        assert!(!is_read_too_slow(401, 500, 400));
+    }
 }
