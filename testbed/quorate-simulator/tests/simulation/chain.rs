@@ -100,6 +100,16 @@ fn failure_that_is_answered_as_a_success_is_reported() {
     assert_eq!(guarantees, [Guarantee::TrueAnswers]);
 }
 
+/// See `bug-forks-refuse-intents.md`.
+#[test]
+#[should_panic(expected = "a fork has cost an intent")]
+fn known_issue_intent_is_refused_if_its_window_ends_during_a_fork() {
+    let chain = ChainSettings { skip_fraction: 1.0, fork_fraction: 1.0, queued_fraction: 0.0, ..CHAIN };
+    let history = run_chain(chain).history;
+    let mut abandoned = history.ledger.abandoned.iter();
+    assert!(abandoned.all(|lost| history.iter_landings(lost.transaction.key).count() > 0), "a fork has cost an intent");
+}
+
 #[test]
 fn ingress_whose_node_omits_a_landing_answers_before_the_expiry() {
     let chain = ChainSettings {

@@ -134,6 +134,15 @@ fn full_ledger_link_causes_rejections_instead_of_late_landings() {
 }
 
 #[test]
+fn surge_of_over_three_times_the_ledger_links_rate_lands_almost_nothing_late() {
+    let settings = LoadSettings { cost_factor: 0.3, ledger_link_rate: Some(60_000.0), ..SETTINGS };
+    let phases = "[[phase]]\nrate = 40000\n[[phase]]\nstart_s = 1\nrate = 200000";
+    let report = run_seeded_timeline(44, settings, "global", 3, phases);
+    let total = report.sum_figures();
+    assert!(total.late_count * 1_000 < total.get_landed_count(), "{report}");
+}
+
+#[test]
 fn short_window_does_not_congest_links_that_carry_the_load() {
     let load = "window_ms = 140\n[[phase]]\nrate = 20000\n";
     let cap = "[[fault]]\nat_s = 0.5\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 27";

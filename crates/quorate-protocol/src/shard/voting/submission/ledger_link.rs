@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::queue_model::QueueModel;
 use crate::{CONGESTION_DELAY_US, IntentKey};
 
 /// The least time between a copy's predicted arrival and its deadline. It covers the error of cluster time and a
@@ -11,6 +12,8 @@ const REPEAT_MARGIN_US: u64 = 8_000;
 /// A copy cannot be recalled from the link's queue, and on a full link that queue can grow this many times over before
 /// a pong shows it. Copies therefore wait in the executor. `journal/ledger-link.md` compares other values.
 const BACKLOG_MARGIN_FACTOR: u64 = 3;
+/// The same for the wait that the copies in flight predict.
+const IN_FLIGHT_MARGIN_FACTOR: u64 = 2;
 /// At most one copy per interval is timed.
 const SAMPLE_INTERVAL_US: u64 = 1_000;
 const MAX_SAMPLE_COUNT: usize = 256;
@@ -53,8 +56,9 @@ pub enum CopyKind {
 #[derive(Default)]
 pub struct LedgerLink {
     pub delay: LedgerDelay,
-    /// The timed copies that were sent after the newest answered one, with their send times.
-    samples: VecDeque<(IntentKey, u64)>,
+    /// The timed copies that were sent after the newest answered one, with their send times and numbers.
+    samples: VecDeque<(IntentKey, u64, u64)>,
+    queue_model: QueueModel,
     next_sample_us: u64,
     /// The time from the newest answered sample to its receipt. It includes the queues inside the ledger.
     receipt_time_us: u64,
@@ -63,6 +67,7 @@ pub struct LedgerLink {
 
 impl LedgerLink {
     pub fn record_send(&mut self, now_us: u64, key: IntentKey) {
+        let copy_number = self.queue_model.record_send();
         if now_us < self.next_sample_us {
             return;
         }
@@ -70,13 +75,14 @@ impl LedgerLink {
         if self.samples.len() == MAX_SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        self.samples.push_back((key, now_us));
+        self.samples.push_back((key, now_us, copy_number));
     }
 
     /// The ledger answers in order, so the samples before that of `key` are lost.
     pub fn record_receipt(&mut self, now_us: u64, key: IntentKey) {
         if let Some(index) = self.samples.iter().position(|sample| sample.0 == key) {
             self.receipt_time_us = now_us - self.samples[index].1;
+            self.queue_model.record_receipt(now_us, self.samples[index].2);
             self.samples.drain(..=index);
         }
     }
@@ -96,6 +102,12 @@ impl LedgerLink {
     pub(super) fn compute_backlog_margin_us(&self, was_held: bool) -> u64 {
         let peak_us = if was_held && self.delay.is_congested { self.delay.peak_queue_us } else { 0 };
         BACKLOG_MARGIN_FACTOR * self.delay.get_backlog_us().max(peak_us)
+    }
+
+    /// Returns the further margin that the copies in flight require on a congested link.
+    pub(super) fn compute_in_flight_margin_us(&self, now_us: u64) -> u64 {
+        let drain_time_us = self.queue_model.predict_drain_time_us(now_us).filter(|_| self.delay.is_congested);
+        IN_FLIGHT_MARGIN_FACTOR * drain_time_us.unwrap_or(0).saturating_sub(self.delay.round_trip_us)
     }
 
     /// Returns whether to repeat a copy whose outcome, without a queue, was due at `overdue_us`.

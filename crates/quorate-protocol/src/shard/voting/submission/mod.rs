@@ -5,6 +5,7 @@
 
 mod ledger_link;
 mod order;
+mod queue_model;
 
 use self::ledger_link::CopyKind;
 pub use self::ledger_link::{FIRST_MARGIN_US, LedgerDelay, LedgerLink};
@@ -80,7 +81,7 @@ impl Submission {
             }
         };
         let Some(kind) = due_kind else { return };
-        let view = &context.shared.view;
+        let (view, link) = (&context.shared.view, &context.shared.ledger_link);
         // The driver checks the end of the lease with the deadline, so a pause cannot carry a send past it.
         let lease_end_ms = view.lease_end_us.saturating_add_signed(view.clock_offset_us) / 1000;
         let window = SendWindow {
@@ -88,7 +89,7 @@ impl Submission {
             deadline_ms: context.header.get_terms().deadline_ms.min(lease_end_ms + get_one_way_us(context) / 1000),
             // This margin does not advance the turns, or every holder would send a first copy.
             transit_us: compute_transit_us(context, kind)
-                + context.shared.ledger_link.compute_backlog_margin_us(self.was_held),
+                + link.compute_backlog_margin_us(self.was_held).max(link.compute_in_flight_margin_us(now_us)),
         };
         let request = (&candidate.request, candidate.request_hash);
         let Some(transaction) = CertifiedTransaction::new(certificate, request, built, window) else {
