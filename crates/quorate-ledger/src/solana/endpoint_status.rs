@@ -3,11 +3,13 @@
 //! An endpoint can answer a probe and fail every transaction. After a failed transaction, a probe therefore only starts a
 //! trial, which the next failed transaction ends at once.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// An endpoint is down once it has only failed for this long. Repeats cover a shorter outage.
 const MAX_OUTAGE: Duration = Duration::from_secs(2);
-const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
+/// A probe takes from the endpoint's rate limit. The random idle time keeps the executors from probing together.
+const IDLE_DURATION_RANGE: Range<Duration> = Duration::from_secs(7)..Duration::from_secs(14);
 /// A trial that fails delays the next by twice the length of the outage, and at most by this.
 const MAX_TRIAL_DELAY: Duration = Duration::from_secs(30);
 /// A probe ends the outage for good this long after the last failed transaction.
@@ -15,7 +17,7 @@ const TRANSACTION_FAILURE_EXPIRY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct EndpointStatus {
-    answered_at: Option<Instant>,
+    idle_probe_at: Option<Instant>,
     /// The first of the failures since the last outage ended.
     failing_since: Option<Instant>,
     /// The last of those that was a transaction's.
@@ -37,14 +39,14 @@ impl EndpointStatus {
     pub fn is_probe_due(&self, now: Instant) -> bool {
         self.needs_send_probe
             || self.failing_since.is_some()
-            || self.answered_at.is_none_or(|answered_at| now > answered_at + MAX_IDLE_DURATION)
+            || self.idle_probe_at.is_none_or(|idle_probe_at| now > idle_probe_at)
     }
 
     pub fn record_answer(&mut self, now: Instant, is_transaction: bool) {
         if !is_transaction && self.transaction_failed_at.is_some_and(|at| now < at + TRANSACTION_FAILURE_EXPIRY) {
             self.has_answered_probe = true;
         } else {
-            *self = Self { answered_at: Some(now), ..Self::default() };
+            *self = Self { idle_probe_at: Some(now + rand::random_range(IDLE_DURATION_RANGE)), ..Self::default() };
         }
     }
 
