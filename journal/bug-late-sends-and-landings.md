@@ -23,7 +23,7 @@ the recent rate of receipts drains those. In the simulator, with a link of 60,00
 | 200,000/s | 674 and 1,314 | 0 and 0 | 0 and 0 |
 | 400,000/s | 1,304 and 5,602 | 1,041 and 2,982 | 764 and 526 |
 
-The last variant was dropped: by calculation, jitter would then hold the start of a burst on a long, idle link. Separate machines were not measured.
+Eight seeds of the first surge had at most 15 late landings. The last variant was dropped: by calculation, jitter would then hold the start of a burst on a long, idle link. Separate machines were not measured.
 The test is `surge_of_over_three_times_the_ledger_links_rate_lands_almost_nothing_late`.
 
 **The stall inside the send call (row 9).** `SO_TXTIME` would move the check to the device's queue, but needs the `etf` queueing discipline, which the test machine's kernel lacks. It would still
