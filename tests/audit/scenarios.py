@@ -8,6 +8,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
+from urllib.parse import quote
 
 from audit import Audit
 from bots import PROBE_CAP, PROBE_WAIT_MS, PROBE_WINDOW_MS, TRANSFER_LAMPORTS, create_transfer_action
@@ -352,6 +353,7 @@ def outlast_retention(audit: Audit) -> None:
     cut_all_power(audit)
     audit.expect_service(audit.names)
     killed, paused, wiped = audit.choose_executors(3)
+    healthy = audit.list_others([killed, paused, wiped])
     audit.cluster.apply_fault("ledger_delay", delay_ms=1200)
     with audit.record_period("ledger_delay", audit.names, delay_s=1.2):
         ids = [audit.bots.create_id("retained", is_slot_bound=True) for _ in audit.names]
@@ -359,7 +361,11 @@ def outlast_retention(audit: Audit) -> None:
             request = audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS)
             exchange = audit.bots.call_intent(name, request, 0)
             assert exchange.status_code == 202, f"expected an intent in flight: exchange={exchange}"
-        time.sleep(0.3)
+        paths = [f"/v1/explanations/{quote(item, safe='')}" for item in ids]
+        wait_until(
+            "an executor without a fault has every request",
+            lambda: all(audit.cluster.call_executor(healthy[0], "GET", path)[1].get("requests") for path in paths),
+        )
         audit.cluster.apply_fault("power_loss", [killed])
         audit.cluster.apply_fault("pause", [paused])
         audit.ledger.wait_for_slots(2 * RETENTION_SLOTS)
@@ -374,7 +380,7 @@ def outlast_retention(audit: Audit) -> None:
             holders[outcome["intent_id"]].add(name)
     for intent_id, names in holders.items():
         # No segment is full, so the two executors that had no fault have dropped nothing.
-        assert names >= set(audit.list_others([killed, paused, wiped])), f"{intent_id=} is stored only by {names}"
+        assert names >= set(healthy), f"{intent_id=} is stored only by {names}"
         # An outcome that a quorum still stores is answered. The history's checks compare it with the ledger.
         for exchange in audit.bots.call_intents([(name, intent_id) for name in audit.names], "final"):
             has_quorum = exchange.executor in names and 2 * len(names) > len(audit.names)
