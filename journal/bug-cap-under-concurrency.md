@@ -12,7 +12,10 @@ in `global` it still lands within 150 ms. Any other intent with a charge takes t
 **Failed.**
 
 - Following the sequencer's refusal outright let one executor with a wrong count refuse for all. Its refusal now only delays a vote that the own count permits.
-- Taking any unreadable vote of the sequencer for its consent landed 33 of 30: a compact vote reaches every intent with the same key prefix.
+- Waiting for a readable vote of the sequencer cost a round trip if it built other bytes or its vote was lost, and with us-east corrupt, Tokyo's intents missed
+  (`divergent_sequencer_misses_intents`, by an independent tester, a model). A divergent executor is now no sequencer, an unreadable vote counts, and so does a peer's
+  once the sequencer's is overdue. Counting a peer's vote at once landed 102 of 90. A compact vote reaches every intent with the
+  same four bytes of key, so two such intents that are open together near a cap are not ordered: the simulator, whose keys collide on purpose, landed 33 of 30.
 
 **What remains.** The order holds only while the executors agree on the sequencer and know its earlier votes. Take a cap of 3, and five intents of 1, each voted by another
 three consecutive executors of a ring while the other two are cut off. Each executor sees three intents. It cannot tell this run from one in which the other two do

@@ -6,7 +6,7 @@
 
 **Fix.** The reason follows from the closes alone, and a close now names a mismatch or a collision too. A reason that a quorum of closes has is the only such one, and
 decides at once. An executor that knows no cause repeats a peer's, so that is the usual case. Otherwise a prover waits for the closes of all healthy peers, which are
-the same for every prover.
+the same for every prover. Among those, `stopped` counts only without another cause, because a minority's stop refuses nothing by itself.
 
 **Cost.** A refusal with mixed reasons waits for the most remote healthy executor, for at most its round trip and the suspicion timeout, or twice that at an executor that did not ask.
 

@@ -1,6 +1,6 @@
 //! All executors give one refusal the same reason.
 
-use quorate_protocol::ExecutorIndex;
+use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason};
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Trigger, World};
 
 use crate::collisions::start_global_world;
@@ -57,6 +57,17 @@ fn prover_whose_messages_are_lost_takes_the_reason_of_the_others() {
     world.run_for(100 * MS);
     finish_run(&mut world);
     assert!(have_equal_refusals(&world, &ALL, 1));
+}
+
+#[test]
+fn stop_of_a_minority_is_not_the_reason_of_a_refusal_with_another_cause() {
+    let mut world = start_world(create_settings());
+    world.set_stopped(to_set(&[D, E]), true);
+    world.apply_fault(FaultKind::CorruptInput.with_targets([A, B]));
+    world.run_for(2 * SECOND);
+    let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
+    let expected = OutcomeStatus::Refused { reason: RefusalReason::PositionHealthy };
+    assert_eq!(await_outcome(&mut world, call).status, expected);
 }
 
 /// See `bug-refusal-reasons-differ.md`. A proves the refusal from the closes of A, B and C, and E from those of C, D and E.

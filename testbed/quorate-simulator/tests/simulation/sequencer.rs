@@ -32,7 +32,9 @@ fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
             world.apply_fault(FaultKind::Kill.with_targets(dead.iter().copied()));
             world.run_for(SECOND);
             let ingresses = ALL.into_iter().filter(|index| !dead.contains(index)).cycle();
-            for (intent_number, ingress) in (0..5 + 2 * maximum).zip(ingresses) {
+            // Every eighth key has one prefix, and a vote for any of those looks like one for other bytes of each.
+            let intent_numbers = (0..5 + 2 * maximum).map(|index| 2 * index);
+            for (intent_number, ingress) in intent_numbers.zip(ingresses) {
                 world.fire_trigger(&Trigger {
                     window_ms: 1_000,
                     ..create_capped_trigger(&world, intent_number, ingress)
@@ -75,6 +77,27 @@ fn intent_near_a_cap_lands_although_the_sequencer_has_just_failed() {
         world.fire_trigger(&create_capped_trigger(&world, 0, ingress));
         world.run_for(300 * MS);
         assert_eq!(count_landings(&world), 1, "kind={kind:?} ingress={ingress}");
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn sequencer_with_wrong_bytes_or_a_lost_vote_delays_no_intent_by_a_round_trip() {
+    let cases = [
+        (FaultKind::CorruptInput.with_targets([A]), 130 * MS),
+        (FaultKind::CorruptInput.with_targets([A, B]), 240 * MS),
+        (FaultKind::MessageLoss { peers: to_set(&[C, D, E]) }.with_targets([A]), 150 * MS),
+    ];
+    for ((fault, timeout_us), ingress) in cases.into_iter().flat_map(|case| [B, D, E].map(|ingress| (case, ingress))) {
+        let mut world = start_capped_world(Settings::from_built_in(1, "global"), 3);
+        world.apply_fault(fault);
+        world.run_for(2 * SECOND);
+        // An intent without a cap shows the wrong bytes.
+        world.fire_trigger(&Trigger { token: None, ..create_capped_trigger(&world, 1, ingress) });
+        world.run_for(500 * MS);
+        world.fire_trigger(&create_capped_trigger(&world, 0, ingress));
+        world.run_for(timeout_us);
+        assert_eq!(count_landings(&world), 1, "fault={fault:?} ingress={ingress}");
         finish_run(&mut world);
     }
 }

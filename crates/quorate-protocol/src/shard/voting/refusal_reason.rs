@@ -22,7 +22,9 @@ fn count_closes(tally: &Tally, reason: RefusalReason) -> usize {
 /// Returns the best reason among the closes other than a timeout, which is also what an executor gives that knows no cause.
 pub fn find_specific_reason(tally: &Tally) -> Option<RefusalReason> {
     iter_reasons(tally).filter(|&reason| reason != RefusalReason::QuorumTimeout).max_by_key(|&reason| {
-        (VOTING_REASONS.iter().position(|&other| other == reason), count_closes(tally, reason), reason)
+        // The stop of a minority refuses nothing by itself.
+        let rank = (VOTING_REASONS.iter().position(|&other| other == reason), reason != RefusalReason::Stopped);
+        (rank, count_closes(tally, reason), reason)
     })
 }
 
