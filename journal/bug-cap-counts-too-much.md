@@ -14,6 +14,10 @@
 The first refund compared a peer's confirmed sum with the own total. In seed 32008351 an unconfirmed landing at every executor hid a presumed one, which was then refunded
 although it had landed. Reports now carry their unconfirmed part too (`presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount`).
 
+Two more seeds showed gaps in the refund. In 34004206 an activation raised the floor ahead of the blocks, so the charge was presumed before its block arrived, and then refunded
+because the other voters' disks were lost. The intent now stays until its expiry is followed (`voter_whose_blocks_trail_its_retention_floor_counts_the_landing_that_they_show`).
+In 34002334 a peer's small unconfirmed amount held up a large refund, which is now partial (`presumed_amount_is_refunded_as_far_as_no_report_can_explain_it`).
+
 The checker no longer excuses a voter that lacked an outcome. It waits for the reports instead, and then permits only what has landed.
 
 **What cannot be known.** While a peer is down, a presumed amount stays: that peer may be the only voter that saw the landing. It affects only its executor, so

@@ -7,7 +7,7 @@ reserved concurrent intents in its own order, so their quorums could exceed the 
 sequencer has admitted. It still applies the cap to its own count, so the bound of 5/3 holds whatever the sequencer does. It stops waiting when its vote would be too late.
 
 **Cost.** An intent is near a cap if it and the open reservations take over 1/16 of the remainder. Its votes then wait up to one more delay between regions, and
-in `global` it still lands within 150 ms. Any other intent with a charge takes the meter's lock once more, and one without a charge nothing.
+in `global` it still lands within 150 ms. Without us-east, Tokyo's intents need 231 ms instead of 122. Any other intent with a charge takes the meter's lock once more, and one without a charge nothing.
 
 **Failed.**
 

@@ -1,9 +1,9 @@
 //! The requests of the intents that the log left unfinished. Recovery copies outcomes into the store without the shards,
 //! so it completes those outcomes and counts their charges here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Driver, Node};
+use super::{Driver, Node, ShardInput};
 use crate::wire::LogRecord;
 use crate::{Counters, IntentKey, IntentKind, Outcome, SpendingMeter, UnfinishedIntent};
 
@@ -44,7 +44,10 @@ impl<D: Driver> Node<D> {
     /// Counts the logged charges whose intents have an outcome by now, and then adopts the peers' counters. In the other
     /// order a landing that a peer has counted would count twice.
     pub(super) async fn recover_spending(&self) {
-        let logged = std::mem::take(&mut *self.logged_requests.lock());
+        let mut logged = std::mem::take(&mut *self.logged_requests.lock());
+        let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
+        let unfinished_keys: BTreeSet<_> = unfinished.iter().map(|intent| intent.terms.key).collect();
+        let mut expired_keys = Vec::new();
         self.update_spending_time();
         for (&key, intent) in logged.by_intent.iter().filter(|(key, _)| self.spending.has_reservation(**key)) {
             if let Some(outcome) = self.read_repaired_outcome(key).await {
@@ -52,10 +55,18 @@ impl<D: Driver> Node<D> {
                 self.append_charges();
                 self.driver.append_log(&[LogRecord::Outcome(outcome)]);
             } else if intent.terms.kind.get_bound_slot().is_some_and(|slot| slot < self.get_view().retention_floor) {
-                self.spending.spend_reservation(key);
+                // A shard that has the intent waits for the blocks, which may still show its landing.
+                if unfinished_keys.contains(&key) {
+                    expired_keys.push(key);
+                } else {
+                    self.spending.spend_reservation(key);
+                }
             }
         }
-        logged.peer_counters.iter().for_each(|counters| self.spending.merge_counters(counters));
+        for counters in &mut logged.peer_counters {
+            self.spending.subtract_reservations(counters, &expired_keys);
+            self.spending.merge_counters(counters);
+        }
         self.append_spending_counters();
     }
 

@@ -1,8 +1,8 @@
 //! The charges of the votes whose intents have left the retention before this executor had their outcomes.
 //!
 //! Such an intent may have landed, so its charge counts against this executor's caps. It is kept apart from the
-//! counters, and no peer adopts it. If it has landed, some voter has counted it. The charge is therefore refunded once
-//! the counter covers what every peer reports through the expiry.
+//! counters, and no peer adopts it. If it has landed, some voter has counted it. Once every peer has reported through
+//! the expiry, the charge is therefore refunded as far as no report exceeds the counter.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +15,9 @@ pub(super) struct PresumedSpending {
     pub counters: Counters,
     /// The newest pin of those intents.
     pub pinned_slot: Slot,
-    /// By budget, the peers whose reports through the expiry of that pin are within this executor's counter.
-    reporters: BTreeMap<Budget, ExecutorSet>,
+    /// By budget, the peers that have reported through the expiry of that pin, and the most by which one of those reports
+    /// has exceeded this executor's counter.
+    reporters: BTreeMap<Budget, (ExecutorSet, u64)>,
 }
 
 impl SpendingMeter {
@@ -37,6 +38,16 @@ impl SpendingMeter {
         state.queued_records.push(LogRecord::Charge(key, Counters::new()));
     }
 
+    /// Lowers a peer's `counters` by the reservations of `keys`. The peer may have counted those intents and dropped their
+    /// outcomes, and this executor has yet to count them.
+    pub fn subtract_reservations(&self, counters: &mut Counters, keys: &[IntentKey]) {
+        let state = self.state.lock();
+        for (budget, &amount) in keys.iter().filter_map(|key| state.reservations.get(key)).flat_map(|own| &own.amounts)
+        {
+            counters.entry(*budget).and_modify(|counter| counter.spent = counter.spent.saturating_sub(amount));
+        }
+    }
+
     /// Notes the `report` of `sender`, and refunds the presumed amounts for which it was the last one missing.
     pub fn refund_presumed_spending(&self, report: &SpendingReport, sender: ExecutorIndex, cluster: &Cluster) {
         let state = &mut *self.state.lock();
@@ -45,13 +56,19 @@ impl SpendingMeter {
             return;
         }
         for (&(budget, amount), &unconfirmed) in report.amounts.iter().zip(&report.unconfirmed_amounts) {
+            let presumed = state.get_presumed(budget);
+            if presumed == 0 {
+                continue;
+            }
             let total = amount.saturating_add(unconfirmed);
-            if state.get_presumed(budget) > 0 && total <= state.compute_spent_through(budget, report.slot) {
-                let reporters = state.presumed.reporters.entry(budget).or_default();
-                reporters.insert(sender);
-                if *reporters == cluster.peers {
-                    state.set_presumed(budget, 0);
-                }
+            let deficit = total.saturating_sub(state.compute_spent_through(budget, report.slot));
+            let (mut reporters, max_deficit) = state.presumed.reporters.remove(&budget).unwrap_or_default();
+            let max_deficit = max_deficit.max(deficit);
+            reporters.insert(sender);
+            if reporters != cluster.peers {
+                state.presumed.reporters.insert(budget, (reporters, max_deficit));
+            } else if max_deficit < presumed {
+                state.set_presumed(budget, max_deficit);
             }
         }
     }

@@ -474,6 +474,19 @@ fn presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount
 }
 
 #[test]
+fn presumed_amount_is_refunded_as_far_as_no_report_can_explain_it() {
+    let (cluster, meter, peer) = (create_cluster(5), create_meter(60), create_meter(59));
+    check_reservations(&peer, &[("a", "small", 10, true)]);
+    peer.set_time(Some(60));
+    land_transfer(&peer, "a", 10);
+    check_reservations(&meter, &[("b", "small", 70, true)]);
+    meter.spend_reservation(IntentKey::from_intent_id("b"));
+    let report = peer.create_report(1_000, None).unwrap();
+    cluster.peers.iter().for_each(|sender| meter.refund_presumed_spending(&report, sender, &cluster));
+    assert_eq!(list_amounts(&meter)[1], (10, 0));
+}
+
+#[test]
 fn charge_that_is_too_long_for_a_notice_keeps_the_resources_with_a_cap() {
     let mut request = create_transfer("small", 10);
     request.charge.splice(0..0, (0..30).map(|number| (create_mint(number), 1)));

@@ -302,3 +302,27 @@ fn settlement_keeps_its_token_and_its_reason_through_restarts() {
         ALL.map(|index| world.list_outcomes(index)[0]).map(|outcome| (outcome.status, outcome.details.token));
     assert_eq!(outcomes, [(OutcomeStatus::Refused { reason: RefusalReason::NotStarted }, Some(get_token())); 5]);
 }
+
+/// The others lose their disks, so no report has the landing.
+#[test]
+fn voter_whose_blocks_trail_its_retention_floor_counts_the_landing_that_they_show() {
+    let topology = create_topology(&[1; 3], |_, _| 10);
+    let cap = create_capped_settings(100).cap;
+    let mut world = start_world(Settings { cap, retention_slots: Some(10), ..Settings::new(1, topology) });
+    world
+        .apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets([A, B, C]));
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([B]));
+    world.apply_fault(FaultKind::BlockLag { delay_us: 20 * SECOND }.with_targets([A, C]));
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    world.fire_trigger(&Trigger { flags, is_abandoned: true, ..create_capped_trigger(0, A) });
+    world.run_for(6 * SECOND);
+    for (index, kind) in [(A, FaultKind::Kill), (C, FaultKind::Wipe), (B, FaultKind::Wipe)] {
+        restart_executor(&mut world, index, kind);
+        await_activation(&mut world, index);
+    }
+    world.run_for(20 * SECOND);
+    finish_run(&mut world);
+    world.run_for(5 * SECOND);
+    assert!(sum_transfers(&world) > 0);
+    assert_eq!(list_usage(&world)[A], (sum_transfers(&world), 0));
+}

@@ -51,8 +51,11 @@ impl<W> Intent<W> {
             return true;
         }
         if context.shared.coverage.is_outside_retention(kind) {
+            // The floor can be ahead of the blocks, and those may still show that the charge was spent.
+            let expiry_slot = kind.get_bound_slot().unwrap_or(0) + context.shared.cluster.settings.lifetime_slots;
+            let awaits_blocks = voting.get_candidates().has_charge() && !context.poll_block(expiry_slot);
             self.answer_clients(&Answer::OutsideRetention, answers);
-            return false;
+            return awaits_blocks;
         }
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
