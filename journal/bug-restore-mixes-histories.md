@@ -16,7 +16,7 @@ The same kind had three more cases. The segments' time ranges, by which exports 
 no cursor. A log segment in which the truncation falls inside a record is corrupt; before, it replayed as an empty log.
 
 **Cost.** The first start after a copy or after the upgrade reads the whole store: 4.5 s for 20 million outcomes, against 0.08 to 0.10 s for an ordinary restart (a development build, on a
-machine with a load of 86 on 32 cores). Each segment and each merge add one sync. The format version stays 4: 7eb1caa ignores the new file and fields.
+machine with a load of 86 on 32 cores). Each segment and each merge add two syncs. The format version stays 4: 7eb1caa ignores the new file and fields.
 
 **Rejected.** A store id misses two histories that continue one backup. An epoch id in the log would make one flipped bit in `epochs` a lost disk. A digest in each segment's header
 does nothing for existing segments. Starting any mixed disk with the replies of all peers is unsafe: the stores have nearly the same order, so one mistake on all of them can lose the same key.
@@ -37,4 +37,5 @@ saw that a gap in the log could keep a progress record and lose the digest, whic
 
 **Limits.** A log of an earlier release has no digest: a foreign run or a newer release's control file beside it is a loss even if the segments are whole. Foreign segments with their own
 runs are otherwise detected only by the samples or the length, since nothing else in such a log describes the store (`known_issue_fingerprint_of_an_earlier_release_detects_every_foreign_store`). The
-digests of outcomes that the retention has dropped exist only in the manifest. If that is lost too, a directory that has not moved is checked by the samples, and one that has moved counts as lost.
+digests of outcomes that the retention has dropped exist only in the manifest. It has two copies, since an independent tester (a model) showed that one flipped bit there made a
+disk incomplete (`damaged_manifest_counts_as_loss`). If both lose an entry, the directory is checked by the samples, and counts as lost if it has moved or if that start crashes.

@@ -97,11 +97,13 @@ fn dropped_outcomes_match_only_below_the_retention_floor() {
     drop(store);
     let copy = tempfile::tempdir().unwrap();
     copy_directory(root.path(), copy.path(), 0);
-    let store = open_store(copy.path()).unwrap();
-    assert!(store.is_proven_by(&fingerprint).unwrap());
-    drop(store);
+    let manifest_names = ["outcomes/manifest", "outcomes/manifest-copy"];
+    for name in manifest_names {
+        modify_file(&copy.path().join(name), |bytes| bytes[5] ^= 1);
+        assert!(open_store(copy.path()).unwrap().is_proven_by(&fingerprint).unwrap(), "name={name}");
+    }
     // The keys of the dropped outcomes are then lost, which is no sign of another history.
-    fs::remove_file(root.path().join("outcomes/manifest")).unwrap();
+    manifest_names.iter().for_each(|name| fs::remove_file(root.path().join(name)).unwrap());
     let store = open_store(root.path()).unwrap();
     assert!(!store.is_proven_by(&fingerprint).unwrap());
     assert_eq!([1000, 1024].map(|floor| store.matches_fingerprint(&fingerprint, floor).unwrap()), [false, true]);
@@ -177,6 +179,18 @@ fn record_that_a_sparse_segment_without_its_header_lacks_is_quarantined() {
     let store = open_store(root.path()).unwrap();
     assert!(store.matches_fingerprint(&fingerprint, 100).unwrap());
     wait_until(|| store.is_quarantined(create(255).key));
+}
+
+#[test]
+fn outcomes_that_become_slot_bound_and_expire_keep_a_fingerprint_valid() {
+    let root = tempfile::tempdir().unwrap();
+    let fingerprint = create_history(root.path(), COUNT as usize, false);
+    let store = open_store(root.path()).unwrap();
+    let copies = Vec::from_iter((0..1024).map(|index| Outcome { is_slot_bound: true, ..create_outcome(index) }));
+    assert!(store.complete_outcomes(0..1024, &copies).unwrap());
+    store.set_retention_floor(1024);
+    wait_until(|| store.get_statistics().index_entry_count == 0);
+    assert!(store.matches_fingerprint(&fingerprint, 1024).unwrap());
 }
 
 #[test]

@@ -234,7 +234,9 @@ fn search_finds_a_period_whatever_the_order_and_skips_other_segments() {
     );
     assert_eq!(search_all(&store, 1_000, OutcomeFilter::default()).0.len() as u64, COUNT);
     drop(store);
-    modify_file(&root.path().join("outcomes/manifest"), |bytes| bytes.fill(0));
+    for name in ["outcomes/manifest", "outcomes/manifest-copy"] {
+        modify_file(&root.path().join(name), |bytes| bytes.fill(0));
+    }
     assert_eq!(search_all(&open_store(root.path()).unwrap(), 1_000, period), (expected, 1));
 }
 

@@ -91,7 +91,8 @@ impl OutcomeStore {
     /// Returns whether the store continues the history of `fingerprint`, as far as that can be told. No retention has used a
     /// floor above `retention_floor`.
     pub fn matches_fingerprint(&self, fingerprint: &StoreFingerprint, retention_floor: Slot) -> Result<bool> {
-        if self.compare_digest(fingerprint)? == Some(false) {
+        let has_equal_digest = self.compare_digest(fingerprint)?;
+        if has_equal_digest == Some(false) {
             return Ok(false);
         }
         for &[sequence, hash, dropping_floor] in
@@ -105,7 +106,11 @@ impl OutcomeStore {
                     ignore_damage(self.shared.index.find_sequences(hash))?.is_none_or(|found| found.contains(&sequence))
                 }
             };
-            let may_be_dropped = dropping_floor < Slot::MAX && dropping_floor <= retention_floor;
+            // An outcome can turn out to be slot-bound after its sample, or a repair can drop it. Both keep the digest.
+            let may_be_dropped = match dropping_floor {
+                Slot::MAX => has_equal_digest == Some(true),
+                floor => floor <= retention_floor,
+            };
             let has_other_record = || self.scan(sequence, 1).is_ok_and(|page| !page.outcomes.is_empty());
             if !is_listed && (!may_be_dropped || has_other_record()) {
                 return Ok(false);

@@ -2,7 +2,8 @@
 //!
 //! A file's *stamp* is a hash of its inode number, length and modification time. A start reads only the files whose
 //! stamps have changed. The file has one entry of 64 bytes per segment: the fields of [`SegmentEntry`], little-endian,
-//! zeros, and a CRC-32 that starts from the segment's number. A lost entry is computed again from the segment.
+//! zeros, and a CRC-32 that starts from the segment's number. `manifest-copy` is equal, because the digest of dropped
+//! records exists nowhere else. An entry that both have lost is computed again from the segment.
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -21,7 +22,7 @@ use crate::control::{verify_checksum, write_checksum};
 use crate::error::Result;
 use crate::file::StorageFile;
 
-pub(super) const FILE_NAME: &str = "manifest";
+pub(super) const FILE_NAMES: [&str; 2] = ["manifest", "manifest-copy"];
 const ENTRY_BYTES: usize = 64;
 
 /// Matches no file.
@@ -99,17 +100,32 @@ impl SegmentEntry {
 }
 
 pub(super) struct Manifest {
-    file: StorageFile,
+    files: [StorageFile; 2],
     /// Indexed by the segment number. While the store is open, every indexed segment has an entry.
     entries: Mutex<Vec<Option<SegmentEntry>>>,
 }
 
 impl Manifest {
+    /// Takes each entry from the first file that has it intact, and makes both files equal.
     pub fn open(layout: &Layout) -> Result<Self> {
-        let file = StorageFile::open_or_create(&layout.directory.join(FILE_NAME))?;
-        let bytes = file.read_intact_bytes()?;
-        let decode = |(number, entry)| SegmentEntry::decode(entry, number);
-        Ok(Self { entries: Mutex::new((0..).zip(bytes.chunks_exact(ENTRY_BYTES)).map(decode).collect()), file })
+        let [first, second] = FILE_NAMES.map(|name| StorageFile::open_or_create(&layout.directory.join(name)));
+        let files = [first?, second?];
+        let contents = [files[0].read_intact_bytes()?, files[1].read_intact_bytes()?];
+        let mut entries = Vec::new();
+        for index in 0..contents[0].len().max(contents[1].len()) / ENTRY_BYTES {
+            let (number, offset) = (index as u64, index * ENTRY_BYTES);
+            let copies = contents.each_ref().map(|bytes| bytes.get(offset..offset + ENTRY_BYTES));
+            let entry = copies.into_iter().find_map(|bytes| SegmentEntry::decode(bytes?, number));
+            if let Some(entry) = entry.filter(|_| copies[0] != copies[1]) {
+                files.iter().try_for_each(|file| file.write_at(&entry.encode(number), offset as u64))?;
+            }
+            entries.push(entry);
+        }
+        let manifest = Self { files, entries: Mutex::new(entries) };
+        if contents[0] != contents[1] {
+            manifest.sync()?;
+        }
+        Ok(manifest)
     }
 
     pub fn find_entry(&self, segment_number: u64) -> Option<SegmentEntry> {
@@ -128,11 +144,12 @@ impl Manifest {
         }
         let Some(entry) = update(entries[index]) else { return Ok(()) };
         entries[index] = Some(entry);
-        self.file.write_at(&entry.encode(segment_number), segment_number * ENTRY_BYTES as u64)
+        let bytes = entry.encode(segment_number);
+        self.files.iter().try_for_each(|file| file.write_at(&bytes, segment_number * ENTRY_BYTES as u64))
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.file.sync()
+        self.files.iter().try_for_each(StorageFile::sync)
     }
 
     /// Removes the entries from `segment_count` on, whose segments will be written anew.
@@ -140,8 +157,8 @@ impl Manifest {
         let mut entries = self.entries.lock();
         if entries.len() as u64 > segment_count {
             entries.truncate(segment_count as usize);
-            self.file.truncate(segment_count * ENTRY_BYTES as u64)?;
-            self.file.sync()?;
+            self.files.iter().try_for_each(|file| file.truncate(segment_count * ENTRY_BYTES as u64))?;
+            self.sync()?;
         }
         Ok(())
     }

@@ -89,9 +89,9 @@ pub fn preload(
             let path = layout.directory.join(name);
             fs::hard_link(source_directory.join(name), &path).add_context("link", &path)?;
         }
-        if layout.directory != source_directory {
-            let path = layout.directory.join(manifest::FILE_NAME);
-            fs::copy(source_directory.join(manifest::FILE_NAME), &path).add_context("copy", &path)?;
+        for name in manifest::FILE_NAMES.iter().filter(|_| layout.directory != source_directory) {
+            let path = layout.directory.join(name);
+            fs::copy(source_directory.join(name), &path).add_context("copy", &path)?;
         }
         if !outcome_count.is_multiple_of(segment_capacity) {
             write_segment(&layout, full_segment_count, outcome_count, &create_outcome)?;
