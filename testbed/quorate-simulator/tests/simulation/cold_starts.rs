@@ -227,14 +227,14 @@ fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
 #[test]
 fn long_pause_of_a_source_is_no_stall_of_its_log() {
     let (mut world, outcome) = start_world_with_landing();
-    world.apply_fault(FaultKind::SlowDisk { delay_us: 300 * MS }.with_targets([A]));
     kill_executors(&mut world, &[E]);
-    world.run_for(SECOND);
+    // One sync begins before the pause, and ends a second after it.
+    let slow_disk = world.apply_fault(FaultKind::SlowDisk { delay_us: 34 * SECOND }.with_targets([A]));
+    world.run_for(150 * MS);
+    world.undo_fault(slow_disk);
     let pause = world.apply_fault(FaultKind::Pause.with_targets([A]));
     restart_executor(&mut world, B, FaultKind::Wipe);
     world.run_for(33 * SECOND);
-    // A sync that ends during the pause must not clear the backlog before B's request arrives.
-    world.apply_fault(FaultKind::SlowDisk { delay_us: 500 * MS }.with_targets([A]));
     world.undo_fault(pause);
     check_service(&mut world, &[A, B, C, D], outcome);
 }

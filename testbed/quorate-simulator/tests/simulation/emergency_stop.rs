@@ -111,9 +111,10 @@ fn nothing_is_sent_under_load_once_a_majority_has_confirmed() {
 /// Certifies an intent that no executor can send, cuts `cut_peers` off from E, and stops A, B and C. Returns the number
 /// of sends once sending works again.
 fn count_sends_after_stop(cut_peers: &[ExecutorIndex]) -> usize {
-    let mut world = start_world(Settings::new(1, create_topology(&[1; 5], |_, _| 100)));
+    let settings = Settings::new(1, create_topology(&[1; 5], |_, _| 100));
+    let mut world = start_world(Settings { lifetime_slots: 30, ..settings });
     let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
-    world.fire_trigger(&Trigger { window_ms: 3_000, ..create_trigger(E) });
+    world.fire_trigger(&Trigger { window_ms: 10_000, ..create_trigger(E) });
     world.run_for(300 * MS);
     let cut = world.apply_fault(FaultKind::LinkPartition { peers: to_set(cut_peers) }.with_targets([E]));
     world.run_for(200 * MS);
@@ -121,7 +122,7 @@ fn count_sends_after_stop(cut_peers: &[ExecutorIndex]) -> usize {
     let is_stop_known = world.find_coordinator(E).unwrap().get_view().is_majority_stopped;
     assert!(is_stop_known || cut_peers.contains(&D), "cut_peers={cut_peers:?}");
     world.undo_fault(failure);
-    world.run_for(3 * SECOND);
+    world.run_for(10 * SECOND);
     let send_count = get_intent(&world).sends.len();
     world.set_stopped(to_set(&[A, B, C]), false);
     world.run_for(SECOND);
