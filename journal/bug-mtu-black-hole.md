@@ -12,3 +12,6 @@ An independent tester (a model) saw it once: 25% of a burst was refused while `s
 **Rejected.** A probe inside the session takes a sequence number, so its loss would look like congestion and slow the repairs.
 
 **Test.** `frames_pass_a_path_that_silently_drops_full_size_datagrams`.
+
+**A regression of this fix.** A capped link's full queue dropped the probes, so the logs of a random workload falsely reported a small MTU. Probes no longer count
+while the peer reports a queue. The test is `probes_that_a_full_queue_drops_do_not_reduce_the_size`.

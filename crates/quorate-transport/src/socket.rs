@@ -37,7 +37,7 @@ impl Peer {
     /// Sends a probe if one is due, and adapts the size of the datagrams of `link` to the replies.
     fn probe_mtu(&mut self, now_us: u64, link: &mut PeerLink, port: &mut Port) {
         let byte_count = link.get_configured_datagram_bytes();
-        if self.mtu_probe.poll_probe(now_us, !link.is_silent(now_us)) {
+        if self.mtu_probe.poll_probe(now_us, !link.is_silent(now_us), link.get_queue_delay_us(now_us)) {
             port.send_batch(self.address, SegmentBatch::from_datagram(&create_probe(byte_count)));
         }
         let is_reduced = self.mtu_probe.is_full_size_lost;
