@@ -32,6 +32,9 @@ waited for a run that nobody rebuilt. A read that finds another key under an ind
 other history had dropped read as absent. A segment that does not match its digest beside an unchanged run now has every missing record quarantined. While looking for that cause, a model
 saw that a gap in the log could keep a progress record and lose the digest, which was a frame of its own. Both are now one append.
 
+An independent tester (a model) found `copy_after_retention_counts_as_loss`: if a segment filled and expired after the last checkpoint, the log's digest of its first part could not be computed, and an intact
+copy counted as lost. The retention now waits until a synced digest covers the whole segment, which takes up to two checkpoints.
+
 **Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `segment_of_another_history_is_corruption`, `outcome_store_of_another_history_beside_the_log_is_refilled`, and
 `crates/quorate-executor/src/disk_files/tests.rs`, which starts on random mixtures of three histories with random damage.
 

@@ -5,6 +5,7 @@
 //! progress record in the same append, so neither damage nor a truncation leaves a progress without it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
@@ -50,6 +51,8 @@ pub struct FingerprintWriter {
     /// The synced count that `fingerprint` covers. Its lock is held during reads.
     synced_count: Mutex<Option<u64>>,
     fingerprint: ArcSwapOption<StoreFingerprint>,
+    /// The store's synced count at the end of the previous checkpoint.
+    checkpoint_count: AtomicU64,
 }
 
 impl FingerprintWriter {
@@ -61,6 +64,13 @@ impl FingerprintWriter {
             *covered_count = synced_count;
         }
         Ok(())
+    }
+
+    /// Lets `store` drop outcomes below `floor`, but only in the segments that a synced fingerprint covers whole. Between two
+    /// calls the caller updates the fingerprint and syncs a progress.
+    pub fn permit_retention(&self, store: &OutcomeStore, floor: Slot) {
+        store.limit_retention(self.checkpoint_count.swap(store.get_synced_count(), Ordering::Relaxed));
+        store.set_retention_floor(floor);
     }
 
     /// Adds `records` to `batch`, and the last fingerprint if they include a progress. It takes no lock.

@@ -169,6 +169,25 @@ fn log_of_an_earlier_release_beside_a_newer_store_is_a_loss() {
     assert!(!check_start(root.path()).unwrap().is_complete);
 }
 
+#[test]
+fn copy_is_whole_if_the_segment_of_the_last_fingerprint_has_filled_and_expired() {
+    let root = tempfile::tempdir().unwrap();
+    let [original, copy] = ["original", "copy"].map(|name| root.path().join(name));
+    extend_history(&original, &Vec::from_iter(0..300), 300, 0);
+    let (DiskFiles { log, store, fingerprints }, _) = open_files(&original).unwrap();
+    fingerprints.permit_retention(&store, 0);
+    store.import(&Vec::from_iter((300..600).map(create_outcome))).unwrap();
+    store.sync().unwrap();
+    wait_until(|| store.get_statistics().index_entry_count == 512);
+    fingerprints.permit_retention(&store, RETENTION_FLOOR);
+    wait_until(|| store.read(create_outcome(1).key).unwrap().is_none());
+    // Without the limit, the second segment would follow at once.
+    std::thread::sleep(Duration::from_millis(200));
+    drop((log, store));
+    copy_files(&original, &copy);
+    assert!(check_start(&copy).unwrap().is_complete);
+}
+
 /// See `bug-log-start-damage.md`.
 #[test]
 #[should_panic(expected = "the disk cannot take part in a cold start")]

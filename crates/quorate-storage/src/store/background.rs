@@ -129,12 +129,13 @@ impl Shared {
 
     /// Applies retention to the next segment, unless it needs a floor of `required_floor`. Returns whether it did.
     fn advance_retention(&self, required_floor: &mut u64) -> Result<bool> {
-        let floor = self.retention_floor.load(Ordering::Relaxed);
+        let floor = self.retention_floor.load(Ordering::SeqCst);
         if floor < *required_floor {
             return Ok(false);
         }
         let segment_number = self.appender.lock().checkpoint.retention_cursor;
-        if segment_number >= self.index.get_segment_count() {
+        let end_number = self.retention_end_count.load(Ordering::SeqCst) / self.layout.segment_capacity;
+        if segment_number >= self.index.get_segment_count().min(end_number) {
             return Ok(false);
         }
         let _rewrite_guard = self.quarantine.rewrite_lock.lock();
