@@ -39,3 +39,8 @@ which takes up to 2 s and happens at most once a minute.
 that outlasts the retention, no peer has the details any more.
 
 **Tests:** `landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention`, and `tests/completion.rs` in `quorate-storage`.
+
+## A voter that inherited a damaged landing lost its details
+
+**Found by:** seed 34009700. The voters restarted, and their sources knew the landing only from the block, in damaged records. The voters then stored it from the block or a repair, past
+the requests in their logs. That import now takes those requests' details. **Test:** `voter_that_inherits_a_damaged_landing_keeps_its_details`.

@@ -17,3 +17,6 @@ have asked for it for 30 s without a sync in under 4 s, which makes it an ordina
 **Found in the fix** by an independent tester (a model): the first rule took one sample of the log's backlog. A disk with syncs of 6 s never served and never exited
 (`slow_disk_blocks_recovery`), and a pause of over 30 s ended a healthy executor (`pause_ends_healthy_executor`). An interval of 10 s between requests now restarts the count.
 **Tests:** the last one above, and `long_pause_of_a_source_is_no_stall_of_its_log`.
+
+That rule ended all four sources at once if all their disks were slow (`slow_disks_end_every_source`, same finder). An executor now exits only if two other peers are active
+without a stalled disk. **Test:** `stalled_disks_of_all_sources_end_no_executor`.

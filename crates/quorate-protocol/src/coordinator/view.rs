@@ -10,6 +10,8 @@ const MAX_PIN_LAG_SLOTS: Slot = 2;
 const MAX_HELD_TIMEOUT_COUNT: u64 = 4;
 const MAX_HELD_VOTE_DELAY_US: u64 = 400_000;
 const AVERAGING_PERIOD_US: u64 = 100_000;
+const STALLED_DISK_BACKLOG_US: u64 = 2_000_000;
+const STALLED_DISK_HOLD_US: u64 = 10_000_000;
 
 /// The state of the cluster as far as it affects policy and deadlines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,6 +61,8 @@ pub struct View {
     pub acknowledged_stop: Option<bool>,
     /// A stop on this disk may not bind the executor's next start, and so does not count toward a majority.
     pub may_be_temporary_disk: bool,
+    /// Peers whose log has recently waited seconds for a sync.
+    pub stalled_disks: ExecutorSet,
     /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.
     pub lease_end_us: u64,
     /// The blocks show that another quorum is voting. This executor then decides no intent.
@@ -102,6 +106,8 @@ pub(super) struct Peer {
     pub vote_delay_us: u64,
     /// The moving average of the link's part of that delay, in which a sample counts as `CONGESTION_DELAY_US` at most.
     pub link_excess_us: u64,
+    /// Until when the peer's disk counts as stalled.
+    pub disk_stalled_until_us: u64,
     /// `sent_us` of the newest report of fee payers from the peer's current incarnation.
     pub fee_payer_report_us: Option<u64>,
     /// The length of the peer's store when its current incarnation was first heard active.
@@ -117,6 +123,9 @@ impl Peer {
 
     /// The backlog of a slow disk is a sawtooth, so a peak decays at half the speed of time, from a bounded height.
     pub fn update_excess(&mut self, now_us: u64, round_trip_us: u64, suspicion_timeout_us: u64) {
+        if self.heartbeat.disk_backlog_us > STALLED_DISK_BACKLOG_US {
+            self.disk_stalled_until_us = now_us + STALLED_DISK_HOLD_US;
+        }
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.excess_updated_us, now_us));
         let held_us = self.excess_us.min(MAX_HELD_TIMEOUT_COUNT * suspicion_timeout_us).saturating_sub(elapsed_us / 2);
         let link_delay_us = self.clock.round_trip_us.unwrap_or(0).saturating_sub(round_trip_us);

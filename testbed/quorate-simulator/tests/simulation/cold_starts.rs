@@ -225,6 +225,17 @@ fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
 }
 
 #[test]
+fn stalled_disks_of_all_sources_end_no_executor() {
+    let (mut world, outcome) = start_world_with_landing();
+    let slow_disks = world.apply_fault(FaultKind::SlowDisk { delay_us: 6 * SECOND }.with_targets([A, B, C, D]));
+    restart_executor(&mut world, E, FaultKind::Kill);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.find_active_executors(), to_set(&[A, B, C, D]));
+    world.undo_fault(slow_disks);
+    check_service(&mut world, &ALL, outcome);
+}
+
+#[test]
 fn long_pause_of_a_source_is_no_stall_of_its_log() {
     let (mut world, outcome) = start_world_with_landing();
     kill_executors(&mut world, &[E]);

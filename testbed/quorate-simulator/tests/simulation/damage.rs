@@ -318,3 +318,19 @@ fn two_empty_disks_recover_beside_a_damaged_outcome_that_has_expired() {
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     finish_run(&mut world);
 }
+
+#[test]
+fn voter_that_inherits_a_damaged_landing_keeps_its_details() {
+    let mut world = start_world(Settings { completes_outcomes: false, ..create_settings() });
+    drop_messages(&mut world, &[C, D, E], &[A, B]);
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    world.apply_fault(FaultKind::BlockLag { delay_us: SECOND }.with_targets([C, D, E]));
+    world.fire_trigger(&create_trigger(C));
+    assert!(world.wait_until(TIMEOUT_US, |world| count_landings(world) == 1));
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([C, D, E]));
+    world.run_for(3 * SECOND);
+    [A, B].into_iter().for_each(|index| world.damage_outcome(index, get_key()));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, World::is_ready));
+    assert_eq!(find_detailed_stores(&world) - to_set(&[A, B]), to_set(&[C, D, E]));
+}

@@ -165,7 +165,7 @@ impl<D: Driver> Node<D> {
     }
 
     /// Returns the requests of the unfinished intents among `sorted_keys`.
-    async fn list_requests(&self, sorted_keys: &[IntentKey]) -> Vec<(IntentKey, RequestSummary)> {
+    pub(super) async fn list_requests(&self, sorted_keys: &[IntentKey]) -> Vec<(IntentKey, RequestSummary)> {
         let intents = self.ask_shards(ShardInput::ListUnfinished).await.into_iter().flatten();
         intents
             .filter(|intent| sorted_keys.binary_search(&intent.terms.key).is_ok())

@@ -53,9 +53,16 @@ impl<D: Driver> Node<D> {
 
     /// Adds those of `outcomes` that have an inherited hash to the store. The shards wait for their look-ups meanwhile.
     pub(in crate::node) async fn import_inherited_outcomes(&self, outcomes: &[Outcome]) {
-        let outcomes =
+        let mut outcomes =
             Vec::from_iter(outcomes.iter().copied().filter(|outcome| self.has_inherited_damage(outcome.key)));
         if !outcomes.is_empty() {
+            // This executor may be a voter, and the copy or the block may lack the details.
+            outcomes.sort_unstable_by_key(|outcome| outcome.key);
+            for (key, request) in self.list_requests(&Vec::from_iter(outcomes.iter().map(|outcome| outcome.key))).await
+            {
+                let landings = outcomes.iter_mut().filter(|outcome| outcome.key == key && request.has_landed(outcome));
+                landings.for_each(|outcome| request.complete_outcome(outcome));
+            }
             self.driver.import_outcomes(&outcomes).await;
             self.driver.sync_store().await;
             self.note_refusal();
