@@ -180,15 +180,17 @@ async fn replaced_disks_move_no_outcome_across_a_bound_with_exit_code_0() {
 
 #[tokio::test]
 async fn export_reports_an_expired_refusal_that_replaced_disks_did_not_copy() {
-    let cluster = TestCluster::start_with(|options| options.settings.slot_bound_retention_slots = Some(30)).await;
+    const RETENTION_SLOTS: u64 = 140;
+    let cluster =
+        TestCluster::start_with(|options| options.settings.slot_bound_retention_slots = Some(RETENTION_SLOTS)).await;
     let get_status = async || cluster.get(0, "/v1/status").await.1;
     wait_until(async || get_status().await["retained_since_ms"].is_u64()).await;
-    // The refusal is recorded 4 s after its slot, so it leaves the retention before its time does.
+    // The refusal is recorded long after its slot, so it leaves the retention long before its time does.
     let status = get_status().await;
-    let (slot, since_ms) = (status["pin_slot"].as_u64().unwrap() - 10, status["time_ms"].to_string());
+    let (slot, since_ms) = (status["pin_slot"].as_u64().unwrap() - RETENTION_SLOTS + 15, status["time_ms"].to_string());
     let target = format!("/v1/settlements/@{slot}:late?wait_ms=30000");
     assert_eq!(cluster.post(0, &target).await.1["status"], "refused");
-    wait_until(async || get_status().await["followed_slot"].as_u64().unwrap() > slot + 31).await;
+    wait_until(async || get_status().await["followed_slot"].as_u64().unwrap() > slot + RETENTION_SLOTS + 1).await;
     replace_disks(&cluster, &[0, 1, 2]).await;
     let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
     cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
