@@ -31,8 +31,9 @@ recovery that completes a landing from its peers takes their earliest time (`cop
 
 **Found in the second fix**, by the models' own review and by an independent tester (a model). A replaced disk copies one peer's time and
 token, which moved an outcome across a bound or between two tokens with exit code 0. export_period_with_region_down: the rule that dropped
-late copies was not monotone, so two missing copies could move the row outside the range that the export tried. A refill skips expired
-slot-bound outcomes, so replaced disks counted as witnesses of a period whose late refusal they never had. A closed pipe gave exit code 0.
+late copies was not monotone, so two missing copies could move the row outside the range that the export tried. A refill lacks what its
+sources have dropped, so replaced disks counted as witnesses of a period whose late refusal they never had. That was read, not reproduced: a drop
+needs a full segment, so its test shows only the exit code. A closed pipe gave exit code 0.
 
 The row now has the plain median of all five times. With one or two unknown, the median lies in an exact range of the known ones, and a
 bound inside that range is a gap. An executor records in the file `refills` the periods that it has copied after losing its own outcomes:

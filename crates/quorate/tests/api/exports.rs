@@ -178,8 +178,9 @@ async fn replaced_disks_move_no_outcome_across_a_bound_with_exit_code_0() {
     assert!(exit_code == 3 && text.contains("closed the pipe"), "{text}");
 }
 
+/// A drop needs a full segment, so the refusal is still copied here. The replaced disks cannot know that.
 #[tokio::test]
-async fn export_reports_an_expired_refusal_that_replaced_disks_did_not_copy() {
+async fn replaced_disks_do_not_prove_that_no_expired_refusal_was_dropped() {
     const RETENTION_SLOTS: u64 = 140;
     let cluster =
         TestCluster::start_with(|options| options.settings.slot_bound_retention_slots = Some(RETENTION_SLOTS)).await;
