@@ -177,9 +177,18 @@ impl DataDirectory {
     }
 
     /// Fails with [`StorageError::Overwritten`] if another process has replaced or overwritten a control file since
-    /// [`DataDirectory::claim_location`]. It writes nothing.
+    /// [`DataDirectory::claim_location`]. It writes only after a change of metadata on a file system where that would
+    /// count as a restore.
     pub fn check_location(&self) -> Result<()> {
-        self.use_claim(|claim| claim.check_files(self.get_path()))
+        self.use_claim(|claim| {
+            claim.check_files(self.get_path())?;
+            if claim.location == MOVED_LOCATION || claim.files[0].is_preallocated {
+                return Ok(());
+            }
+            let [_, identity_hash, ..] =
+                compute_location(self.get_path(), claim.files, FileIdentity::default(), false)?;
+            if identity_hash == claim.location[1] { Ok(()) } else { claim.record_location(self.get_path()) }
+        })
     }
 
     /// Durably records the location that was claimed. If the directory has moved, the log must have synced the result of

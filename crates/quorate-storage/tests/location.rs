@@ -126,6 +126,22 @@ fn snapshot_from_before_a_renewal_is_a_restore_even_without_a_truncation() {
     assert!(has_moved(root.path()));
 }
 
+/// The executor crashes before it renews its location. See `bug-chown-counts-as-move.md`.
+#[test]
+#[should_panic(expected = "the restore goes undetected")]
+fn known_issue_snapshot_from_just_before_a_crash_is_a_restore_even_without_a_truncation() {
+    let root = tempfile::tempdir().unwrap();
+    write_data(root.path());
+    record_location(root.path());
+    let paths = CONTROL_FILE_NAMES.into_iter().chain(["location"]).map(|name| root.path().join(name));
+    let snapshot = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    write_data(root.path());
+    for (bytes, path) in snapshot {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&bytes, 0).unwrap();
+    }
+    assert!(has_moved(root.path()), "the restore goes undetected");
+}
+
 #[test]
 fn start_that_ends_during_the_preallocation_is_no_move() {
     let root = tempfile::tempdir().unwrap();
