@@ -17,8 +17,8 @@ The faults around each period of over 1,000 misses were then repeated alone, in 
 | 09, 202 to 204 | 71,930 | Three executors restart beside two active ones. | The wait of a cold start, about 4 s. It keeps an id from landing twice, and stays. |
 | 09, 13, 74 and 270 | about 3,000 each | A pause of all five ends. | The first 80 ms of triggers wait behind the pause's backlog. Alone, one repeated (1,928) and one did not. Open. |
 | 09, 49 to 56 | 1,529 | Tokyo's links gain 77 ms while the ledger loses 30%. | By the delays, no time remains for a repeat after a lost copy. Not repeated on processes. |
-| 11, 141 to 145 | 24,331 | Bandwidth caps end while us-east recovers behind them. | It repeats with the preceding cold start (27,931), and hardly without (106). Not traced. |
-| 09, 323; 09, 351; 11, 155 to 157 | 12,323; 1,595; 30,034 | A delay or a second power loss begins. | None repeats alone, so they depend on the history or on earlier faults. Not traced. |
+| 11, 141 to 145 | 24,331 | Bandwidth caps end while us-east recovers behind them. | It repeats with the preceding cold start (26,811 to 76,356 in three runs), and hardly without (106). About 95,000 intents are still open when the caps end, and the only quorum falls behind while it finishes them and serves two recoveries. Open. |
+| 09, 323; 09, 351; 11, 155 to 157 | 12,323; 1,595; 30,034 | A delay or a second power loss begins. | None repeats alone, nor do the first and the last on a preloaded history. Not traced. |
 
 ## After a ledger outage
 
