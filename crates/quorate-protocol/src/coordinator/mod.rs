@@ -6,6 +6,7 @@
 mod clock;
 mod fee_payers;
 mod heartbeat;
+mod majority_floor;
 mod progress;
 mod recovery;
 mod recovery_wait;
@@ -143,6 +144,8 @@ pub struct Coordinator {
     /// The last bounded value of cluster time minus the monotonic clock.
     clock_offset_us: Option<i64>,
     backward_steps: BackwardSteps,
+    pending_floor: Option<majority_floor::PendingFloor>,
+    sync_peak: view::RecentPeak,
     effects: VecDeque<Effect>,
     appended_sequence: LogSequence,
     /// The incarnations of the newest progress record.
@@ -187,6 +190,8 @@ impl Coordinator {
             peers: Default::default(),
             clock_offset_us: None,
             backward_steps: BackwardSteps::default(),
+            pending_floor: None,
+            sync_peak: view::RecentPeak::default(),
             appended_sequence: 0,
             synced_sequence: 0,
             next_heartbeat_us: 0,
@@ -287,7 +292,6 @@ impl Coordinator {
         if heartbeat.phase != Phase::Starting && self.phase == Phase::Active {
             let position = StorePosition { incarnation, outcome_count: heartbeat.outcome_count };
             self.peers[sender].next_copy_position.get_or_insert((position, heartbeat.highest_outcome_slot));
-            self.adopt_majority_floor();
         }
         if let Some(seen_position) = heartbeat.seen_position {
             self.check_seen_position(seen_position);
@@ -348,15 +352,6 @@ impl Coordinator {
         self.view.retention_floor = self.progress.retention_floor;
     }
 
-    /// Raises the retention floor to that of a majority of the cluster, as far as the intents below it have expired here.
-    /// No quorum closes or denies those ids any more, so their callers would get `pending` forever.
-    fn adopt_majority_floor(&mut self) {
-        let mut floors = self.peers.each_ref().map(|peer| peer.heartbeat.retention_floor);
-        floors.sort_unstable();
-        let expired_slot = self.local.followed_slot.saturating_sub(self.cluster.settings.lifetime_slots);
-        self.raise_retention_floor(floors[MAX_EXECUTOR_COUNT - self.cluster.get_quorum_size()].min(expired_slot));
-    }
-
     /// Appends the present progress to the log, and returns its sequence.
     pub fn append_progress(&mut self) -> LogSequence {
         self.appended_sequence += 1;
@@ -389,6 +384,7 @@ impl Coordinator {
         } else if now_us >= self.next_progress_us && self.synced_sequence == self.appended_sequence {
             self.next_progress_us = now_us + PROGRESS_INTERVAL_US;
             self.copy_refusals(now_us);
+            self.adopt_majority_floor(now_us);
             for (index, peer) in self.peers.iter_mut().enumerate() {
                 let is_covered = |&mut (position, slot): &mut _| {
                     slot <= self.progress.followed_slot && self.refusal_copies.covers_position(index, &position)
@@ -524,6 +520,7 @@ impl Coordinator {
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
             quorum_excess_us: compute_quorum_excess_us(|clock| clock.round_trip_us.unwrap_or(0)),
+            sync_time_us: self.sync_peak.update_peak(now_us, self.local.disk_backlog_us) / 1000 * 1000,
             is_quorum_distant: compute_quorum_excess_us(|clock| {
                 clock.outbound_us + clock.inbound_us.min(clock.outbound_us)
             }) > settings.suspicion_timeout_us,

@@ -9,6 +9,8 @@ const MAX_PIN_LAG_SLOTS: Slot = 2;
 /// A past delay of a peer counts as at most this many suspicion timeouts.
 const MAX_HELD_TIMEOUT_COUNT: u64 = 4;
 const MAX_HELD_VOTE_DELAY_US: u64 = 400_000;
+/// Even an idle executor syncs its log within this time.
+const PEAK_PERIOD_US: u64 = 1_000_000;
 const AVERAGING_PERIOD_US: u64 = 100_000;
 const STALLED_DISK_BACKLOG_US: u64 = 2_000_000;
 const STALLED_DISK_HOLD_US: u64 = 10_000_000;
@@ -38,7 +40,9 @@ pub struct View {
     pub suspected_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
     /// By how much queues and backlogs delay a reply of the fastest quorum, in whole milliseconds.
     pub quorum_excess_us: u64,
-    /// Whether that excess would be above the suspicion timeout even if no reply were slower than its request. A peer's
+    /// The longest recent wait for a sync of this executor's log, in whole milliseconds.
+    pub sync_time_us: u64,
+    /// Whether `quorum_excess_us` would be above the suspicion timeout even if no reply were slower than its request. A peer's
     /// own slow uplink is no reason for a bot to leave this executor, because the peer can send the transaction.
     pub is_quorum_distant: bool,
     /// By how much the mean round trip to each peer exceeds the topology's, in whole milliseconds.
@@ -67,6 +71,24 @@ pub struct View {
     pub lease_end_us: u64,
     /// The blocks show that another quorum is voting. This executor then decides no intent.
     pub has_second_quorum: bool,
+}
+
+/// The highest sample of the last one to two [`PEAK_PERIOD_US`].
+#[derive(Default)]
+pub(super) struct RecentPeak {
+    period_end_us: u64,
+    current: u64,
+    previous: u64,
+}
+
+impl RecentPeak {
+    pub fn update_peak(&mut self, now_us: u64, sample: u64) -> u64 {
+        if now_us >= self.period_end_us {
+            (self.period_end_us, self.previous) = (now_us + PEAK_PERIOD_US, std::mem::take(&mut self.current));
+        }
+        self.current = self.current.max(sample);
+        self.current.max(self.previous)
+    }
 }
 
 /// One peer's health, for operators.

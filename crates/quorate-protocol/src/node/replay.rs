@@ -32,8 +32,12 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
                 if max_expiry_slot == 0 {
                     requests.iter_mut().for_each(|request| request.charge.clear());
                 }
+                let has_record = !record.ballots.is_empty() || record.close.is_some();
                 let (close, close_token) = (record.close, close_tokens.remove(&terms.key));
-                unfinished.insert(terms.key, UnfinishedIntent { terms, max_expiry_slot, requests, close, close_token });
+                unfinished.insert(
+                    terms.key,
+                    UnfinishedIntent { terms, max_expiry_slot, requests, has_record, close, close_token },
+                );
             }
             LogRecord::CloseToken(key, token) => _ = close_tokens.insert(key, token),
             LogRecord::Outcome(outcome) => {

@@ -51,6 +51,8 @@ pub struct UnfinishedIntent {
     pub terms: IntentTerms,
     pub max_expiry_slot: Slot,
     pub requests: Vec<RequestSummary>,
+    /// False if the log has only the requests, which were waiting for their slot. Such an intent is not closed early.
+    pub has_record: bool,
     /// The earlier close, whose reason the recovery repeats.
     pub close: Option<Close>,
     /// The token for a refusal that none of `requests` explains.

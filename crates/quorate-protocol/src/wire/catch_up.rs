@@ -114,6 +114,7 @@ mod tests {
     #[test]
     fn frame_has_a_stable_encoding() {
         let frame = CatchUpFrame::Unfinished(vec![UnfinishedIntent {
+            has_record: true,
             close: None,
             close_token: None,
             terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
@@ -122,7 +123,7 @@ mod tests {
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("1b000000050201{}0101ac0209000000", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("1c000000050201{}0101ac020900010000", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

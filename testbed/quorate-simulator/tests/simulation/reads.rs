@@ -141,6 +141,21 @@ fn intent_that_waits_for_its_pinned_slot_is_refused_after_a_power_loss_of_all() 
 }
 
 #[test]
+fn intent_that_waits_for_its_pinned_slot_lands_after_a_rolling_restart() {
+    let mut world = start_world(create_settings());
+    let call = world.fire_trigger(&Trigger { pin: Pin::Default(15), window_ms: 10_000, ..create_trigger(E) });
+    world.run_for(100 * MS);
+    for index in [A, B, C] {
+        restart_executor(&mut world, index, FaultKind::Kill);
+        await_activation(&mut world, index);
+        world.run_for(100 * MS);
+    }
+    assert!(find_voters(&world).is_empty());
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}
+
+#[test]
 fn expired_copy_does_not_cut_short_the_request_of_another_ingress() {
     let mut world = start_world(create_settings());
     drop_messages(&mut world, &ALL, &[E]);

@@ -1,7 +1,7 @@
 //! A retention that only some executors have.
 
 use quorate_protocol::{Answer, RequestFlags, TokenId};
-use quorate_simulator::{ChainSettings, FaultKind, SECOND, Settings, Trigger};
+use quorate_simulator::{ChainSettings, FaultKind, SECOND, Settings, Trigger, create_topology};
 
 use crate::fixture::*;
 
@@ -73,4 +73,20 @@ fn landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention() {
         assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
         finish_run(&mut world);
     }
+}
+
+#[test]
+fn executor_without_a_retention_copies_the_kept_refusals_before_it_adopts_the_floor_of_a_majority() {
+    // E compares its refusals with its neighbor first.
+    let settings = Settings::new(1, create_topology(&[3, 2], |_, _| 10));
+    let mut world =
+        start_world(Settings { retention_slots: Some(12), archiving_executors: to_set(&[D, E]), ..settings });
+    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+    world.fire_trigger(&Trigger { flags, settles: true, ..create_trigger(A) });
+    world.run_for(15 * SECOND);
+    finish_run(&mut world);
+    let bound_slot = world.list_outcomes(D)[0].pinned_slot.unwrap();
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_node_state(E).unwrap().retention_floor > bound_slot));
+    assert_eq!(world.list_outcomes(E).len(), 1);
 }

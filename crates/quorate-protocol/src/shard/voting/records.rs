@@ -171,8 +171,8 @@ impl Records {
         }
     }
 
-    /// Logs the requests of an intent that has no log record, and can get no vote yet. A restart then closes the intent,
-    /// instead of forgetting it.
+    /// Logs the requests of an intent that has no log record, and can get no vote yet. A restart then does not forget
+    /// the intent.
     pub fn log_requests(&mut self, context: &mut Context, candidates: &Candidates) {
         if self.log_epoch.is_none() {
             self.append_record(context, candidates, Record::default());

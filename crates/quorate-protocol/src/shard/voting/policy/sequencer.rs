@@ -11,7 +11,7 @@ use crate::{ExecutorIndex, ExecutorSet, Headroom, RefusalReason};
 
 /// How often an executor that waits reads the failure detector and its reservations.
 const POLL_INTERVAL_US: u64 = 10_000;
-/// What a sync and the margin of a first copy add to the delay between a vote and a landing.
+/// What the queues and the margin of a first copy add to the delay between a vote and a landing.
 const LANDING_MARGIN_US: u64 = 20_000;
 
 /// Returns whether this executor's own count may now decide on a vote for a request of `ingress`, whose charge has
@@ -44,7 +44,8 @@ pub fn poll_sequencer(
     // Neither an undetected fault of the sequencer nor a wrong count there may cost the action.
     let delay_us = cluster.find_quorum_delay_us(impaired | ExecutorSet::from_index(sequencer));
     let transit_us = delay_us.or(cluster.find_quorum_delay_us(impaired)).unwrap_or(0) + cluster.min_ledger_delay_us;
-    let last_vote_us = context.get_deadline_us().saturating_sub(transit_us + LANDING_MARGIN_US);
+    // The vote's record waits for the sync in progress, and then for its own.
+    let last_vote_us = context.get_deadline_us().saturating_sub(2 * view.sync_time_us + transit_us + LANDING_MARGIN_US);
     let timeout_us = cluster.max_round_trip_us + 4 * cluster.settings.suspicion_timeout_us;
     let detour_us = (cluster.get_delay_us(ingress, sequencer) + cluster.get_delay_us(sequencer, own_index))
         .saturating_sub(cluster.get_delay_us(ingress, own_index));
