@@ -12,3 +12,7 @@ reqwest gives no access to its sockets, so endpoints use hyper's client.
 **Cost.** Endpoints speak only HTTP/1.1, without compression of their replies.
 
 **Tests.** `tests/solana/stopping.rs` in `quorate-ledger`.
+
+**paused_executor_retransmits_tcp.** Another independent tester (a model) paused an executor while an endpoint lost packets. Its kernel delivered the request 1.3 s after a confirmed stop, or 3 s after the deadline, because only the process
+resets a connection. `TCP_USER_TIMEOUT` now makes the kernel give up after its first retransmission timeout (`kernel_ends_a_request_whose_packets_are_lost`). That retransmission and the tail loss probe before it
+remain, because no socket option suppresses them. The cost is a new connection after each such timeout.

@@ -24,6 +24,9 @@ use super::resolver::CachingResolver;
 use super::rpc::{CONNECT_TIMEOUT, CallError};
 
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// A paused process resets nothing, so the kernel must give up by itself. It counts this from its first retransmission
+/// timeout, and a second one takes at least 400 ms more.
+const TCP_USER_TIMEOUT: Duration = Duration::from_millis(100);
 
 type Socket = TokioIo<TcpStream>;
 type Connector = HttpsConnector<MapResponse<HttpConnector<CachingResolver>, fn(Socket) -> Socket>>;
@@ -47,6 +50,7 @@ impl AbortableClient {
         let mut connector = HttpConnector::new_with_resolver(CachingResolver::default());
         connector.enforce_http(false);
         connector.set_nodelay(true);
+        connector.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT));
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let connector = HttpsConnectorBuilder::new()
             .with_provider_and_platform_verifier(rustls::crypto::aws_lc_rs::default_provider())?
@@ -75,5 +79,27 @@ impl AbortableClient {
         let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
         let body = body.map_err(|error| CallError::from_cause(&*error))?.to_bytes();
         Ok((status, String::from_utf8_lossy(&body).into_owned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::SockFilter;
+
+    use super::*;
+
+    #[test]
+    fn kernel_ends_a_request_whose_packets_are_lost() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // The program drops packets of over 100 bytes, so only the handshake passes.
+        let program = [(0x80, 0, 0), (0x25, 1, 100), (0x06, 0, 0), (0x06, 0, u32::MAX)];
+        let program = program.map(|(code, false_offset, value)| SockFilter::new(code, 0, false_offset, value));
+        SockRef::from(&listener).attach_filter(&program).unwrap();
+        let url = Url::parse(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let client = AbortableClient::new(&url, HeaderMap::new()).unwrap();
+            let result = tokio::time::timeout(Duration::from_secs(30), client.post_json("0".repeat(200).into())).await;
+            assert!(result.expect("the kernel is still retransmitting").is_err());
+        });
     }
 }
