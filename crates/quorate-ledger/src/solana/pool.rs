@@ -97,8 +97,8 @@ struct NodeStatus {
     /// The smaller lag of the last two probes.
     lag_slots: Slot,
     demoted_until: Option<Instant>,
-    /// The last probe showed it behind another node.
-    is_trailing: bool,
+    /// The end of the last demotion for being behind another node.
+    trailing_until: Option<Instant>,
     succeeded_at: Option<Instant>,
     /// The failed calls since then.
     failure_count: u32,
@@ -126,7 +126,7 @@ impl NodeStatus {
         match self.demoted_until.filter(|&until| until > now) {
             None => Rank::Working,
             Some(_) if self.is_failing(now) => Rank::Failing(Reverse(self.succeeded_at)),
-            Some(until) if self.is_trailing => Rank::Trailing(until),
+            Some(until) if self.trailing_until > Some(now) => Rank::Trailing(until),
             Some(until) => Rank::Demoted(until),
         }
     }
@@ -430,9 +430,9 @@ impl NodePool {
             }
             node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
             node.mismatch = None;
-            node.is_trailing = probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration));
-            if node.is_trailing {
+            if probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration)) {
                 node.demoted_until = Some(probed_at + DEMOTION_DURATION);
+                node.trailing_until = node.demoted_until;
             }
         }
         let probed_nodes = status.nodes.iter().zip(probes).filter(|(_, probe)| probe.is_some());

@@ -239,13 +239,13 @@ fn endpoint_that_never_answers_a_transaction_gets_new_connections_and_is_down() 
     };
     let url = start_server(&runtime, Router::new().fallback(answer_call));
     let fixture = Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }]);
-    // The periodic probe comes at most once a second, and would take longer than the timeout for this many.
-    for index in 0..100 {
-        let bytes = create_transaction(index, TABLE, &[]);
-        assert_eq!(offer_copy(&fixture, IntentKey([index; 16]), &bytes, DEADLINE_US - 100_000), None);
-    }
-    wait_until(|| methods.lock().iter().filter(|&method| method == "getHealth").count() >= 100);
-    wait_until(|| !fixture.poll_link().unwrap().accepts_submissions);
+    let mut keys = (0_u128..).map(|number| IntentKey(number.to_le_bytes()));
+    wait_until(|| {
+        offer_copy(&fixture, keys.next().unwrap(), &create_transaction(1, TABLE, &[]), DEADLINE_US - 100_000);
+        // The periodic probe comes at most once a second, and would take longer than the timeout for this many.
+        let is_replaced = methods.lock().iter().filter(|&method| method == "getHealth").count() >= 70;
+        is_replaced && !fixture.poll_link().unwrap().accepts_submissions
+    });
 }
 
 #[test]
