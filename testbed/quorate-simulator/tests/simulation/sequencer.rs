@@ -104,12 +104,13 @@ fn sequencer_with_wrong_bytes_or_a_lost_vote_delays_no_intent_by_a_round_trip() 
 
 #[test]
 fn slow_disks_cost_no_intent_near_a_cap() {
-    for delay_us in [60 * MS, 90 * MS] {
+    for (delay_us, window_ms) in [(60 * MS, 300), (90 * MS, 300), (20 * MS, 170), (30 * MS, 190)] {
         let mut world = start_capped_world(Settings::from_built_in(1, "global"), 45);
         world.apply_fault(FaultKind::SlowDisk { delay_us }.with_targets(ALL));
         world.run_for(3 * SECOND);
         for (intent_number, ingress) in (0..15).zip([B, D, E].into_iter().cycle()) {
-            let call = world.fire_trigger(&create_capped_trigger(&world, intent_number, ingress));
+            let call =
+                world.fire_trigger(&Trigger { window_ms, ..create_capped_trigger(&world, intent_number, ingress) });
             assert!(await_outcome(&mut world, call).get_signature().is_some(), "delay_us={delay_us} ingress={ingress}");
         }
     }
