@@ -90,3 +90,16 @@ fn executor_without_a_retention_copies_the_kept_refusals_before_it_adopts_the_fl
     assert!(world.wait_until(TIMEOUT_US, |world| world.find_node_state(E).unwrap().retention_floor > bound_slot));
     assert_eq!(world.list_outcomes(E).len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "the outcome is kept")]
+fn known_issue_landing_is_kept_after_a_partition_that_outlasts_the_retention() {
+    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
+    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+    world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+    world.run_for(TIMEOUT_US);
+    world.undo_all_faults();
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
+}

@@ -108,3 +108,18 @@ fn suspended_quorum_answers_a_known_id_but_denies_no_other() {
     world.run_for(3 * SECOND);
     assert_eq!(world.get_result(unknown), None);
 }
+
+/// The other side has landed one transaction and failed. A stolen key's transaction leaves the same evidence.
+#[test]
+#[should_panic(expected = "the only quorum is suspended")]
+fn known_issue_foreign_landing_suspends_the_only_quorum() {
+    let mut world = start_world(create_settings());
+    start_clone(&mut world);
+    let call = world.fire_trigger(&Trigger { intent_number: 9, ..create_trigger(B) });
+    await_outcome(&mut world, call);
+    world.apply_fault(FaultKind::Kill.with_targets([B, C]));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_clone_active(A)));
+    world.run_for(SECOND);
+    world.fire_trigger(&create_trigger(D));
+    assert!(world.wait_until(TIMEOUT_US, |world| count_landings(world) == 1), "the only quorum is suspended");
+}
