@@ -169,12 +169,15 @@ def flip_log_bit(audit: Audit) -> None:
             segment_number, position, _, payload_length = struct.unpack_from("<QQQI", content, offset)
             if segment_number == int(path.stem) and payload_length > 0:
                 frames.append((position, path, offset + 40 + payload_length // 2))
-    _, path, offset = sorted(frames)[-5]
-    with path.open("r+b") as segment:
-        segment.seek(offset)
-        damaged = bytes([segment.read(1)[0] ^ 0x10])
-        segment.seek(offset)
-        segment.write(damaged)
+    # Both copies of a mirrored frame have one position, and either would repair the other.
+    damaged_position = sorted({position for position, _, _ in frames})[-5]
+    copies = [(path, offset) for position, path, offset in frames if position == damaged_position]
+    for path, offset in copies:
+        with path.open("r+b") as segment:
+            segment.seek(offset)
+            damaged = bytes([segment.read(1)[0] ^ 0x10])
+            segment.seek(offset)
+            segment.write(damaged)
     log_length = len(audit.cluster.read_log(target))
     audit.restart_executors("corrupt log", [target])
     log = audit.cluster.read_log(target)[log_length:]
