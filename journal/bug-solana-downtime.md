@@ -14,10 +14,13 @@ or an authority. The index lacks what the node lacks and does not say so, which 
 | Each key's balance continues from one listed transaction to the next, and ends at the finalized balance. | An omitted transaction, because a landing costs a fee. |
 
 After a failed check the executor goes on block by block, and tries again later. An omission passes only if its transactions leave the key's balance
-unchanged, or precede that key's first listed one. The node then counts as one that omits a landing, of which the fault model permits two.
+unchanged, or if the key is empty and the index lists nothing for it. The node then counts as one that omits a landing, of which the fault model permits two.
 
 On a validator, three executors started in 6.9 s instead of 21.8 s after 180 s of downtime, with 206 calls of `getBlock` instead of 932. Both raised the alarm for a theft
 in the middle. Longer downtimes add one `getBlocks` per 100,000 slots, and were not run.
+
+**Regression.** The first version compared only the keys that the index listed. An independent tester (a model) let three nodes list nothing for the fee payer, beside a funded authority, and a
+landed id was refused (`empty_index_refuses_landing`). A key without an earlier entry now starts at zero lamports. So a funded key whose last transaction the node has pruned forces the full scan.
 
 **Not built.** Skipping the range in which no disk has a vote. Two rolled-back disks and a dead machine can hide a quorum's votes, and then only the blocks prevent a second landing.
 

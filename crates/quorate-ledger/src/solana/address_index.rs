@@ -2,8 +2,8 @@
 //!
 //! A node's address index silently lacks what the node lacks, so three checks must pass. The node must list as many
 //! blocks as the range has heights, which rules out a gap. The index must list a transaction from before the range. And
-//! each key's balance must continue from one listed transaction to the next, and end at the present one. A landing costs
-//! its fee payer a fee, so an omitted one breaks that sequence.
+//! each key's balance must continue from one listed transaction to the next, and end at the present one. Without an earlier
+//! transaction it starts at zero. A landing costs its fee payer a fee, so an omitted one breaks that sequence.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -61,8 +61,8 @@ impl IndexReader<'_> {
             }
             let (block, changes) = self.read_block(slot).await?;
             for BalanceChange { address, pre_lamports, post_lamports } in changes {
-                let lamports = balances.insert(address, post_lamports);
-                if slot > start.solana_slot && lamports.is_some_and(|lamports| lamports != pre_lamports) {
+                let lamports = balances.insert(address, post_lamports).unwrap_or(0);
+                if slot > start.solana_slot && lamports != pre_lamports {
                     return Err(create_error(format!("the index omits a transaction of {address} before slot {slot}")));
                 }
             }
@@ -75,7 +75,7 @@ impl IndexReader<'_> {
         if !has_earlier_entry {
             return Err(create_error("the index lists no earlier transaction, so it may not reach back that far"));
         }
-        match balances.iter().find(|&(address, lamports)| end_balances[address] != *lamports) {
+        match end_balances.iter().find(|&(address, lamports)| balances.get(address).unwrap_or(&0) != lamports) {
             Some((address, _)) => Err(create_error(format!("the index omits the last transaction of {address}"))),
             None => Ok(blocks),
         }

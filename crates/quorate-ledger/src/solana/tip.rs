@@ -35,6 +35,8 @@ const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(600);
 /// The node that checks an anchor may trail by this many blocks.
 const ANCHOR_AGE_BLOCKS: usize = 32;
+/// After this long without a new bank, the polls ask for one of any slot.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_CONTEXT_SLOT_CODE: i64 = -32016;
 
 /// The Solana slot and the height of one block.
@@ -189,10 +191,17 @@ impl TipPoller {
             Err(error) if error.get_code() == Some(MIN_CONTEXT_SLOT_CODE) => Ok((None, round_trip)),
             result => Ok((Some(result?), round_trip)),
         };
-        let call = create_accounts_call(addresses, "confirmed", min_slot);
+        // No hash covers a slot, so a wrong one could stay above every node's.
+        let is_stalled = known.is_some() && previous.received_at.elapsed() > STALL_TIMEOUT;
+        let call = create_accounts_call(addresses, "confirmed", if is_stalled { 0 } else { min_slot });
         let ((accounts, round_trip), node_index) =
             self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
-        if let Some(accounts) = accounts.filter(|accounts| accounts.context.slot >= min_slot) {
+        let is_later = |accounts: &Contextual<Vec<Account>>| {
+            let blockhashes = accounts.value.last().map(|sysvar| parse_blockhashes(&sysvar.data)).unwrap_or_default();
+            let is_descendant = blockhashes.iter().rev().skip(1).any(|hash| Some(hash) == previous.blockhashes.last());
+            accounts.context.slot >= min_slot || is_descendant
+        };
+        if let Some(accounts) = accounts.filter(is_later) {
             let is_confirmed = |bank: &Bank| {
                 earlier_block.is_none_or(|(position, hash)| bank.find_blockhash(position.height) == Some(hash))
             };

@@ -26,6 +26,7 @@ fn start_recovery(edit_chain: impl Fn(&mut Chain)) -> Fixture {
             chain.transactions.insert(height, vec![entry]);
         }
         chain.accounts.insert(WATCHED.to_string(), Account { lamports, ..Account::default() });
+        chain.accounts.insert(AUTHORITY.to_string(), Account::default());
         let stranger = create_entry(Address::default(), IntentKey([6; 16]), [4; 64]);
         let mut theft = stranger.clone();
         theft["transaction"]["accountKeys"][1]["pubkey"] = AUTHORITY.to_string().into();
@@ -83,6 +84,21 @@ fn landing_that_the_index_omits_is_read() {
         let (heights, _, error) =
             scan_blocks(&start_recovery(|chain| chain.unindexed_heights = unindexed_heights.into()));
         assert_eq!(heights, EXPECTED_HEIGHTS, "unindexed_heights={unindexed_heights:?}, error={error:?}");
+    }
+}
+
+#[test]
+fn earlier_entry_of_another_key_does_not_vouch_for_the_fee_payers_index() {
+    let cases: [&[Slot]; 2] = [&[50, 110, 500], &LANDING_HEIGHTS];
+    for unindexed_heights in cases {
+        let fixture = start_recovery(|chain| {
+            let mut entry = create_entry(AUTHORITY, IntentKey([7; 16]), [5; 64]);
+            entry["meta"]["preBalances"] = json!([5_000, 0]);
+            entry["meta"]["postBalances"] = json!([0, 0]);
+            chain.transactions.insert(40, vec![entry]);
+            chain.unindexed_heights = unindexed_heights.into();
+        });
+        assert_eq!(scan_blocks(&fixture).0, EXPECTED_HEIGHTS, "unindexed_heights={unindexed_heights:?}");
     }
 }
 

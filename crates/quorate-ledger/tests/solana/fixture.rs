@@ -68,6 +68,8 @@ pub struct Chain {
     pub height_error: i64,
     /// `getEpochInfo` adds this to the slot.
     pub slot_error: Slot,
+    /// Each reply's context adds this to the slot.
+    pub context_error: Slot,
     /// Each request waits this long.
     pub delay: Duration,
     /// A request that starts with this method gets no response.
@@ -116,7 +118,8 @@ impl Chain {
         let options = parameters.as_array().unwrap().last().unwrap_or_default();
         let tip = if options["commitment"] == "finalized" { self.finalized_height } else { self.confirmed_height };
         let reported_height = tip.saturating_add_signed(self.height_error);
-        let add_context = |value: Value| json!({"context": {"slot": convert_to_slot(tip)}, "value": value});
+        let context_slot = convert_to_slot(tip) + self.context_error;
+        let add_context = |value: Value| json!({"context": {"slot": context_slot}, "value": value});
         if options["minContextSlot"].as_u64() > Some(convert_to_slot(tip)) {
             return Err(json!({"code": -32016, "message": "Minimum context slot has not been reached"}));
         }

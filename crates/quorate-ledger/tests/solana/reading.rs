@@ -323,3 +323,15 @@ fn block_between_two_polls_has_blockhashes_and_no_accounts() {
         "a confirmed block of another fork must discard the window"
     );
 }
+
+#[test]
+fn polls_go_on_after_a_reply_with_a_distant_slot() {
+    let fixture = Fixture::start();
+    wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    for (context_error, height) in [(100_000, 333), (0, 334)] {
+        let mut chain = fixture.chain.lock();
+        (chain.context_error, chain.confirmed_height) = (context_error, height);
+        drop(chain);
+        wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(height));
+    }
+}
