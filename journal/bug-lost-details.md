@@ -22,6 +22,10 @@ A range that too few peers have answered is stored, so it outlasts a restart.
 
 **Cost:** two short connections per executor every 5 s. A restart within 10 s of the omission, before any comparison has failed, still skips that range.
 
+The first comparison of a process follows a whole interval of service. With an earlier one, `short_window_does_not_congest_links_that_carry_the_load` missed 35 intents, although
+no key was copied and the simulator charges no link for a stream: only the random draws had shifted. That workload is at the edge of its link. With or without the comparison it misses 1,200 to 4,400
+of 15,000 intents on five of the seeds 42 to 48, which is not fixed.
+
 **Tests:** `omitted_landing_reaches_the_outcome_stream`, `landing_that_two_connected_executors_overlook_reaches_their_outcome_streams`,
 `landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream`.
 

@@ -61,10 +61,11 @@ impl<D: Driver> Node<D> {
         &self,
         connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
     ) -> ! {
-        let mut range_start = None;
+        let (mut range_start, mut was_ready) = (None, false);
         loop {
             self.driver.sleep(COMPARISON_INTERVAL_US - SCANNER_MARGIN_US).await;
-            if !self.is_ready() {
+            // The first round waits for a whole interval of service.
+            if !std::mem::replace(&mut was_ready, self.is_ready()) {
                 continue;
             }
             let end = self.ask_control(ControlInput::CreateCheckpoint).await;
