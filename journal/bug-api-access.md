@@ -19,3 +19,11 @@ Cost: Go counts the cross-signed certificate against the path length of 0 in the
 file it rejects a new machine at the same host. A host that several executors share is excluded only once all of them are replaced, and the
 command says so. Tests: `bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_still_works` and
 `host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_authorities_stay`.
+
+**Found in that fix** by an independent tester (a model). replace_locks_out_grpc_clients: BoringSSL has no constraints on IP addresses, and rejects
+every certificate under an authority that has one, so `grpcio` with the new file reached no executor. A bot's `ca.pem` now excludes only host
+names. `authority/ca-strict.pem` also excludes addresses, and the run above was with that content.
+
+**Open.** With the default file, a bot that connects to the old machine's IP address accepts it. One authority per machine, without the
+cluster's, would end that for every client, but needs all API certificates reissued before any bot gets the file. Expected failure:
+`known_issue_default_file_accepts_a_replaced_machine_at_its_ip_address`.

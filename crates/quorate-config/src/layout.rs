@@ -53,6 +53,11 @@ impl ClusterLayout {
         self.root.join(AUTHORITY).join("client-ca.pem")
     }
 
+    /// Like [`Self::get_client_ca_path`], but it also excludes IP addresses.
+    pub fn get_strict_ca_path(&self) -> PathBuf {
+        self.root.join(AUTHORITY).join("ca-strict.pem")
+    }
+
     /// It is missing or empty unless the executor's API has the host of a replaced machine.
     pub(crate) fn get_api_ca_path(&self, executor_name: &str) -> PathBuf {
         self.root.join(AUTHORITY).join(format!("api-ca-{executor_name}.pem"))

@@ -302,13 +302,31 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
 
             let ca_pem = load_client_ca_pem(&initialized, "liquidator");
             assert_eq!(load_client_ca_pem(&initialized, &grant.name), ca_pem);
-            assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, &ca_pem, host)), "index={index}");
+            let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
+            for pem in [&strict_pem].into_iter().chain(host_name.map(|_| &ca_pem)) {
+                assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, pem, host)), "index={index}");
+            }
             for (executor, host) in [(4, host), (0, "10.1.0.1")] {
                 let identity = cluster.get_configs()[executor].load_api_identity().unwrap().unwrap();
-                assert!([&first_pem, &ca_pem].iter().all(|pem| is_accepted(&identity, pem, host)), "index={index}");
+                assert!(
+                    [&first_pem, &ca_pem, &strict_pem].iter().all(|pem| is_accepted(&identity, pem, host)),
+                    "index={index}"
+                );
             }
         }
     }
+}
+
+/// BoringSSL rejects every certificate under a constraint on IP addresses, so a bot's default file must have none.
+#[test]
+#[should_panic(expected = "a bot accepts the replaced certificate")]
+fn known_issue_default_file_accepts_a_replaced_machine_at_its_ip_address() {
+    let (initialized, directory) = create_cluster(CLUSTER_FILE);
+    let old_identity = initialized.configs[4].load_api_identity().unwrap().unwrap();
+    let machine = Machine::from_address("10.3.0.1".parse().unwrap());
+    ClusterDirectory::open(directory.path()).unwrap().replace_machine("ap-northeast-1", &machine).unwrap();
+    let ca_pem = load_client_ca_pem(&initialized, "liquidator");
+    assert!(!is_accepted(&old_identity, &ca_pem, "10.3.0.1"), "a bot accepts the replaced certificate");
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! The certificates that bots trust, which exclude those of replaced machines.
 //!
-//! A name constraint keeps the cluster's authority from vouching for a replaced machine's host, and every TLS client
-//! enforces that. A later machine at that host has an authority of its own. The cluster's authority signs that one too,
+//! A name constraint keeps the cluster's authority from vouching for a replaced machine's host, and TLS clients
+//! enforce that. BoringSSL, and so gRPC's C core, rejects every certificate under a constraint on IP addresses, so only
+//! `ca-strict.pem` has those. A later machine at that host has an authority of its own. The cluster's authority signs that one too,
 //! so a bot with an earlier `ca.pem` still connects.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 
 use super::ClusterDirectory;
@@ -49,7 +51,7 @@ impl ClusterDirectory {
         Ok(hosts)
     }
 
-    /// Rewrites every bot's `ca.pem` for the API certificates of `configs`. A host of `replaced_hosts` stays trusted while
+    /// Writes `ca-strict.pem`, and every bot's `ca.pem`, for the API certificates of `configs`. A host of `replaced_hosts` stays trusted while
     /// the certificate of an executor depends on that. Returns the names of those executors.
     pub(super) fn update_client_authorities(
         &self,
@@ -71,8 +73,11 @@ impl ClusterDirectory {
             excluded_hosts.extend(names.is_empty().then_some(host));
             dependent_names.extend(names);
         }
+        let strict_pem = create_pem(&excluded_hosts)?;
+        excluded_hosts.retain(|host| host.parse::<IpAddr>().is_err());
         let ca_pem = create_pem(&excluded_hosts)?;
         write_text(&self.layout.get_client_ca_path(), &ca_pem)?;
+        write_text(&self.layout.get_strict_ca_path(), &strict_pem)?;
         for config_path in self.layout.list_client_config_paths() {
             let path = config_path.with_file_name(CA_FILE);
             if let Some(text) = replace_authorities(&read_optional_text(&path)?, &ca_pem) {

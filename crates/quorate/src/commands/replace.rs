@@ -39,6 +39,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         "3. Copy executors/{executor} to {address} and start it. With an empty data_dir it copies from its peers."
     ))?;
     print_line("4. Give each bot its updated clients/NAME/client.toml and ca.pem, and restart it.")?;
+    print_line(
+        "   To reject the old machine at an IP address, it needs authority/ca-strict.pem as its ca.pem. \
+         Clients on gRPC's C core, such as grpcio, cannot use that file.",
+    )?;
     if !dependent_names.is_empty() {
         print_line(format_args!(
             "Bots still accept a replaced machine, because the API certificates of {dependent_names:?} share its host. \
