@@ -63,8 +63,6 @@ pub struct Heartbeat {
     pub ledger_id: u32,
     /// `None` stands for the default, so that the heartbeat of a healthy executor needs only one byte for these.
     pub anomalies: Option<Anomalies>,
-    /// See [`View::retention_floor`](super::View::retention_floor).
-    pub retention_floor: Slot,
 }
 
 impl Heartbeat {
@@ -82,4 +80,6 @@ pub struct Anomalies {
     pub stop_id: Option<StopId>,
     /// The newest landing that the sender did not vote for, since it was last in contact with more than a quorum.
     pub unvoted_landing: Option<UnvotedLanding>,
+    /// See [`View::retention_floor`](super::View::retention_floor).
+    pub retention_floor: Slot,
 }

@@ -29,7 +29,7 @@ impl Coordinator {
             }
             self.raise_retention_floor(pending.slot);
         }
-        let mut floors = self.peers.each_ref().map(|peer| peer.heartbeat.retention_floor);
+        let mut floors = self.peers.each_ref().map(|peer| peer.heartbeat.get_anomalies().retention_floor);
         floors.sort_unstable();
         // The intents below the floor must have expired here too.
         let expired_slot = self.local.followed_slot.saturating_sub(self.cluster.settings.lifetime_slots);

@@ -409,6 +409,7 @@ impl Coordinator {
     fn create_heartbeat(&self, now_us: u64, receiver: ExecutorIndex) -> Heartbeat {
         let peer = &self.peers[receiver];
         let anomalies = Anomalies {
+            retention_floor: self.progress.retention_floor,
             is_disk_incomplete: !self.progress.is_complete,
             stop_id: self.progress.stop_ids[self.cluster.get_own_index()].filter(|_| self.local.is_stopped),
             unvoted_landing: self.second_quorum.own_landing,
@@ -441,7 +442,6 @@ impl Coordinator {
             refusal_end: if self.local.is_activated { self.local.refusal_end } else { u64::MAX },
             ledger_id: self.local.ledger_id,
             anomalies: (anomalies != Anomalies::default()).then_some(anomalies),
-            retention_floor: self.progress.retention_floor,
         }
     }
 

@@ -115,7 +115,12 @@ pub fn list_frames() -> Vec<Frame> {
         outcome_count: 10,
         highest_outcome_slot: 11,
         ledger_id: 23,
-        anomalies: Some(Anomalies { is_disk_incomplete: false, stop_id: Some(26), unvoted_landing: Some((27, KEY)) }),
+        anomalies: Some(Anomalies {
+            is_disk_incomplete: false,
+            stop_id: Some(26),
+            unvoted_landing: Some((27, KEY)),
+            retention_floor: 28,
+        }),
         ..Heartbeat::default()
     };
     (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
