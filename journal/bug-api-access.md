@@ -21,9 +21,10 @@ command says so. Tests: `bot_rejects_every_certificate_of_a_replaced_machine_and
 `host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_authorities_stay`.
 
 **Found in that fix** by an independent tester (a model). replace_locks_out_grpc_clients: BoringSSL has no constraints on IP addresses, and rejects
-every certificate under an authority that has one, so `grpcio` with the new file reached no executor. A bot's `ca.pem` now excludes only host
-names. `authority/ca-strict.pem` also excludes addresses, and the run above was with that content.
+every certificate under an authority that has one, so `grpcio` with the new file reached no executor. second_replacement_breaks_earlier_ca: a constrained
+file also rejects the next machine at an excluded host, before the bot can get the new file. A bot's `ca.pem` therefore has no constraint. They are
+in `authority/ca-strict.pem`, which the operator hands out, and the run above was with that content.
 
-**Open.** With the default file, a bot that connects to the old machine's IP address accepts it. One authority per machine, without the
+**Open.** With the default file, a bot that connects to the old machine's host accepts it. One authority per machine, without the
 cluster's, would end that for every client, but needs all API certificates reissued before any bot gets the file. Expected failure:
-`known_issue_default_file_accepts_a_replaced_machine_at_its_ip_address`.
+`known_issue_default_file_accepts_a_replaced_machine_at_its_host`.

@@ -53,7 +53,7 @@ impl ClusterLayout {
         self.root.join(AUTHORITY).join("client-ca.pem")
     }
 
-    /// Like [`Self::get_client_ca_path`], but it also excludes IP addresses.
+    /// Like [`Self::get_client_ca_path`], but it excludes the hosts of replaced machines.
     pub fn get_strict_ca_path(&self) -> PathBuf {
         self.root.join(AUTHORITY).join("ca-strict.pem")
     }

@@ -285,7 +285,7 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
         config.api_tls = Some(TlsFiles { certificate_file, key_file });
         config.save(&initialized.layout.get_executor_config_path(&config.name)).unwrap();
         let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
-        let (first_pem, mut replaced) = (load_client_ca_pem(&initialized, "liquidator"), Vec::new());
+        let (mut client_pems, mut replaced) = (vec![load_client_ca_pem(&initialized, "liquidator")], Vec::new());
         let mut host = host_name.unwrap_or("10.3.0.1");
         for (index, address) in ["10.3.0.1", "10.3.0.1", "10.3.0.9", "10.3.0.1"].into_iter().enumerate() {
             let old = &cluster.get_configs()[4];
@@ -303,13 +303,12 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
             let ca_pem = load_client_ca_pem(&initialized, "liquidator");
             assert_eq!(load_client_ca_pem(&initialized, &grant.name), ca_pem);
             let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
-            for pem in [&strict_pem].into_iter().chain(host_name.map(|_| &ca_pem)) {
-                assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, pem, host)), "index={index}");
-            }
+            assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, &strict_pem, host)), "index={index}");
+            client_pems.push(ca_pem);
             for (executor, host) in [(4, host), (0, "10.1.0.1")] {
                 let identity = cluster.get_configs()[executor].load_api_identity().unwrap().unwrap();
                 assert!(
-                    [&first_pem, &ca_pem, &strict_pem].iter().all(|pem| is_accepted(&identity, pem, host)),
+                    client_pems.iter().chain([&strict_pem]).all(|pem| is_accepted(&identity, pem, host)),
                     "index={index}"
                 );
             }
@@ -320,7 +319,7 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
 /// BoringSSL rejects every certificate under a constraint on IP addresses, so a bot's default file must have none.
 #[test]
 #[should_panic(expected = "a bot accepts the replaced certificate")]
-fn known_issue_default_file_accepts_a_replaced_machine_at_its_ip_address() {
+fn known_issue_default_file_accepts_a_replaced_machine_at_its_host() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
     let old_identity = initialized.configs[4].load_api_identity().unwrap().unwrap();
     let machine = Machine::from_address("10.3.0.1".parse().unwrap());
@@ -347,7 +346,8 @@ fn host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_au
         let names = cluster.replace_machine(name, &Machine::from_address(address.parse().unwrap())).unwrap();
         let ca_pem = load_client_ca_pem(&initialized, "liquidator");
         assert_eq!(Vec::from_iter(&names), expected_names);
-        assert_eq!(is_accepted(&old_identity, &ca_pem, "eu.example.com"), !names.is_empty());
+        let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
+        assert_eq!(is_accepted(&old_identity, &strict_pem, "eu.example.com"), !names.is_empty());
         assert!(ca_pem.ends_with(&foreign_pem), "{ca_pem}");
     }
 }

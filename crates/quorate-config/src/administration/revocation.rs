@@ -1,12 +1,11 @@
 //! The certificates that bots trust, which exclude those of replaced machines.
 //!
 //! A name constraint keeps the cluster's authority from vouching for a replaced machine's host, and TLS clients
-//! enforce that. BoringSSL, and so gRPC's C core, rejects every certificate under a constraint on IP addresses, so only
-//! `ca-strict.pem` has those. A later machine at that host has an authority of its own. The cluster's authority signs that one too,
+//! enforce that. BoringSSL, and so gRPC's C core, rejects every certificate under a constraint on IP addresses, and a
+//! constrained file rejects the next machine at an excluded host, so only `ca-strict.pem` has constraints. A later machine at that host has an authority of its own. The cluster's authority signs that one too,
 //! so a bot with an earlier `ca.pem` still connects.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::path::Path;
 
 use super::ClusterDirectory;
@@ -73,9 +72,7 @@ impl ClusterDirectory {
             excluded_hosts.extend(names.is_empty().then_some(host));
             dependent_names.extend(names);
         }
-        let strict_pem = create_pem(&excluded_hosts)?;
-        excluded_hosts.retain(|host| host.parse::<IpAddr>().is_err());
-        let ca_pem = create_pem(&excluded_hosts)?;
+        let (ca_pem, strict_pem) = (full_pem, create_pem(&excluded_hosts)?);
         write_text(&self.layout.get_client_ca_path(), &ca_pem)?;
         write_text(&self.layout.get_strict_ca_path(), &strict_pem)?;
         for config_path in self.layout.list_client_config_paths() {
