@@ -22,6 +22,8 @@ in the middle. Longer downtimes add one `getBlocks` per 100,000 slots, and were 
 **Regression.** The first version compared only the keys that the index listed. An independent tester (a model) let three nodes list nothing for the fee payer, beside a funded authority, and a
 landed id was refused (`empty_index_refuses_landing`). A key without an earlier entry now starts at zero lamports. So a funded key whose last transaction the node has pruned forces the full scan.
 
+It also read the named blocks one at a time, which took 88 s instead of 18 s with many deposits and 1 s per block (`index_slows_cold_start`). They are now read 32 at a time. Only that tester's script shows it.
+
 **Not built.** Skipping the range in which no disk has a vote. Two rolled-back disks and a dead machine can hide a quorum's votes, and then only the blocks prevent a second landing.
 
 **Limit.** Blocks that are full of the cluster's landings are still read one by one, as by an executor that was down long before the others.

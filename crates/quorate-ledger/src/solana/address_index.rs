@@ -7,12 +7,14 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use futures::{StreamExt, TryStreamExt};
 use quorate_transaction::Address;
 use quorate_types::Slot;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::block_json::{BalanceChange, BlockJson, ParsedBlock, create_block_call};
+use super::blocks::MAX_CONCURRENT_FETCH_COUNT;
 use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{Call, CallError, ClusterCheck, Reply, create_accounts_call, create_error, parse_accounts};
@@ -54,12 +56,12 @@ impl IndexReader<'_> {
             return Err(create_error(format!("{} blocks name the cluster's keys", named_slots.len())));
         }
         let (mut blocks, mut balances, mut has_earlier_entry) = (Vec::new(), HashMap::new(), false);
-        for slot in named_slots {
-            // After a leader's restart, its index can name a slot that was skipped.
-            if slot > start.solana_slot && slots.binary_search(&slot).is_err() {
-                continue;
-            }
-            let (block, changes) = self.read_block(slot).await?;
+        // After a leader's restart, its index can name a slot that was skipped.
+        named_slots.retain(|slot| *slot <= start.solana_slot || slots.binary_search(slot).is_ok());
+        let reads = futures::stream::iter(named_slots).map(|slot| self.read_block(slot));
+        let mut reads = reads.buffered(MAX_CONCURRENT_FETCH_COUNT);
+        while let Some((block, changes)) = reads.try_next().await? {
+            let slot = block.position.solana_slot;
             for BalanceChange { address, pre_lamports, post_lamports } in changes {
                 let lamports = balances.insert(address, post_lamports).unwrap_or(0);
                 if slot > start.solana_slot && lamports != pre_lamports {

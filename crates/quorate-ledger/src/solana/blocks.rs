@@ -24,7 +24,7 @@ use super::tip::{Bank, Position, TipPoller};
 use crate::{Block, FeePayerFilter, KeyLister, LedgerError};
 
 /// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
-const MAX_CONCURRENT_FETCH_COUNT: usize = 32;
+pub(super) const MAX_CONCURRENT_FETCH_COUNT: usize = 32;
 /// Under Tower about 32 blocks are confirmed and not final.
 const MAX_UNFINALIZED_COUNT: usize = 128;
 /// After this many slots without a block, a search for the next height needs fewer calls than going on.
