@@ -1,7 +1,7 @@
 //! How far and from which peers an executor copies outcomes.
 
 use quorate_protocol::{ExecutorIndex, Phase};
-use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Trigger, World};
+use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
 
@@ -105,8 +105,9 @@ fn export_watermark_implies_every_earlier_refusal() {
     assert_eq!(world.get_time_us() - start_us, 0, "E passed the watermark before it had the refusal");
 }
 
+/// The random duration of the imports would outweigh the time that the fault adds.
 fn measure_recovery_us(fault: Option<FaultKind>) -> u64 {
-    let mut world = start_world(create_settings());
+    let mut world = start_world(Settings { has_slow_imports: false, ..create_settings() });
     refuse_intents(&mut world, 20_000);
     restart_executor(&mut world, A, FaultKind::Wipe);
     let start_us = world.get_time_us();
@@ -121,7 +122,7 @@ fn measure_recovery_us(fault: Option<FaultKind>) -> u64 {
 fn silent_bulk_source_is_replaced_after_the_suspicion_timeout() {
     let faults = [None, Some(FaultKind::Pause), Some(FaultKind::Partition { is_one_way: false })];
     let times_us = faults.map(measure_recovery_us);
-    assert!(times_us.iter().all(|&time_us| time_us < times_us[0] + 300 * MS), "times_us={times_us:?}");
+    assert!(times_us.iter().all(|&time_us| time_us < times_us[0] + 100 * MS), "times_us={times_us:?}");
 }
 
 #[test]
