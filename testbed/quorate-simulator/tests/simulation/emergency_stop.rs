@@ -11,7 +11,7 @@ fn stop_executors(world: &mut World, targets: &[ExecutorIndex]) {
         |world: &World| world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed).count();
     let expected_count = count_confirmations(world) + targets.len();
     world.set_stopped(to_set(targets), true);
-    assert!(world.wait_until(3 * SECOND, |world| count_confirmations(world) == expected_count));
+    assert!(world.wait_until(2 * SECOND + 100 * MS, |world| count_confirmations(world) == expected_count));
 }
 
 #[test]
@@ -140,6 +140,21 @@ fn executor_with_cut_links_learns_of_the_stop_from_its_other_peers() {
 #[test]
 fn cut_off_executor_sends_nothing_after_the_stop() {
     assert_eq!(count_sends_after_stop(&[A, B, C, D]), 0, "a cut-off executor has sent");
+}
+
+#[test]
+fn relayed_stop_ends_the_sends_before_the_lease_does() {
+    let mut world = start_world(create_settings());
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    world.fire_trigger(&Trigger { window_ms: 3_000, ..create_trigger(E) });
+    world.run_for(50 * MS);
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[A, B, C]) }.with_targets([E]));
+    world.set_stopped(to_set(&[A, B, C]), true);
+    assert!(world.wait_until(200 * MS, |world| world.find_coordinator(E).unwrap().get_view().is_majority_stopped));
+    world.undo_fault(failure);
+    world.run_for(3 * SECOND);
+    assert_eq!(get_intent(&world).sends.len(), 0);
+    finish_run(&mut world);
 }
 
 #[test]
