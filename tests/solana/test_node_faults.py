@@ -96,6 +96,12 @@ def test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback(cluster: C
 @pytest.mark.usefixtures("shared_fallback")
 def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(cluster: Cluster) -> None:
     names = cluster.list_names()
+
+    def count_gap_fills() -> list[int]:
+        paths = [next(cluster.data_dir.rglob(f"{name}.log")) for name in names[:3]]
+        return [path.read_text().count("copied the peers' landings") for path in paths]
+
+    earlier_counts = count_gap_fills()
     try:
         cluster.run_command("fault", "kill", *names)
         height = cluster.node.get_height()
@@ -105,12 +111,16 @@ def test_cold_start_gets_past_a_gap_of_three_with_two_peers_and_a_fallback(clust
         pids = [executor["pid"] for executor in cluster.load_description()["executors"][:2]]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
-        cluster.run_command("heal", names[2])
-        cluster.run_command("fault", "node_truncate", *names[:3])
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        try:
+            cluster.run_command("heal", names[2])
+            cluster.run_command("fault", "node_truncate", *names[:3])
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
         cluster.run_command("heal", *names[3:])
         cluster.wait_until_ready()
+        # Once one of the three is active, the others can recover from three peers instead.
+        assert any(count > earlier for count, earlier in zip(count_gap_fills(), earlier_counts, strict=True))
     finally:
         cluster.run_command("heal")
 

@@ -191,10 +191,13 @@ fn fallback_that_reports_a_distant_processed_block_delays_no_start_and_chooses_n
         |shared| (shared.height_error, shared.slot_error) = (100_000, 1_000_000),
     );
     wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(332));
+    let has_schedule_call = |chain: &Chain| chain.calls.iter().any(|call| call["method"] == "getSlotLeaders");
+    wait_until(|| has_schedule_call(&fixture.chain.lock()) || has_schedule_call(&fixture.fallback_chain.lock()));
+    let earlier_calls = fixture.fallback_chain.lock().calls.clone();
     fixture.chain.lock().failure_period = Some(1);
     wait_for_probes(&fixture);
     let calls = [&fixture.chain, &fixture.fallback_chain].map(|chain| chain.lock().calls.clone()).concat();
-    let mut schedule_calls = calls.iter().filter(|call| call["method"] == "getSlotLeaders");
+    let mut schedule_calls = calls.iter().chain(&earlier_calls).filter(|call| call["method"] == "getSlotLeaders");
     assert!(schedule_calls.all(|call| call["params"][0].as_u64() < Some(1_000_000)));
 }
 

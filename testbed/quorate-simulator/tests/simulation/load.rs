@@ -139,7 +139,7 @@ fn surge_of_over_three_times_the_ledger_links_rate_lands_almost_nothing_late() {
     let phases = "[[phase]]\nrate = 40000\n[[phase]]\nstart_s = 1\nrate = 200000";
     let report = run_seeded_timeline(44, settings, "global", 3, phases);
     let total = report.sum_figures();
-    assert!(total.late_count * 200 < total.get_landed_count(), "{report}");
+    assert!(total.late_count * 1_000 < total.get_landed_count(), "{report}");
 }
 
 #[test]
