@@ -27,5 +27,19 @@ The contested counts include the periods without a quorum. The 4 to 9 misses wer
 
 ## The simulator
 
-Seed 2300896 fails the check of the spending caps on 5f7c0b0, with 10 counted against a maximum of 8. Its trace shows the
-[open case of a voter that misses a whole retention](bug-cap-counts-too-much.md) on a cloned executor. The checker's excuse was not widened.
+Seed 2300896 failed the check of the spending caps on 5f7c0b0. [bug-cap-counts-too-much.md](bug-cap-counts-too-much.md) has that kind and its fix.
+
+## The fixes after 7eb1caa
+
+Each figure is one run on the same kind of machine, without a violation. The send lease, the mirrored log frames and the comparison of landings are in both commits.
+
+| Workload | Missed without an excuse at 0ed86a0 | At 1450f7e |
+| --- | --- | --- |
+| `peak.toml` | 0, while the host took 4.9 vCPUs | 0; p99 3.5 ms above the floor in us-east, 65 us of CPU and 610 bytes per intent |
+| `all-disks-slow.toml`, `quorum-returns.toml` | 0 | 0 |
+| `one-executor-fails.toml` | not run | 0 |
+| `two-executors-fail.toml` | 1, and 240 contested | 2, and 240 contested |
+| `gray-regions.toml` | 2, and 10 contested | not run |
+| `ledger-outage.toml`, `restart-without-margin.toml`, `bad-links.toml` | 0 | not run |
+
+No workload has a cap or a custom strategy, so the costs of the order near a cap and of a strategy's thread are not in these figures.

@@ -11,6 +11,6 @@
 **What remains.** After a backward step of over 60 s, a stamp that is older than 60 s and within its window of the step's length equals a fresh one.
 Refusing both would stop the bot for as long as the step was. Triggers in the round trip after a step still get the old bounds.
 
-**Tests.** `stamp_from_before_an_uncounted_pause_is_not_corrected_by_it` and a case of `stamp_gets_the_earliest_time_at_which_the_clock_showed_it` in each SDK,
-and `pings_restart_at_once_after_a_step` in Python and TypeScript. The correction's second argument is now the stamp's time, so the test of drift
+**Tests.** `stamp_from_before_an_uncounted_pause_is_not_corrected_by_it` and a case of `stamp_gets_the_earliest_time_at_which_the_clock_showed_it`,
+and `pings_restart_at_once_after_a_step`, in each SDK. The correction's second argument is now the stamp's time, so the test of drift
 stamps after its second round, with the same expected value.

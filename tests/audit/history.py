@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+UNCERTAIN_PERIOD = "decides the period of"
 
 
 @dataclass
@@ -101,10 +102,13 @@ class Export:
     error_text: str = ""
 
     def claims_every_outcome(self) -> bool:
-        """An export without a token filter is complete also if it reports that landings have lost their token."""
-        gaps = self.error_text.splitlines()
-        lacks_only_tokens = self.exit_code == 3 and all("knows the token of" in gap for gap in gaps)
-        return self.exit_code == 0 or (lacks_only_tokens and self.token_name is None)
+        """An export without a token filter is complete also if it reports that landings have lost their token.
+
+        An uncertain period excuses nothing, because every copy of an intent from after `since` is later too.
+        """
+        gaps = [gap for gap in self.error_text.splitlines() if UNCERTAIN_PERIOD not in gap]
+        lacks_only_tokens = self.token_name is None and all("knows the token of" in gap for gap in gaps)
+        return self.exit_code == 0 or (self.exit_code == 3 and (not gaps or lacks_only_tokens))
 
 
 @dataclass

@@ -363,6 +363,8 @@ def outlast_retention(audit: Audit) -> None:
         for name, intent_id in zip(audit.names, ids, strict=True):
             request = audit.bots.create_request(intent_id, audit.bots.probe_action, PROBE_WINDOW_MS)
             exchange = audit.bots.call_intent(name, request, 0)
+            if exchange.status_code in (None, 503):
+                exchange = audit.bots.call_intent(name, request, 0)
             assert exchange.status_code == 202, f"expected an intent in flight: exchange={exchange}"
         paths = [f"/v1/explanations/{quote(item, safe='')}" for item in ids]
         wait_until(

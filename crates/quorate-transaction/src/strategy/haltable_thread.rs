@@ -44,7 +44,7 @@ impl HaltableThread {
         self.is_halted.load(Ordering::SeqCst)
     }
 
-    /// A thread that is panicking ignores the request. It may hold a global lock while it prints a backtrace.
+    /// A thread that is panicking ignores this and every later request. It may hold a global lock while it prints a backtrace.
     pub fn request_halt(&self) {
         // SAFETY: The handle keeps the thread's id valid.
         unsafe { libc::pthread_kill(self.handle.as_pthread_t(), libc::SIGSEGV) };
@@ -82,7 +82,9 @@ extern "C" fn handle_fault(signal: c_int, information: *mut libc::siginfo_t, _co
     let is_request = code == libc::SI_TKILL;
     let is_overflow =
         stack_start.checked_sub(fault_address).is_some_and(|depth| depth <= STACK_BYTES + GUARD_MARGIN_BYTES);
-    if let Some(is_halted) = flag.filter(|_| if is_request { !std::thread::panicking() } else { is_overflow }) {
+    if is_request && std::thread::panicking() {
+        HALT_STATE.set((0, ptr::null()));
+    } else if let Some(is_halted) = flag.filter(|_| is_request || is_overflow) {
         is_halted.store(true, Ordering::SeqCst);
         loop {
             // SAFETY: `pause` is async-signal-safe.

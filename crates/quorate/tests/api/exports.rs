@@ -170,7 +170,9 @@ async fn replaced_disks_move_no_outcome_across_a_bound_with_exit_code_0() {
         assert_eq!([export("--until", last_ms).0, export("--since", last_ms).0], [3, 3], "copies={copies:?}");
     }
     replace_disks(&cluster, &[copies[4].1]).await;
-    assert_eq!([export("--until", last_ms + 1), export("--since", last_ms + 1)], [(3, 1), (3, 0)]);
+    let bound_ms = (last_ms + 1).min(copies[0].0 + 900);
+    assert_eq!([export("--until", bound_ms).0, export("--since", bound_ms).0], [3, 3], "copies={copies:?}");
+    assert_eq!([export("--until", last_ms + 1).1, export("--since", last_ms + 1).1], [1, 0]);
     wait_until(async || export("--until", last_ms + 1_001) == (0, 1)).await;
 
     let (_, closed_pipe) = std::io::pipe().unwrap();

@@ -10,7 +10,6 @@ use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_simulated_ledger::{Arrival, LedgerRecords};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::MissedTickBehavior;
 
 use crate::deployment::{ACCOUNT_COUNT, Deployment, EXECUTOR_NAMES};
 
@@ -55,8 +54,6 @@ impl Bot {
         let task = tokio::spawn(async move {
             let period = Duration::from_secs(1) / read_setting("QUORATE_TEST_RATE", DEFAULT_RATE_PER_S);
             let (mut interval, mut calls) = (tokio::time::interval(period), JoinSet::new());
-            // The burst after a stall of this process would overload a slow machine.
-            interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
             let mut end_count = usize::MAX;
             while calls.len() < end_count {
                 if end_count == usize::MAX && stop_receiver.try_recv() != Err(oneshot::error::TryRecvError::Empty) {
