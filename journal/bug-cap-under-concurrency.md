@@ -16,6 +16,7 @@ in `global` it still lands within 150 ms. Without us-east, Tokyo's intents need 
   (`divergent_sequencer_misses_intents`, by an independent tester, a model). A divergent executor is now no sequencer, an unreadable vote counts, and so does a peer's
   once the sequencer's is overdue. Counting a peer's vote at once landed 102 of 90. A compact vote reaches every intent with the
   same four bytes of key, so two such intents that are open together near a cap are not ordered: the simulator, whose keys collide on purpose, landed 33 of 30.
+  Their votes can also make the sequencer look divergent for 2 s. This is open: `known_issue_simultaneous_intents_with_one_key_prefix_exceed_a_cap`.
 - A fixed margin of 20 ms for the last vote missed intents on slow disks, because two syncs are in series (`slow_disks_miss_near_cap`, by the same tester). It now includes the recent sync time.
 
 **What remains.** The order holds only while the executors agree on the sequencer and know its earlier votes. Take a cap of 3, and five intents of 1, each voted by another

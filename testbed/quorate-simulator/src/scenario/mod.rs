@@ -116,7 +116,10 @@ impl Scenario {
         world.await_quiescence()?;
         // A charge that has outlasted the retention is refunded by the peers' reports, which end after its expiry.
         let timeout_us = 2 * SECOND + world.get_history().ledger.get_max_settlement_us();
-        _ = world.wait_until(timeout_us, |world| world.list_cap_usage().iter().all(|usage| usage.presumed == 0));
+        // An open reservation gets no such time, and fails the checker.
+        if world.list_cap_usage().iter().all(|usage| usage.reserved == 0) {
+            _ = world.wait_until(timeout_us, |world| world.list_cap_usage().iter().all(|usage| usage.presumed == 0));
+        }
         world.environment.history.final_usage = world.list_cap_usage();
         if !world.wait_until(15 * SECOND, |world| world.find_missing_outcome().is_none()) {
             return Err(format!("a store stays incomplete: {:?}", world.find_missing_outcome()));

@@ -4,7 +4,7 @@ use std::num::NonZeroU8;
 
 use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{
-    ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology,
+    ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology, run_seed,
 };
 
 use crate::fixture::*;
@@ -325,4 +325,12 @@ fn voter_whose_blocks_trail_its_retention_floor_counts_the_landing_that_they_sho
     world.run_for(5 * SECOND);
     assert!(sum_transfers(&world) > 0);
     assert_eq!(list_usage(&world)[A], (sum_transfers(&world), 0));
+}
+
+/// See `bug-cap-counts-too-much.md`.
+#[test]
+fn seeds_that_have_miscounted_a_cap_under_a_retention_keep_every_guarantee() {
+    for seed in [27_016_993, 27_018_715, 32_008_351, 34_002_334, 34_004_206] {
+        assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+    }
 }

@@ -23,8 +23,8 @@ fn sum_transfers(world: &World) -> u64 {
     world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
 }
 
-#[test]
-fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
+/// The numbers of the intents are `number_step` apart.
+fn assert_cap_is_filled(number_step: u64) {
     for (seed, maximum) in (0..).zip([3, 3, 9, 9, 30, 30, 90, 90]) {
         for dead in [&[][..], &[A], &[A, C]] {
             let settings = if seed % 2 == 0 { create_settings() } else { Settings::from_built_in(1, "global") };
@@ -32,8 +32,7 @@ fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
             world.apply_fault(FaultKind::Kill.with_targets(dead.iter().copied()));
             world.run_for(SECOND);
             let ingresses = ALL.into_iter().filter(|index| !dead.contains(index)).cycle();
-            // Every eighth key has one prefix, and a vote for any of those looks like one for other bytes of each.
-            let intent_numbers = (0..5 + 2 * maximum).map(|index| 2 * index);
+            let intent_numbers = (0..5 + 2 * maximum).map(|index| number_step * index);
             for (intent_number, ingress) in intent_numbers.zip(ingresses) {
                 world.fire_trigger(&Trigger {
                     window_ms: 1_000,
@@ -42,6 +41,7 @@ fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
             }
             world.run_for(2 * SECOND);
             let sum = sum_transfers(&world);
+            assert!(sum <= maximum, "more than the cap landed: sum={sum} seed={seed} dead={dead:?}");
             assert!(
                 (maximum * 9 / 10..=maximum).contains(&sum),
                 "sum={sum} maximum={maximum} seed={seed} dead={dead:?}"
@@ -49,6 +49,19 @@ fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
             finish_run(&mut world);
         }
     }
+}
+
+#[test]
+fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
+    assert_cap_is_filled(2);
+}
+
+/// Every eighth key has one prefix, and a vote for any of those looks like one for other bytes of each. See
+/// `bug-cap-under-concurrency.md`.
+#[test]
+#[should_panic(expected = "more than the cap landed")]
+fn known_issue_simultaneous_intents_with_one_key_prefix_exceed_a_cap() {
+    assert_cap_is_filled(1);
 }
 
 #[test]
