@@ -22,5 +22,8 @@ Built-in strategies still run on the caller's thread.
 **Cost.** Two context switches for each of a strategy's three methods. A loop holds its voting thread for about 100 ms, and a wait for 2 s. After 16 halted calls
 a version is rejected until a restart. A loop or an overflow on a thread that the strategy itself has started, and an abort, are not covered.
 
+**Open: disabled_strategy_is_silent.** An independent tester (a model) showed that nothing reported the limit of 16. Each halted call is now logged, but `status` has no problem for it,
+and the error is a 400 where a 503 would send the client to another executor.
+
 **Tests.** `call_that_never_returns_only_refuses_its_intent`, `version_with_16_stuck_calls_gets_no_further_call`,
 `stack_overflow_outside_a_strategy_ends_the_process`, and the ids `looping` and `recursive` in `tests/interop/test_refusals.py`.

@@ -43,6 +43,7 @@ def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> Non
             action = {"kind": "custom", "strategy": "panicking", "parameters": parameters}
             answer = cluster.submit_intent({"intent_id": intent_id, "window_ms": 10_000, "action": action})
             assert answer["reason"] == "strategy_panicked", answer
+        assert any("halted a strategy's call" in path.read_text() for path in (tmp_path / "logs").glob("*.log"))
 
         action = {"kind": "instructions", "instructions": [MEMO]}
         assert (

@@ -36,7 +36,16 @@ impl SupervisedStrategy {
         let result =
             run_on_worker(move || call(&*strategy, StrategyInput { addresses: &addresses, parameters: &parameters }));
         result.unwrap_or_else(|Failure { cause, is_halted }| {
-            self.halted_call_count.fetch_add(is_halted.into(), Ordering::Relaxed);
+            if is_halted {
+                let halted_call_count = self.halted_call_count.fetch_add(1, Ordering::Relaxed) + 1;
+                tracing::error!(
+                    strategy = self.get_name(),
+                    version = self.get_version(),
+                    cause,
+                    halted_call_count,
+                    "halted a strategy's call; after {MAX_HALTED_CALL_COUNT}, its version is rejected until a restart"
+                );
+            }
             resume_unwind(Box::new(cause))
         })
     }
