@@ -77,10 +77,10 @@ impl MergedOutcome {
     }
 
     /// Returns whether the copies name several tokens, and those that are missing from `executor_count` or refilled could
-    /// give the row to `token` or take it away.
+    /// give the row to `token` or take it away. So could a copy without a token, which later takes a peer's.
     pub fn has_uncertain_token(&self, token: &str, executor_count: usize) -> bool {
-        let (ranking, missing_count) =
-            (self.rank_tokens(), executor_count.saturating_sub(self.iter_original_copies().count()));
+        let ranking = self.rank_tokens();
+        let missing_count = executor_count.saturating_sub(ranking.iter().map(|(_, count)| count).sum());
         let [(first_id, first_count), others @ ..] = &ranking[..] else { return false };
         let token_id = format_token_id(token);
         let mut rivals = others.iter().filter(|(id, _)| [id, first_id].contains(&&token_id));
@@ -166,11 +166,11 @@ mod tests {
 
     #[test]
     fn row_has_the_token_of_most_copies_in_any_order() {
-        // A capital letter is a refilled copy.
+        // A capital letter is a refilled copy, and a hyphen one without a token.
         let merge_copies = |tokens: &str| {
             let mut merged = MergedOutcome::new(StoredOutcome::default());
             for token in tokens.chars() {
-                let name = Some(token.to_ascii_lowercase().into());
+                let name = (token != '-').then(|| token.to_ascii_lowercase().into());
                 merged.add_copy(
                     &StoredOutcome { token: name, time_ms: Some(1), ..Default::default() },
                     token.is_uppercase(),
@@ -186,6 +186,8 @@ mod tests {
             ("bbb", false),
             ("bbbAA", false),
             ("abbAA", true),
+            ("abb--", true),
+            ("abbb-", false),
         ] {
             let merged = merge_copies(tokens);
             let actual = ["a", "b", "c"].map(|token| merged.has_uncertain_token(token, 5));
