@@ -231,6 +231,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the route counts as a queue")]
+    fn known_issue_longer_route_that_loses_pings_stops_counting_as_a_queue_within_a_second() {
+        let mut estimator = DelayEstimator::new(2_000);
+        exchange_ping(&mut estimator, 0, 2_000);
+        let lose_every_other_ping = |index: u64| {
+            estimator.record_ping(index * 200_000 - 4_000);
+            exchange_ping(&mut estimator, index * 200_000, 102_000).queue_us
+        };
+        assert!((1..=5).map(lose_every_other_ping).any(|queue_us| queue_us == 0), "the route counts as a queue");
+    }
+
+    #[test]
     fn queue_that_fills_at_once_and_drains_slowly_is_no_longer_route() {
         let delay = simulate_link(1_900_000, |sent_us| if sent_us < 100_000 { 2_000 } else { 202_000 - sent_us / 50 });
         assert_eq!(delay.round_trip_us, 2_000);

@@ -40,6 +40,7 @@ impl Strategy for Fragile {
             [5] => loop {
                 std::thread::park();
             },
+            [6] => _ = std::thread::spawn(|| compute_depth(u64::MAX)).join(),
             _ => {}
         }
         Ok(())
@@ -149,6 +150,16 @@ fn version_with_16_stuck_calls_gets_no_further_call() {
         assert!(validate(3).is_err());
     }
     assert!(validate(2).unwrap_err().to_string().contains("16 earlier calls have not returned"));
+}
+
+#[test]
+#[should_panic(expected = "the overflow ends the process")]
+fn known_issue_stack_overflow_on_a_thread_of_the_strategy_only_refuses_its_intent() {
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        _ = create_active_builder().load().validate(&create_fragile_action(6), &Default::default());
+        std::process::exit(0);
+    }
+    assert!(run_child_test("known_issue_stack_overflow").status.success(), "the overflow ends the process");
 }
 
 #[test]
