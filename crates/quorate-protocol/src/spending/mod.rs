@@ -71,6 +71,8 @@ struct State {
     capped_budgets: BTreeSet<Budget>,
     /// The last Unix time on which a quorum's clocks agreed, so that one wrong clock cannot end a period.
     now_s: u64,
+    /// Whether they still agree. After a start, `now_s` is otherwise that of the last logged landing, or zero.
+    is_time_known: bool,
     counters: Counters,
     /// The parts of `counters` that may have landed in an earlier period. No peer adopts them.
     unconfirmed: Counters,
@@ -144,9 +146,8 @@ impl SpendingMeter {
 
     /// `now_s` is Unix time on the cluster's clock, if a quorum's clocks bound it.
     pub fn set_time(&self, now_s: Option<u64>) {
-        if let Some(now_s) = now_s {
-            self.state.lock().now_s = now_s;
-        }
+        let mut state = self.state.lock();
+        (state.now_s, state.is_time_known) = (now_s.unwrap_or(state.now_s), now_s.is_some());
     }
 
     /// Fails with the values of the cap that `request` would exceed.
@@ -220,7 +221,11 @@ impl SpendingMeter {
             }
         }
         // An outcome can be learned any time after its landing, which is no earlier than the start of the window.
-        let earliest_s = reserved_s.unwrap_or(deadline_ms.saturating_sub(MAX_WINDOW_MS.into()) / 1000);
+        let window_start_s = deadline_ms.saturating_sub(MAX_WINDOW_MS.into()) / 1000;
+        if !state.is_time_known {
+            state.now_s = state.now_s.max(window_start_s);
+        }
+        let earliest_s = reserved_s.unwrap_or(window_start_s);
         let is_confirmed = earliest_s.min(deadline_ms / 1000) >= state.get_period_start_s(state.now_s);
         state.count_amounts(outcome.key, amounts, is_confirmed.then_some(slot));
     }

@@ -493,3 +493,13 @@ fn charge_that_is_too_long_for_a_notice_keeps_the_resources_with_a_cap() {
     create_meter(0).truncate_charge(&mut request, 2);
     assert_eq!(request, create_transfer("small", 10));
 }
+
+#[test]
+fn landing_that_is_counted_before_the_clocks_agree_belongs_to_the_period_of_its_window() {
+    let meter = SpendingMeter::new(LoggedSpending::default());
+    meter.set_caps(create_caps(600));
+    meter.set_time(None);
+    meter.count_outcome(&create_landing("a", 10), &[create_transfer("small", 10)], DEADLINE_MS);
+    meter.set_time(Some(DEADLINE_MS / 1000));
+    assert_eq!(list_amounts(&meter)[1], (10, 0));
+}
