@@ -43,3 +43,5 @@ Each figure is one run on the same kind of machine, without a violation. The sen
 | `ledger-outage.toml`, `restart-without-margin.toml`, `bad-links.toml` | 0 | not run |
 
 No workload has a cap or a custom strategy, so the costs of the order near a cap and of a strategy's thread are not in these figures.
+
+On a28e038, 10,000 fresh seeds from 48000000 passed. The 10,000 before them had found [one failure](bug-landing-counted-in-old-period.md). All 27 mutations were caught at 84067ac.
