@@ -38,7 +38,27 @@ copy counted as lost. The retention now waits until a synced digest covers the w
 **Tests.** `crates/quorate-storage/tests/mixed_histories.rs`, `segment_of_another_history_is_corruption`, `outcome_store_of_another_history_beside_the_log_is_refilled`, and
 `crates/quorate-executor/src/disk_files/tests.rs`, which starts on random mixtures of three histories with random damage.
 
-**Limits.** A log of an earlier release has no digest: a foreign run or a newer release's control file beside it is a loss even if the segments are whole. Foreign segments with their own
-runs are otherwise detected only by the samples or the length, since nothing else in such a log describes the store (`known_issue_fingerprint_of_an_earlier_release_detects_every_foreign_store`). The
+**Limits.** A log of an earlier release has no digest: a foreign run or a newer release's control file beside it is a loss even if the segments are whole. The
 digests of outcomes that the retention has dropped exist only in the manifest. It has two copies, since an independent tester (a model) showed that one flipped bit there made a
 disk incomplete (`damaged_manifest_counts_as_loss`). If both lose an entry, the directory is checked by the samples, and counts as lost if it has moved or if that start crashes.
+
+## Logs without a digest
+
+**How it showed.** Foreign segments with their own runs passed every check beside a log of 7eb1caa or earlier, unless a sample differed. With one landing missing from three such stores,
+6ec0838 landed its id again, on data of 2571404 and of 7eb1caa.
+
+**Cause.** The log's progress says that the store has every landing through a slot, so no recovery copied those. Verifying the files cannot help: such a disk has the bytes of a valid
+history in which another id took that landing's sequence number.
+
+**Fix.** The first start does not believe such a log. It invalidates `location`, so a cold start needs every executor, and its recovery copies the sources' stores from their beginning. A flag in the
+fingerprint repeats that after a restart, until an activation. One intact copy among the five then suffices. The same mistake on all five could leave none, so the start also looks for a key that is stored twice, which is
+what an outcome that has crossed a segment's end leaves behind. That counts as a loss.
+
+**Cost.** Each executor receives all outcomes once during the upgrade from 7eb1caa or earlier. With a machine down, that upgrade waits until the operator deletes `location` on the others.
+
+**Rejected.** A rescan of the blocks needs a ledger node with the whole history. File times do not show a plain `cp`.
+
+**Tests.** `three_unverified_stores_copy_a_landing_that_their_logs_claim`, `store_of_an_earlier_release_is_unverified_and_needs_every_peer_until_a_recovery_ends`,
+`segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss`, `segments_of_two_histories_with_their_own_runs_repeat_a_key`.
+
+**Limit.** A landing that all five stores lack, without a repeated key, is outside the fault model and is not detected.

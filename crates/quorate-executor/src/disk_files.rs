@@ -9,7 +9,9 @@ use quorate_storage::{
     StoreOptions, salvage_log,
 };
 
-use crate::fingerprint::{FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress};
+use crate::fingerprint::{
+    FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress, lacks_digest,
+};
 use crate::upgrade::{check_version_1_log, migrate_spending_file};
 
 pub struct DiskFiles {
@@ -43,14 +45,25 @@ impl DiskFiles {
             false => store,
         })?;
         let required_proof = provable.filter(|_| has_foreign_run || has_disk_moved);
+        let is_first_digest = lacks_digest(&fingerprints, &records);
         if let Some(opened) = &store
             && !(check_fingerprints(opened, &fingerprints, &records, gap_index.is_some())?
-                && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?)
+                && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?
+                && !(is_first_digest && report_corruption(opened.find_duplicate_key())?.flatten().is_some()))
         {
             tracing::error!("the log and the outcome store are from different histories, as after a partial restore");
             store = None;
         }
-        let fingerprints = FingerprintWriter::default();
+        // Nothing on this disk shows that the store has what such a log claims, so only the peers can.
+        let is_first_digest = is_first_digest && store.is_some();
+        if is_first_digest {
+            tracing::warn!(
+                "the log is from a release without a digest of the outcomes; a cold start now needs every executor"
+            );
+            directory.invalidate_location()?;
+        }
+        let is_store_unverified = is_first_digest || fingerprints.iter().any(|fingerprint| fingerprint.is_unverified);
+        let fingerprints = FingerprintWriter::new(is_store_unverified);
         records.extend(migrate_spending_file(directory, &log)?);
         if let Some(damage) = assess_disk_damage(&mut records, gap_index, store.as_ref().map(OutcomeStore::get_count)) {
             tracing::error!("{damage}");
@@ -71,7 +84,9 @@ impl DiskFiles {
         log.sync()?;
         directory.claim_location()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
-        let replay = Replay { has_disk_moved, ..replay_log(records, is_formatted, store.get_count()) };
+        let has_disk_moved = has_disk_moved || is_first_digest;
+        let replay = replay_log(records, is_formatted, store.get_count());
+        let replay = Replay { has_disk_moved, is_store_unverified, ..replay };
         store.import(&replay.outcomes)?;
         Ok((Self { log, store, fingerprints }, replay))
     }

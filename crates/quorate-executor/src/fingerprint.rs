@@ -5,12 +5,12 @@
 //! progress record in the same append, so neither damage nor a truncation leaves a progress without it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use quorate_protocol::Slot;
 use quorate_protocol::wire::LogRecord;
+use quorate_protocol::{Incarnations, Slot};
 use quorate_storage::{OutcomeStore, RecordBatch, StorageError, StoreFingerprint};
 
 const RECORD_TAG: u8 = 0;
@@ -46,8 +46,16 @@ pub fn check_fingerprints(
     })
 }
 
+/// Returns whether an executor has run on the log, and only with releases that log no digest.
+pub fn lacks_digest(fingerprints: &[StoreFingerprint], records: &[LogRecord]) -> bool {
+    let is_from_start = |record: &LogRecord| matches!(record, LogRecord::Progress(progress) if progress.incarnations != Incarnations::default());
+    records.iter().any(is_from_start) && !fingerprints.iter().any(StoreFingerprint::has_digest)
+}
+
 #[derive(Default)]
 pub struct FingerprintWriter {
+    /// See [`StoreFingerprint::is_unverified`].
+    is_unverified: AtomicBool,
     /// The synced count that `fingerprint` covers. Its lock is held during reads.
     synced_count: Mutex<Option<u64>>,
     fingerprint: ArcSwapOption<StoreFingerprint>,
@@ -56,6 +64,15 @@ pub struct FingerprintWriter {
 }
 
 impl FingerprintWriter {
+    pub fn new(is_unverified: bool) -> Self {
+        Self { is_unverified: is_unverified.into(), ..Self::default() }
+    }
+
+    /// Must follow the store's sync at the end of a recovery.
+    pub fn mark_verified(&self) {
+        self.is_unverified.store(false, Ordering::Release);
+    }
+
     /// Reads a new fingerprint unless the last one covers the synced outcomes.
     pub fn update_fingerprint(&self, store: &OutcomeStore) -> Result<(), StorageError> {
         let (mut covered_count, synced_count) = (self.synced_count.lock(), Some(store.get_synced_count()));
@@ -82,7 +99,10 @@ impl FingerprintWriter {
     }
 
     pub fn encode_fingerprint(&self, batch: &mut RecordBatch) {
-        if let Some(fingerprint) = self.fingerprint.load().as_ref() {
+        // In this order, a fingerprint without the flag covers the outcomes that the recovery has copied.
+        let is_unverified = self.is_unverified.load(Ordering::Acquire);
+        if let Some(mut fingerprint) = self.fingerprint.load().as_deref().cloned() {
+            fingerprint.is_unverified = is_unverified;
             batch.push_with(|output| {
                 output.push(RECORD_TAG);
                 fingerprint.encode(output);

@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use quorate_types::ExecutorIndex;
@@ -45,6 +46,8 @@ struct LockedDirectory {
     /// The low and high halves of the cluster id, the executor index, and 1 if formatted.
     identity: Mutex<ControlFile<4>>,
     has_moved: bool,
+    /// See [`DataDirectory::invalidate_location`].
+    is_invalidated: AtomicBool,
     /// `None` before [`DataDirectory::claim_location`].
     claim: Mutex<Option<Claim>>,
     lock: File,
@@ -103,6 +106,7 @@ impl DataDirectory {
             path: path.to_owned(),
             identity: Mutex::new(identity),
             has_moved,
+            is_invalidated: AtomicBool::new(false),
             claim: Mutex::default(),
             lock,
         }));
@@ -121,6 +125,10 @@ impl DataDirectory {
     /// [`DataDirectory::record_location`] and its opening. It is false without a record, and true if that is corrupt.
     pub fn has_moved(&self) -> bool {
         self.0.has_moved
+    }
+
+    pub(crate) fn get_invalidation_flag(&self) -> &AtomicBool {
+        &self.0.is_invalidated
     }
 
     pub(crate) fn get_claim(&self) -> &Mutex<Option<Claim>> {

@@ -13,6 +13,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
@@ -157,13 +158,21 @@ impl Claim {
 }
 
 impl DataDirectory {
+    /// Makes every later start count the directory as moved, until [`DataDirectory::record_location`]. It must precede
+    /// [`DataDirectory::claim_location`].
+    pub fn invalidate_location(&self) -> Result<()> {
+        self.get_invalidation_flag().store(true, Ordering::Relaxed);
+        ControlFile::create(&self.get_path().join(FILE_NAME), MAGIC, MOVED_LOCATION)
+    }
+
     /// Takes the present control files for this process's own, once it has opened the log and the store. A directory that
     /// [has moved](DataDirectory::has_moved) still counts as moved at every start until [`DataDirectory::record_location`].
     pub fn claim_location(&self) -> Result<()> {
         let (directory, files) = (self.get_path(), read_control_files(self.get_path())?);
+        let has_moved = self.has_moved() || self.get_invalidation_flag().load(Ordering::Relaxed);
         // A crash during the preallocation must neither erase the sign of a copy in place nor create one.
-        if self.has_moved() {
-            ControlFile::create(&directory.join(FILE_NAME), MAGIC, MOVED_LOCATION)?;
+        if has_moved {
+            self.invalidate_location()?;
         } else if files.iter().any(|file| !file.is_preallocated) {
             write_location(directory, files, true)?;
         }
@@ -171,7 +180,7 @@ impl DataDirectory {
             StorageFile::open_writable(path, 0)?.try_preallocate(PREALLOCATED_BYTES)?;
         }
         let files = read_control_files(directory)?;
-        let location = if self.has_moved() { MOVED_LOCATION } else { write_location(directory, files, false)? };
+        let location = if has_moved { MOVED_LOCATION } else { write_location(directory, files, false)? };
         *self.get_claim().lock() = Some(Claim { files, location });
         Ok(())
     }

@@ -202,14 +202,23 @@ fn epochs_of_another_history_validate_no_position() {
     assert!(!open_store(own.path()).unwrap().has_kept_prefix(epoch, 1));
 }
 
-/// The histories differ only at sequence number 0, which is no sample. See `bug-restore-mixes-histories.md`.
 #[test]
-#[should_panic(expected = "the samples match another history")]
-fn known_issue_fingerprint_of_an_earlier_release_detects_every_foreign_store() {
-    let ([own, other], mut bytes) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Vec::new());
-    create_similar_stores(own.path(), other.path(), 0).encode(&mut bytes);
-    // The last 24 bytes are the digest.
-    let fingerprint = StoreFingerprint::decode(&bytes[..bytes.len() - 24]);
-    let is_match = open_store(other.path()).unwrap().matches_fingerprint(&fingerprint, 0).unwrap();
-    assert!(!is_match, "the samples match another history");
+fn segments_of_two_histories_with_their_own_runs_repeat_a_key() {
+    // The key is in one run twice, in two runs, and in a run and the last segment.
+    for (count, sequence) in [(1100, 300), (1300, 1030), (1100, 1030)] {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut outcomes = Vec::from_iter((0..count).map(create_outcome));
+        for path in [own.path(), other.path()] {
+            let store = open_store(path).unwrap();
+            store.import(&outcomes).unwrap();
+            store.sync().unwrap();
+            assert_eq!(store.find_duplicate_key().unwrap(), None);
+            outcomes.swap(3, sequence);
+        }
+        let name = "outcomes/0000000000.segment";
+        fs::copy(other.path().join(name), own.path().join(name)).unwrap();
+        list_files(&own.path().join("outcomes"), "index").iter().for_each(|path| fs::remove_file(path).unwrap());
+        let store = open_store(own.path()).unwrap();
+        assert_eq!(store.find_duplicate_key().unwrap(), Some(outcomes[sequence].key), "count={count}");
+    }
 }

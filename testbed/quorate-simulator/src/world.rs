@@ -349,6 +349,13 @@ impl World {
         self.machines[target].disk.has_moved = true;
     }
 
+    /// Gives `target`, which is down, a log of a release without a digest, and a store that lacks `missing_key`.
+    pub fn mix_earlier_disk(&mut self, target: ExecutorIndex, missing_key: IntentKey) {
+        let disk = &mut self.machines[target].disk;
+        (disk.has_moved, disk.is_store_unverified) = (true, true);
+        disk.store.remove_outcome(missing_key);
+    }
+
     /// Exchanges the disk of `target`, which is down, for an empty one. Returns the first for [`World::mount_disk`].
     pub fn unmount_disk(&mut self, target: ExecutorIndex) -> UnmountedDisk {
         UnmountedDisk(target, std::mem::take(&mut self.machines[target].disk))

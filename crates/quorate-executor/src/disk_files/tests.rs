@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Outcome, Progress};
+use quorate_protocol::{Incarnation, Outcome, Progress};
+use quorate_storage::format::ControlRecord;
 use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -167,6 +168,64 @@ fn log_of_an_earlier_release_beside_a_newer_store_is_a_loss() {
     log.truncate_before(mark);
     drop(log);
     assert!(!check_start(root.path()).unwrap().is_complete);
+}
+
+/// Leaves the directory as 2571404 does: its log has no fingerprint, and its store no manifest and no epoch.
+fn convert_to_earlier_release(path: &Path) {
+    let (DiskFiles { log, .. }, Replay { mut progress, .. }) = open_files(path).unwrap();
+    progress.incarnations.0[0] = Incarnation { slot: 1, counter: 1, nonce: 1 };
+    let (mark, mut batch) = (log.get_mark(), RecordBatch::new());
+    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
+    log.append(&batch);
+    log.truncate_before(mark);
+    drop(log);
+    let bytes = fs::read(path.join("outcomes/control")).unwrap();
+    let mut record = ControlRecord::<5>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
+    record.values[3..].fill(0);
+    fs::write(path.join("outcomes/control"), record.encode().repeat(2)).unwrap();
+    for name in ["location", "outcomes/manifest", "outcomes/manifest-copy"] {
+        fs::remove_file(path.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn store_of_an_earlier_release_is_unverified_and_needs_every_peer_until_a_recovery_ends() {
+    let root = tempfile::tempdir().unwrap();
+    extend_history(root.path(), &[0, 1], 2, 0);
+    convert_to_earlier_release(root.path());
+    let start = || {
+        let directory = DataDirectory::open(root.path(), [7; 16], 0).unwrap();
+        let (files, replay) = DiskFiles::open(&directory, &IgnoringListener, StoreOptions::default(), false).unwrap();
+        assert!(replay.progress.is_complete);
+        (files, (replay.has_disk_moved, replay.is_store_unverified))
+    };
+    for _ in 0..2 {
+        assert_eq!(start().1, (true, true));
+    }
+    fs::remove_file(root.path().join("location")).unwrap();
+    let (DiskFiles { log, fingerprints, .. }, flags) = start();
+    assert_eq!(flags, (false, true));
+    let mut batch = RecordBatch::new();
+    fingerprints.mark_verified();
+    fingerprints.encode_fingerprint(&mut batch);
+    log.append(&batch);
+    drop(log);
+    assert_eq!(start().1, (false, false));
+}
+
+#[test]
+fn segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss() {
+    let root = tempfile::tempdir().unwrap();
+    let [own, other] = ["own", "other"].map(|name| root.path().join(name));
+    let mut indexes = Vec::from_iter(0..400);
+    extend_history(&own, &indexes, 400, 0);
+    convert_to_earlier_release(&own);
+    indexes.swap(3, 300);
+    extend_history(&other, &indexes, 400, 0);
+    for name in ["outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"] {
+        copy_file(&other, &own, Path::new(name));
+    }
+    assert!(!check_start(&own).unwrap().is_complete);
 }
 
 #[test]

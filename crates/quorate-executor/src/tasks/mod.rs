@@ -117,6 +117,7 @@ impl Tasks {
                 disk.refills.complete_recovery(time_ms, tasks.node.has_lost_history())?;
                 disk.directory.record_location()?;
                 block_on(tasks.node.activate());
+                disk.fingerprints.mark_verified();
                 tracing::info!("recovery is complete");
                 Ok(())
             }),

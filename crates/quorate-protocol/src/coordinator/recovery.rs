@@ -117,6 +117,8 @@ pub(super) struct Recovery {
     pub wait: Option<RecoveryWait>,
     /// See [`Coordinator::mark_disk_moved`].
     pub has_disk_moved: bool,
+    /// See [`Coordinator::mark_store_unverified`].
+    pub is_store_unverified: bool,
     /// The log sequence that holds the chosen incarnation, and the time of the choice.
     pub incarnation_record: Option<(LogSequence, u64)>,
     pub sources: [Source; MAX_EXECUTOR_COUNT],
@@ -264,6 +266,12 @@ impl Coordinator {
     /// original may be running, so a cold start needs every peer's reply.
     pub fn mark_disk_moved(&mut self) {
         self.recovery.has_disk_moved = true;
+    }
+
+    /// Reports that the store may lack outcomes that the progress claims. The recovery then copies all outcomes of its sources.
+    pub fn mark_store_unverified(&mut self) {
+        self.recovery.is_store_unverified = true;
+        self.progress.copy_positions = Default::default();
     }
 
     /// Returns the slot after which a cold start counts as a long wait. Its log cannot be truncated, so it must not take
@@ -497,6 +505,8 @@ impl Coordinator {
 
     fn create_request(&self, position: StorePosition, scope: CatchUpScope) -> CatchUpRequest {
         let Progress { incarnations, followed_slot, retention_floor, .. } = self.progress;
+        let is_recovery = matches!(scope, CatchUpScope::Outcomes | CatchUpScope::Keys);
+        let followed_slot = if is_recovery && self.recovery.is_store_unverified { 0 } else { followed_slot };
         CatchUpRequest { incarnations, position, scope, followed_slot, retention_floor }
     }
 

@@ -26,12 +26,16 @@ const DIGEST_TAG: u64 = 1 << 63;
 pub struct StoreFingerprint {
     samples: Vec<Sample>,
     digest: Option<PrefixDigest>,
+    /// The store was taken over from a log without a digest, and may lack outcomes that the log claims. It is encoded as one
+    /// more byte.
+    pub is_unverified: bool,
 }
 
 impl StoreFingerprint {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let digest = self.digest.map(|digest| [DIGEST_TAG | digest.count, digest.full_segments.0, digest.tail.0]);
         self.samples.iter().chain(&digest).flatten().for_each(|&value| output.put_u64_le(value));
+        output.extend(self.is_unverified.then_some(1));
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
@@ -40,7 +44,7 @@ impl StoreFingerprint {
         let digest = samples.pop_if(|sample| sample[0] >= DIGEST_TAG).map(|[count, full_segments, tail]| {
             PrefixDigest { count: count - DIGEST_TAG, full_segments: Digest(full_segments), tail: Digest(tail) }
         });
-        Self { samples, digest }
+        Self { samples, digest, is_unverified: !bytes.len().is_multiple_of(size_of::<Sample>()) }
     }
 
     /// Returns false for a fingerprint of an earlier release.
@@ -85,7 +89,7 @@ impl OutcomeStore {
                 samples.push([sequence, compute_index_hash(outcome.key), dropping_floor]);
             }
         }
-        Ok(StoreFingerprint { samples, digest: Some(digest) })
+        Ok(StoreFingerprint { samples, digest: Some(digest), is_unverified: false })
     }
 
     /// Returns whether the store continues the history of `fingerprint`, as far as that can be told. No retention has used a

@@ -129,6 +129,11 @@ impl Store {
         }
     }
 
+    /// Removes the outcome of `key` without a trace.
+    pub fn remove_outcome(&mut self, key: IntentKey) {
+        self.indexes.remove(&key);
+    }
+
     pub fn has_synced_copy(&self, key: IntentKey) -> bool {
         self.indexes.get(&key).is_some_and(|index| *index < self.synced_count && !self.damaged.contains_key(index))
     }
@@ -204,6 +209,8 @@ pub(crate) struct Disk {
     pub is_stopped: bool,
     /// The directory was copied since its last recovery, in a way that a process can detect.
     pub has_moved: bool,
+    /// The log is from a release without a digest of the store, and no recovery has ended since.
+    pub is_store_unverified: bool,
     pub log: Log,
     pub store: Store,
 }

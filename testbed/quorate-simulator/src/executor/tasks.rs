@@ -48,6 +48,7 @@ impl Process {
             Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
             Task::Activate => {
                 self.get_disk().has_moved = false;
+                self.get_disk().is_store_unverified = false;
                 self.spawn(async |node| node.activate().await);
             }
             Task::ReportWait(_) => {}

@@ -67,6 +67,19 @@ fn three_moved_disks_start_with_an_empty_one() {
     check_service(&mut world, &ALL, outcome);
 }
 
+#[test]
+fn three_unverified_stores_copy_a_landing_that_their_logs_claim() {
+    let (mut world, outcome) = start_world_with_landing();
+    // The logs are truncated behind the landing.
+    world.run_for(10 * SECOND);
+    let outage = kill_executors(&mut world, &ALL);
+    [A, B, C].into_iter().for_each(|index| world.mix_earlier_disk(index, outcome.key));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready()));
+    kill_executors(&mut world, &[D, E]);
+    check_service(&mut world, &[A, B, C], outcome);
+}
+
 /// A, B and C refuse the id. A then starts from an earlier copy, beside D and E only.
 fn restore_disk_after_refusal(is_detectable: bool) -> (World, Outcome) {
     let mut world = start_world(create_settings());
