@@ -15,6 +15,3 @@ Their cost could be reduced. The executor had four threads for them, and four re
 
 That jitter or a route step stops the duplicates of a lossy link did not reproduce in the link's simulation: with 10% loss, jitter of 5 to 50 ms and steps of 10 to 40 ms, about 99% arrived.
 `jitter_and_route_steps_do_not_stop_the_duplicates_of_a_lossy_link` keeps it so.
-
-`short_window_does_not_congest_links_that_carry_the_load` runs its links close to their capacity. It missed 35 triggers after unrelated changes, and passed again both with one byte less
-in each heartbeat and with other random draws, so it passes by its seed. With the seeds 45 and 47 instead of 41, the same load misses 1,363 and 1,985 of about 15,000. That was not traced.

@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use quorate_protocol::TokenId;
-use quorate_simulator::load::LoadSettings;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
 use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
-use crate::load::{SETTINGS, run_seeded_timeline, run_timeline};
+use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
 
 const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
 
@@ -143,13 +142,18 @@ fn known_issue_tie_directly_after_a_crash_is_refused() {
 
 #[test]
 #[should_panic(expected = "missed without a rejection")]
-fn known_issue_capped_uplinks_with_deep_buffers_use_up_ids() {
-    let fault = "[[fault]]\nat_s = 0.2\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 12";
-    let settings = LoadSettings { scale: 0.1, ..SETTINGS };
-    // With an even seed a link buffers 500 ms.
-    let report = run_seeded_timeline(42, settings, "global", 3, &format!("[[phase]]\nrate = 40000\n{fault}"));
+fn known_issue_start_of_a_link_overload_uses_up_ids() {
+    let report = run_overloaded_links();
     let figures = report.sum_figures();
-    assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "missed without a rejection:\n{report}");
+    assert_eq!(figures.rejected_count, figures.get_missed_count(), "missed without a rejection:\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "missed without a rejection")]
+fn known_issue_overloaded_links_with_shallow_buffers_use_up_the_ids_of_short_windows() {
+    let report = run_narrow_links(41, 140, 24);
+    let figures = report.sum_figures();
+    assert_eq!(figures.rejected_count, figures.get_missed_count(), "missed without a rejection:\n{report}");
 }
 
 #[test]

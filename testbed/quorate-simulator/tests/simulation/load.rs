@@ -142,10 +142,34 @@ fn surge_of_over_three_times_the_ledger_links_rate_lands_almost_nothing_late() {
     assert!(total.late_count * 1_000 < total.get_landed_count(), "{report}");
 }
 
+/// Runs 20,000 intents/s on uplinks of `mbit_s`. The busiest one needs about 28 Mbit/s.
+pub fn run_narrow_links(seed: u64, window_ms: u64, mbit_s: u64) -> LoadReport {
+    let load = format!("window_ms = {window_ms}\n[[phase]]\nrate = 20000\n");
+    let cap =
+        format!("[[fault]]\nat_s = 0.5\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = {mbit_s}");
+    run_seeded_timeline(seed, SETTINGS, "global", 6, &format!("{load}{cap}"))
+}
+
 #[test]
 fn short_window_does_not_congest_links_that_carry_the_load() {
-    let load = "window_ms = 140\n[[phase]]\nrate = 20000\n";
-    let cap = "[[fault]]\nat_s = 0.5\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 27";
-    let report = run_timeline("global", 3, &format!("{load}{cap}"));
-    assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
+    for seed in [41, 45] {
+        let [short, long] = [140, 300].map(|window_ms| run_narrow_links(seed, window_ms, 31));
+        assert_eq!(short.sum_figures().get_missed_count(), 0, "{short}");
+        let max_bytes = long.inter_region_bytes_per_intent * 101 / 100;
+        assert!(short.inter_region_bytes_per_intent <= max_bytes, "max_bytes={max_bytes}\n{short}");
+    }
+}
+
+pub fn run_overloaded_links() -> LoadReport {
+    let fault = "[[fault]]\nat_s = 0.2\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 12";
+    let settings = LoadSettings { scale: 0.1, ..SETTINGS };
+    // With an even seed a link buffers 500 ms.
+    run_seeded_timeline(42, settings, "global", 3, &format!("[[phase]]\nrate = 40000\n{fault}"))
+}
+
+#[test]
+fn overloaded_links_with_deep_buffers_reject_most_of_their_misses() {
+    let report = run_overloaded_links();
+    let figures = report.sum_figures();
+    assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "{report}");
 }
