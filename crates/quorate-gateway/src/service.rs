@@ -97,7 +97,8 @@ impl Service {
 
     /// The condition of `/readyz` and of the gRPC health check.
     pub fn is_ready(&self) -> bool {
-        self.get_engine_state().is_ready && self.engine.get_health().is_ready
+        let NodeState { is_ready, has_cluster_time, .. } = self.get_engine_state();
+        is_ready && has_cluster_time && self.engine.get_health().is_ready
     }
 
     pub fn get_engine_state(&self) -> NodeState {

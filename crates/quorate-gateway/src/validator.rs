@@ -112,6 +112,13 @@ impl RequestValidator<'_> {
         Ok(())
     }
 
+    /// Fails while `time_ms` is from a clock that may be wrong, and would give a request a wrong deadline.
+    pub fn check_cluster_time(&self) -> Result<(), ApiError> {
+        check_ready(&self.state)?;
+        let message = "this executor has not yet measured a quorum of clocks that agree";
+        if self.state.has_cluster_time { Ok(()) } else { Err(ErrorCode::Recovering.with_message(message)) }
+    }
+
     fn check_trigger_time(&self, triggered_at_ms: u64) -> Result<(), ApiError> {
         let time_ms = self.time_ms;
         // Seconds are a thousand times smaller than the present, and microseconds a thousand times larger.

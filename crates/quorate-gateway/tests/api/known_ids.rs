@@ -88,6 +88,21 @@ async fn request_that_the_engine_rejects_gets_the_answer_of_a_known_id() {
 }
 
 #[tokio::test]
+async fn executor_without_cluster_time_starts_no_intent_and_answers_a_known_id() {
+    let fixture = Fixture::start();
+    fixture.engine.state.send_replace(NodeState { has_cluster_time: false, ..READY });
+    let intent = create_intent("landed");
+    add_landing(&fixture, &intent);
+    assert_eq!(get_conflict(fixture.submit(&intent).await), false);
+    // A clock that is behind would take the second trigger time for invalid.
+    for triggered_at_ms in [None, Some(90_000_000_000_000)] {
+        let unused = Intent { triggered_at_ms, ..create_intent("unused") };
+        assert_eq!(get_error(&fixture.submit(&unused).await), (503, "recovering"));
+    }
+    assert_eq!(fixture.engine.list_requests(), []);
+}
+
+#[tokio::test]
 async fn id_below_the_retention_floor_is_only_read() {
     let fixture = Fixture::start();
     fixture.engine.state.send_replace(NodeState { retention_floor: 900, ..READY });

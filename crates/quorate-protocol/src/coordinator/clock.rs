@@ -14,8 +14,8 @@ use crate::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 
 /// Bounds widen by one microsecond per this many: 50 parts per million of drift.
 const DRIFT_DIVISOR: u64 = 20_000;
-/// A peer's clock is unusable while its bounds are wider than this.
-const MAX_BOUND_WIDTH_US: i64 = 1_000_000;
+/// A peer's clock is unusable while its bounds are wider than this, which exceeds the longest round trip that permits a lease.
+const MAX_BOUND_WIDTH_US: i64 = 2_000_000;
 /// Cluster time is bounded only if most clocks are this close to the median.
 pub const CLOCK_TOLERANCE_US: u64 = 50_000;
 /// A heartbeat that contradicts the bounds by more than this shows a pause of the local clock, and not a slew.
@@ -146,24 +146,35 @@ fn compute_difference_us(left_us: u64, right_us: u64) -> i64 {
     left_us.wrapping_sub(right_us).cast_signed()
 }
 
-/// Returns the median of `offsets_us` if a quorum contributed and most agree. `previous_us` breaks a tie.
-pub(super) fn find_cluster_offset_us(
-    offsets_us: impl Iterator<Item = i64>,
+/// Returns the medians of the earliest and of the latest offsets in `bounds_us`, if a quorum contributed and most agree.
+/// `previous_us` breaks a tie.
+///
+/// Clocks agree if one offset between the medians is near the bounds of each. Equal clocks behind links of different
+/// delays have different bounds.
+pub(super) fn find_cluster_bounds_us(
+    bounds_us: impl Iterator<Item = (i64, i64)>,
     previous_us: Option<i64>,
     quorum_size: usize,
-) -> Option<i64> {
-    let mut offsets_us: SmallVec<[i64; 8]> = offsets_us.collect();
-    if offsets_us.len() < quorum_size {
+) -> Option<(i64, i64)> {
+    let mut bounds_us: SmallVec<[(i64, i64); 8]> = bounds_us.collect();
+    if bounds_us.len() < quorum_size {
         return None;
     }
-    if offsets_us.len().is_multiple_of(2) {
-        offsets_us.extend(previous_us);
+    if bounds_us.len().is_multiple_of(2) {
+        bounds_us.extend(previous_us.map(|offset_us| (offset_us, offset_us)));
     }
-    offsets_us.sort_unstable();
-    let median_us = offsets_us[offsets_us.len() / 2];
-    let agreeing_count =
-        offsets_us.iter().filter(|offset_us| offset_us.abs_diff(median_us) <= CLOCK_TOLERANCE_US).count();
-    (2 * agreeing_count > offsets_us.len()).then_some(median_us)
+    let median_index = bounds_us.len() / 2;
+    let earliest_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.0).1.0;
+    let latest_us = bounds_us.select_nth_unstable_by_key(median_index, |bounds| bounds.1).1.1;
+    let has_majority = |offset_us: i64| {
+        let is_near = |&&(low_us, high_us): &&(i64, i64)| {
+            offset_us.abs_diff(offset_us.clamp(low_us, high_us)) <= CLOCK_TOLERANCE_US
+        };
+        2 * bounds_us.iter().filter(is_near).count() > bounds_us.len()
+    };
+    let candidates_us = bounds_us.iter().map(|bounds| bounds.1.saturating_add_unsigned(CLOCK_TOLERANCE_US));
+    let is_agreed = candidates_us.map(|offset_us| offset_us.clamp(earliest_us, latest_us)).any(has_majority);
+    is_agreed.then_some((earliest_us, latest_us))
 }
 
 #[cfg(test)]
@@ -236,9 +247,19 @@ mod tests {
 
     #[test]
     fn cluster_time_needs_a_quorum_of_clocks_that_mostly_agree() {
-        let find_offset_us = |offsets_us: &[i64]| find_cluster_offset_us(offsets_us.iter().copied(), None, 3);
-        assert_eq!(find_offset_us(&[-200_000, 10, 20, 30, 200_000]), Some(20));
-        assert_eq!(find_offset_us(&[10, 20]), None);
-        assert_eq!(find_offset_us(&[-200_000, 0, 200_000]), None);
+        let find_bounds_us =
+            |offsets_us: &[i64]| find_cluster_bounds_us(offsets_us.iter().map(|&us| (us, us)), None, 3);
+        assert_eq!(find_bounds_us(&[-200_000, 10, 20, 30, 200_000]), Some((20, 20)));
+        assert_eq!(find_bounds_us(&[10, 20]), None);
+        assert_eq!(find_bounds_us(&[-200_000, 0, 200_000]), None);
+        assert_eq!(find_bounds_us(&[-60_000, 0, 60_000]), None);
+    }
+
+    #[test]
+    fn equal_clocks_agree_behind_links_of_different_delays() {
+        let find_bounds_us = |bounds_us: [(i64, i64); 3]| find_cluster_bounds_us(bounds_us.into_iter(), None, 3);
+        assert_eq!(find_bounds_us([(0, 0), (-60_000, 60_000), (-120_000, 120_000)]), Some((-60_000, 60_000)));
+        assert_eq!(find_bounds_us([(0, 0), (0, 200_000), (0, 400_000)]), Some((0, 200_000)));
+        assert_eq!(find_bounds_us([(0, 0), (-400_000, -200_000), (200_000, 400_000)]), None);
     }
 }

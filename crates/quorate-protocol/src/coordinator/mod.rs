@@ -490,21 +490,21 @@ impl Coordinator {
         let own_offset_us = self.local.wall_offset_us;
         let (clocks, own_clock) = (peers.each_ref().map(|peer| &peer.clock), (settings.own_index, own_offset_us));
         let steps_us = self.backward_steps.update_steps(clocks, own_clock, self.cluster.get_quorum_size());
-        let find_offset_us = |contributors: ExecutorSet, select_bound: fn((i64, i64)) -> i64| {
-            let offsets_us = contributors.iter().filter_map(|peer| {
-                Some(
-                    select_bound(clocks[peer].bound_wall_offset_us(get_round_trip_us(peer))?)
-                        .saturating_add(steps_us[peer]),
-                )
-            });
-            let offsets_us = offsets_us.chain([own_offset_us.saturating_add(steps_us[settings.own_index])]);
-            clock::find_cluster_offset_us(offsets_us, self.clock_offset_us, self.cluster.get_quorum_size())
+        let find_bounds_us = |contributors: ExecutorSet| {
+            let get_bounds_us =
+                |peer: ExecutorIndex| Some((peer, clocks[peer].bound_wall_offset_us(get_round_trip_us(peer))?));
+            let own_bounds_us = (settings.own_index, (own_offset_us, own_offset_us));
+            let bounds_us = contributors.iter().filter_map(get_bounds_us).chain([own_bounds_us]).map(
+                |(index, (low_us, high_us))| {
+                    (low_us.saturating_add(steps_us[index]), high_us.saturating_add(steps_us[index]))
+                },
+            );
+            clock::find_cluster_bounds_us(bounds_us, self.clock_offset_us, self.cluster.get_quorum_size())
         };
         let recent = all_peers.filter(|peer| peers[peer].is_heard_within(now_us, CLOCK_EXPIRY_US));
-        let find_bound_us = |select| find_offset_us(recent, select).or_else(|| find_offset_us(all_peers, select));
-        let earliest_offset_us = find_bound_us(|(earliest_us, _)| earliest_us).unwrap_or(own_offset_us);
-        let bounded_offset_us = find_bound_us(|(_, latest_us)| latest_us);
-        self.clock_offset_us = bounded_offset_us.or(self.clock_offset_us);
+        let bounds_us = find_bounds_us(recent).or_else(|| find_bounds_us(all_peers));
+        let earliest_offset_us = bounds_us.map_or(own_offset_us, |(earliest_us, _)| earliest_us);
+        self.clock_offset_us = bounds_us.map(|(_, latest_us)| latest_us).or(self.clock_offset_us);
         let clock_offset_us = self.clock_offset_us.unwrap_or(own_offset_us);
         self.view = View {
             inactive,
@@ -532,7 +532,8 @@ impl Coordinator {
             clock_offset_us,
             timestamp_offset_us: own_offset_us.max(earliest_offset_us).min(clock_offset_us),
             earliest_offset_us: earliest_offset_us.min(clock_offset_us),
-            is_clock_bounded: bounded_offset_us.is_some(),
+            is_clock_bounded: bounds_us.is_some(),
+            has_cluster_time: self.clock_offset_us.is_some(),
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
             may_be_temporary_disk: self.may_be_temporary_disk(),

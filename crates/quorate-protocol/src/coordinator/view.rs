@@ -60,6 +60,8 @@ pub struct View {
     /// The lower bound. It starts the window of a request without a trigger time, which any later time could extend.
     pub earliest_offset_us: i64,
     pub is_clock_bounded: bool,
+    /// The clock has had a bound since the start. Until then the offsets are those of a wall clock that may be wrong.
+    pub has_cluster_time: bool,
     pub is_majority_stopped: bool,
     /// Whether this executor has an emergency stop. It is `None` while a peer may still rely on the opposite.
     pub acknowledged_stop: Option<bool>,

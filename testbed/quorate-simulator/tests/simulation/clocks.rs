@@ -1,6 +1,6 @@
 //! No single executor extends a deadline.
 
-use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, create_topology};
+use quorate_simulator::{FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 
 use crate::fixture::*;
 use crate::load::run_timeline;
@@ -13,6 +13,37 @@ fn executor_with_wide_clock_bounds_starts_no_window_late() {
     world.run_for(5 * SECOND);
     let error_us = world.find_timestamp_error_us(A).unwrap();
     assert!(error_us.unsigned_abs() < 2 * MS, "error_us={error_us}");
+}
+
+#[test]
+fn executor_that_starts_with_a_wrong_clock_has_no_cluster_time_until_a_quorum_outvotes_it() {
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 3], |_, _| 10)));
+    let crash = world.apply_fault(FaultKind::Kill.with_targets([B]));
+    world.apply_fault(FaultKind::ClockSkew { offset_us: 3_600_000_000 }.with_targets([A]));
+    world.run_for(SECOND);
+    restart_executor(&mut world, A, FaultKind::Kill);
+    let get_state = |world: &World| world.find_node_state(A).unwrap_or_default();
+    assert!(world.wait_until(TIMEOUT_US, |world| get_state(world).is_ready));
+    world.run_for(SECOND);
+    assert!(!get_state(&world).has_cluster_time && get_state(&world).is_slow);
+    world.undo_fault(crash);
+    assert!(world.wait_until(TIMEOUT_US, |world| get_state(world).has_cluster_time));
+    let error_us = world.find_timestamp_error_us(A).unwrap();
+    assert!(error_us.unsigned_abs() < 2 * MS, "error_us={error_us}");
+}
+
+#[test]
+fn executors_send_after_a_rolling_restart_on_links_that_are_slower_than_the_topology() {
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 3], |_, _| 10)));
+    for (index, delay_us) in [(B, 110 * MS), (C, 220 * MS)] {
+        world.apply_fault(FaultKind::Delay { delay_us, jitter_us: 0 }.with_targets([index]));
+    }
+    for index in [A, B, C] {
+        restart_executor(&mut world, index, FaultKind::Kill);
+        world.run_for(15 * SECOND);
+    }
+    let call = world.fire_trigger(&Trigger { window_ms: 2_500, ..create_trigger(A) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
 }
 
 /// The delay keeps the restarted executor from noticing that its clock is wrong.
