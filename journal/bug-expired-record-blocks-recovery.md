@@ -10,9 +10,7 @@ complete does so only if every peer has replied, as a recovering peer does.
 **The repair asked for the same oldest 65,536 records in every round.** It now continues after them. That may also explain a wait of 110 s for sources with
 damaged segments, which was not reproduced. **Test:** `repair_continues_after_the_records_that_it_cannot_resolve`.
 
-**Limits:** at most 256 hashes are inherited, so a whole lost segment that has expired still blocks that source while a peer is down. An inherited hash ends
-when the store has any outcome with it, and two keys share one with a chance of 1 in 10,000 per 100 million outcomes.
-**Expected failure:** `known_issue_empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes`.
+**Limit:** an inherited hash ends when the store has any outcome with it, and two keys share one with a chance of 1 in 10,000 per 100 million outcomes.
 
 **The simulator** now combines damaged outcomes with two lost disks, as long as one copy is intact. It keeps three copies only of ids that can expire. Its
 check of the block scan counts an inherited hash as it counts a damaged record.
@@ -25,3 +23,20 @@ three disks could have held a refusal's only copies.
 
 **`recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down`** passed whatever the source did, because its count included the hash that the recovering peer inherits.
 It now holds that peer in recovery and checks the source's own record.
+
+## Over 256 damaged outcomes
+
+**Found by:** the first fix's author (a model). Every progress record holds the inherited hashes, so a copy failed at the 257th. A lost segment that had expired
+then kept an empty disk from recovering while a peer was down.
+
+**Fix** (`coordinator/inherited_damage.rs`): further hashes stay in memory. Until at most 256 remain, the log repeats the followed slot and the copy positions from before them,
+so the next recovery copies the hashes or their outcomes again. A disk that was incomplete or suspect also logs itself as possibly old, because a hash may stand
+for a refusal that it once held. Any other disk still counts in a cold start. The repair takes the hashes in batches, and the quarantine is no longer copied at each change.
+
+**Rejected:** a log record of its own must be repeated before every truncation, which is 2.4 MB per second for one segment. Marking every inheritor as possibly old would spread
+from one restart to the next, and then block a cold start that works today.
+
+**Cost:** no format changes. While the hashes are unresolved, a restart copies everything since the first of them, and the refilled disk needs three active peers or every peer's reply.
+
+**Tests:** `empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes`, `restart_forgets_no_hash_that_the_log_lacks`,
+`restart_copies_the_repaired_landings_whose_hashes_the_log_lacks`.

@@ -91,7 +91,7 @@ impl HealthPublisher {
             is_stopped: driver.disk.stop.is_applied(),
             is_disk_low: driver.disk.space.lock().is_low,
             has_damaged_outcomes: driver.disk.store.count_damaged_records() > 0
-                || !self.node.list_inherited_hashes().is_empty(),
+                || self.node.count_inherited_hashes() > 0,
             has_alarm: driver.alarms.get_count() > 0,
             is_fee_payer_pending: !self
                 .node

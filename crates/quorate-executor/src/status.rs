@@ -75,7 +75,7 @@ impl StatusSources<'_> {
                 .map(|wait| wait.describe(self.config.topology.get_executor_names())),
             disk_free_bytes: disk_space.free_bytes,
             disk_total_bytes: disk_space.total_bytes,
-            damaged_outcome_count: (driver.disk.store.count_damaged_records() + self.node.list_inherited_hashes().len())
+            damaged_outcome_count: (driver.disk.store.count_damaged_records() + self.node.count_inherited_hashes())
                 as u64,
             log_backlog_ms: to_ms(log_backlog_us as i64),
             peers: cluster.peers.iter().map(|peer| self.collect_peer_status(&counters, peer)).collect(),

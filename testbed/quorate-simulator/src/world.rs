@@ -373,11 +373,7 @@ impl World {
     /// Returns the number of damaged records and inherited hashes, summed over the executors.
     pub fn count_damaged_outcomes(&self) -> usize {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        processes
-            .map(|process| {
-                process.get_disk().store.damaged.len() + process.get_coordinator().get_progress().inherited_damage.len()
-            })
-            .sum()
+        processes.map(Process::count_damaged_outcomes).sum()
     }
 
     fn access_disk<R>(&mut self, machine: MachineIndex, access: impl FnOnce(&mut Disk) -> R) -> R {

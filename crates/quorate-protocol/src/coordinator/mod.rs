@@ -6,6 +6,7 @@
 mod clock;
 mod fee_payers;
 mod heartbeat;
+mod inherited_damage;
 mod majority_floor;
 mod progress;
 mod recovery;
@@ -34,6 +35,7 @@ pub use view::{PeerStatus, View};
 
 use self::clock::{BackwardSteps, PeerClock};
 use self::heartbeat::ClockSample;
+use self::inherited_damage::UnloggedDamage;
 use self::recovery::Recovery;
 use self::refusal_copies::RefusalCopies;
 use self::second_quorum::SecondQuorum;
@@ -126,6 +128,7 @@ pub struct Coordinator {
     incarnation: Option<Incarnation>,
     progress: Progress,
     recovery: Recovery,
+    unlogged_damage: Option<UnloggedDamage>,
     local: LocalStatus,
     health: HealthReport,
     fee_payer_lists: FeePayerLists,
@@ -183,6 +186,7 @@ impl Coordinator {
             appended_incarnations: progress.incarnations,
             progress,
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
+            unlogged_damage: None,
             local: LocalStatus::default(),
             health: HealthReport::default(),
             fee_payer_lists: FeePayerLists::default(),
@@ -333,18 +337,6 @@ impl Coordinator {
         self.progress.checkpoint.map_or(0, |checkpoint| checkpoint.scanned_slot)
     }
 
-    /// Quarantines `hashes`, in the same progress record as any later copy position.
-    pub fn inherit_damage(&mut self, hashes: &[u64]) {
-        for &hash in hashes {
-            self.progress.inherited_damage.entry(hash).or_insert(self.progress.is_complete);
-        }
-    }
-
-    /// Reports that the store has synced the outcomes of `hashes`, or that the retention has dropped them.
-    pub fn resolve_damage(&mut self, hashes: &[u64]) {
-        self.progress.inherited_damage.retain(|hash, _| !hashes.contains(hash));
-    }
-
     /// Raises the retention floor. The driver drops outcomes below it only after a later progress record is synced, and
     /// every shard has the new view.
     pub fn raise_retention_floor(&mut self, slot: Slot) {
@@ -360,7 +352,10 @@ impl Coordinator {
         if self.recovery.completion_sequence.is_some() {
             self.progress.log_position.sequence = self.appended_sequence;
         }
-        let progress = Box::new(self.progress.clone());
+        let mut progress = Box::new(self.progress.clone());
+        if let Some(damage) = &self.unlogged_damage {
+            damage.rewind_progress(&mut progress);
+        }
         self.effects.push_back(Effect::AppendProgress { sequence: self.appended_sequence, progress });
         self.appended_sequence
     }

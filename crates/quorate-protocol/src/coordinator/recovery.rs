@@ -520,6 +520,10 @@ impl Coordinator {
 
     fn complete_recovery(&mut self, incarnation: Incarnation) {
         self.recovery.wait = None;
+        let is_disk_stale = !self.progress.is_complete || self.is_disk_suspect();
+        if let Some(damage) = &mut self.unlogged_damage {
+            damage.is_disk_stale = is_disk_stale;
+        }
         if !std::mem::replace(&mut self.progress.is_complete, true) {
             self.remove_unheard_reporters();
         }

@@ -218,18 +218,83 @@ fn empty_disk_recovers_from_a_source_whose_damaged_outcome_has_expired() {
     assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
 }
 
-/// See `bug-expired-record-blocks-recovery.md`.
+/// A progress record holds at most 256 hashes.
 #[test]
-#[should_panic(expected = "the recovery has not ended: damaged_count=257")]
-fn known_issue_empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes() {
-    for damaged_count in [256, 257] {
-        let (mut world, outage) = damage_expired_outcomes(damaged_count, false);
-        world.apply_fault(FaultKind::Kill.with_targets([E]));
-        world.unmount_disk(D);
-        world.undo_fault(outage);
-        let is_active = world.wait_until(TIMEOUT_US, |world| world.find_active_executors().contains(D));
-        assert!(is_active, "the recovery has not ended: damaged_count={damaged_count}");
+fn empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes() {
+    let (mut world, outage) = damage_expired_outcomes(300, false);
+    world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.unmount_disk(D);
+    world.undo_fault(outage);
+    await_activation(&mut world, D);
+    // B and C then inherit the hashes from D, and still start without it.
+    for index in [B, C] {
+        restart_executor(&mut world, index, FaultKind::PowerLoss);
+        await_activation(&mut world, index);
     }
+    assert_eq!(world.count_damaged_outcomes(), 4 * 300);
+    world.apply_fault(FaultKind::Kill.with_targets([D]));
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, C]));
+    world.undo_fault(outage);
+    [A, B, C].into_iter().for_each(|index| await_activation(&mut world, index));
+    finish_run(&mut world);
+    // The simulator repairs only eight hashes per round.
+    assert!(world.wait_until(5 * TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+}
+
+/// A, B and E hold 300 outcomes. A's copies are damaged, B has refilled its lost disk, and E is cut off.
+fn inherit_unlogged_hashes(is_refusal: bool) -> (World, Vec<Trigger>) {
+    let mut world = start_world(create_settings());
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([C, D]));
+    world.apply_fault(FaultKind::OmittedLandings.with_targets([C, D]));
+    let failure = world.apply_fault(FaultKind::FailedSend { fraction: f64::from(is_refusal) }.with_targets(ALL));
+    let triggers = Vec::from_iter((0..300).map(|intent_number| Trigger { intent_number, ..create_trigger(A) }));
+    for call in Vec::from_iter(triggers.iter().map(|trigger| world.fire_trigger(trigger))) {
+        assert_eq!(await_outcome(&mut world, call).get_signature().is_none(), is_refusal);
+    }
+    world.run_for(3 * SECOND);
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([B]));
+    world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([E]));
+    world.unmount_disk(B);
+    triggers.iter().for_each(|trigger| world.damage_outcome(A, trigger.get_key()));
+    [failure, partition, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    await_activation(&mut world, B);
+    world.run_for(3 * SECOND);
+    (world, triggers)
+}
+
+#[test]
+fn restart_forgets_no_hash_that_the_log_lacks() {
+    for (is_refusal, is_source_down) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut world, triggers) = inherit_unlogged_hashes(is_refusal);
+        world.apply_fault(FaultKind::Kill.with_targets(is_source_down.then_some(A)));
+        restart_executor(&mut world, B, FaultKind::PowerLoss);
+        world.run_for(10 * SECOND);
+        assert_eq!(world.find_active_executors().contains(B), !is_source_down);
+        for trigger in &triggers {
+            world.fire_trigger(&Trigger { executors: Some(to_set(&[C])), ..*trigger });
+        }
+        world.run_for(SECOND);
+        finish_run(&mut world);
+        assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+        assert_eq!(world.list_outcomes(B).len(), triggers.len());
+        // Once the hashes are resolved, B's disk counts in a cold start again.
+        world.run_for(SECOND);
+        world.apply_fault(FaultKind::Kill.with_targets([A, E]));
+        restart_executor(&mut world, B, FaultKind::PowerLoss);
+        await_activation(&mut world, B);
+    }
+}
+
+#[test]
+fn restart_copies_the_repaired_landings_whose_hashes_the_log_lacks() {
+    let (mut world, triggers) = inherit_unlogged_hashes(false);
+    world.undo_all_faults();
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([B]));
+    assert!(world.wait_until(5 * TIMEOUT_US, |world| world.count_damaged_outcomes() == 0));
+    world.undo_fault(outage);
+    await_activation(&mut world, B);
+    assert_eq!(world.list_outcomes(B).len(), triggers.len());
+    finish_run(&mut world);
 }
 
 /// A, B and E hold a refusal. A's copy is damaged, B loses its disk, and E is down.

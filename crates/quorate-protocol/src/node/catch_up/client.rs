@@ -126,7 +126,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                 }
                 CatchUpFrame::DamagedHashes(hashes) => {
                     let _import_guard = self.allow_import().await?;
-                    self.node.inherit_damage(hashes).await?;
+                    self.node.ask_control(|reply| ControlInput::InheritDamage(hashes, reply)).await;
                 }
                 CatchUpFrame::Unfinished(intents) => {
                     let _import_guard = self.allow_import().await?;

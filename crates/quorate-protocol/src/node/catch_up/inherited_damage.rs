@@ -6,47 +6,50 @@
 use std::io;
 
 use crate::node::{ControlInput, Driver, Node};
+use crate::wire::CatchUpFrame;
 use crate::{IntentKey, Outcome};
-
-/// Every progress record holds the inherited hashes. A copy that meets more fails, and resumes after their repair.
-const MAX_INHERITED_COUNT: usize = 256;
-
-fn check_hash_count(count: usize) -> io::Result<()> {
-    if count > MAX_INHERITED_COUNT {
-        return Err(io::Error::other(format!("more than {MAX_INHERITED_COUNT} damaged outcomes await their repair")));
-    }
-    Ok(())
-}
 
 impl<D: Driver> Node<D> {
     /// Returns whether the store's lack of an outcome for `key` proves nothing.
-    pub(in crate::node) fn has_inherited_damage(&self, key: IntentKey) -> bool {
-        let damage = self.inherited_damage.load();
+    pub fn has_inherited_damage(&self, key: IntentKey) -> bool {
+        let damage = self.inherited_damage.read();
         !damage.is_empty() && damage.contains_key(&D::hash_key(key))
     }
 
-    pub fn list_inherited_hashes(&self) -> Vec<u64> {
-        self.inherited_damage.load().keys().copied().collect()
+    pub fn count_inherited_hashes(&self) -> usize {
+        self.inherited_damage.read().len()
     }
 
-    pub(super) async fn inherit_damage(&self, hashes: Vec<u64>) -> io::Result<()> {
-        let damage = self.inherited_damage.load_full();
-        check_hash_count(damage.len() + hashes.iter().filter(|hash| !damage.contains_key(hash)).count())?;
-        self.ask_control(|reply| ControlInput::InheritDamage(hashes, reply)).await;
-        Ok(())
+    /// Returns the next `limit` hashes from `cursor` on, in ascending order. `cursor` is `None` after the last one.
+    pub(super) fn list_inherited_hashes(&self, cursor: &mut Option<u64>, limit: usize) -> Vec<u64> {
+        let damage = self.inherited_damage.read();
+        let mut hashes = damage.range(cursor.unwrap_or(0)..).map(|(&hash, _)| hash);
+        let page = Vec::from_iter(hashes.by_ref().take(limit));
+        *cursor = hashes.next();
+        page
     }
 
-    /// Ends the quarantine of `dropped_hashes`, and of the inherited hashes whose outcomes the store has by now.
-    pub(super) async fn resolve_inherited_damage(&self, dropped_hashes: &[u64]) {
-        let mut resolved_hashes = Vec::new();
-        for hash in self.list_inherited_hashes() {
+    /// Ends the quarantine of those of the inherited `hashes` whose outcomes the store has by now. Returns the others.
+    pub(super) async fn resolve_stored_damage(&self, hashes: Vec<u64>) -> Vec<u64> {
+        let (mut stored_hashes, mut absent_hashes) = (Vec::new(), Vec::new());
+        for hash in hashes {
             // The store itself quarantines a record that is damaged here too.
-            if dropped_hashes.contains(&hash) || self.driver.read_by_hash(hash).await != Ok(Vec::new()) {
-                resolved_hashes.push(hash);
-            }
+            let is_absent = self.driver.read_by_hash(hash).await == Ok(Vec::new());
+            if is_absent { &mut absent_hashes } else { &mut stored_hashes }.push(hash);
         }
-        if !resolved_hashes.is_empty() {
-            let outcome_count = self.driver.sync_store().await;
+        self.resolve_inherited_damage(stored_hashes).await;
+        absent_hashes
+    }
+
+    /// Ends the quarantine of `hashes`, as far as they are inherited.
+    pub(super) async fn resolve_inherited_damage(&self, mut hashes: Vec<u64>) {
+        hashes.retain(|hash| self.inherited_damage.read().contains_key(hash));
+        if hashes.is_empty() {
+            return;
+        }
+        let outcome_count = self.driver.sync_store().await;
+        // The shards' look-ups wait while the control removes a chunk.
+        for resolved_hashes in hashes.chunks(CatchUpFrame::MAX_ITEM_COUNT).map(<[u64]>::to_vec) {
             self.ask_control(|reply| ControlInput::ResolveDamage { resolved_hashes, outcome_count, reply }).await;
         }
     }
@@ -86,7 +89,6 @@ impl<D: Driver> Node<D> {
                 Ok((intact, _)) => outcomes.extend(intact),
                 Err(_) => hashes.push(self.driver.find_damaged_hash(sequence).ok_or(io::Error::other(error))?),
             }
-            check_hash_count(hashes.len())?;
         }
         Ok((outcomes, end_sequence, hashes))
     }

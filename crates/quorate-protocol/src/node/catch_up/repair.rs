@@ -14,7 +14,7 @@ use super::CatchUpStream;
 use super::details::DetailSources;
 use crate::node::{Damaged, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
-use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
+use crate::{CatchUpScope, ExecutorIndex, ExecutorSet, InheritedDamage, IntentKey, Outcome, Slot};
 
 const REPAIR_INTERVAL_US: u64 = 100_000;
 
@@ -48,7 +48,7 @@ impl<D: Driver> Node<D> {
 
     /// Runs for the life of the executor, also during its recovery. `connect` opens a stream to a peer.
     pub async fn run_repairs<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) -> ! {
-        let mut first_index = 0;
+        let (mut first_index, mut inherited_cursor) = (0, None);
         let mut logged_outcomes = self.list_damaged_logged_outcomes().await;
         loop {
             self.driver.sleep(REPAIR_INTERVAL_US).await;
@@ -57,13 +57,13 @@ impl<D: Driver> Node<D> {
             if !logged.is_empty() {
                 self.driver.repair_outcomes(&logged, &[]).await;
             }
-            self.resolve_inherited_damage(&[]).await;
             // Each round continues after the records that the previous one could not resolve.
             let mut hashes = self.driver.list_damaged_hashes(first_index + self.settings.repair_batch_size);
             hashes.drain(..first_index.min(hashes.len()));
             let is_last_round = hashes.len() < self.settings.repair_batch_size;
             if is_last_round {
-                hashes.extend(self.list_inherited_hashes());
+                let inherited = self.list_inherited_hashes(&mut inherited_cursor, self.settings.repair_batch_size);
+                hashes.extend(self.resolve_stored_damage(inherited).await);
             }
             let unresolved_count = self.repair_outcomes(&connect, hashes).await;
             first_index = if is_last_round { 0 } else { first_index + unresolved_count };
@@ -124,12 +124,13 @@ impl<D: Driver> Node<D> {
         hashes.retain(|hash| {
             absent_at.get(hash).is_some_and(|&peers| (peers & trusted).len() >= cluster.get_quorum_size())
         });
+        let damaged_count = unrepaired_count - hashes.len();
         if !hashes.is_empty() {
             self.store_progress(None, retention_floor).await;
             self.driver.repair_outcomes(&[], &hashes).await;
-            self.resolve_inherited_damage(&hashes).await;
+            self.resolve_inherited_damage(hashes).await;
         }
-        unrepaired_count - hashes.len()
+        damaged_count
     }
 
     async fn fetch_copies(&self, mut stream: impl CatchUpStream, hashes: Vec<u64>) -> io::Result<PeerCopies> {
@@ -162,8 +163,9 @@ impl<D: Driver> Node<D> {
     ) -> io::Result<()> {
         let is_ready = self.is_ready();
         // A disk that inherited a hash while it was complete counts as a recovering one does. Any other is no witness.
-        let inherited = self.inherited_damage.load_full();
-        let is_active = is_ready && hashes.iter().all(|hash| inherited.get(hash) != Some(&true));
+        let find_inherited = |hash: &u64| Some((*hash, *self.inherited_damage.read().get(hash)?));
+        let inherited = InheritedDamage::from_iter(hashes.iter().filter_map(find_inherited));
+        let is_active = is_ready && !inherited.values().any(|&was_complete| was_complete);
         let is_source = self.create_reply(peer, CatchUpScope::Outcomes).await.is_ok();
         // An intent that finishes meanwhile is in this list, among the outcomes, or both.
         let mut unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();

@@ -29,7 +29,7 @@ impl<D: Driver> Node<D> {
         };
         let first_position = self.ask_control(|reply| ControlInput::AcceptCatchUp(request.clone(), reply)).await;
         let mut position = first_position.ok_or_else(create_source_error)?;
-        if request.scope == CatchUpScope::Gap && !self.list_inherited_hashes().is_empty() {
+        if request.scope == CatchUpScope::Gap && self.count_inherited_hashes() > 0 {
             return Err(io::Error::other("this executor may lack a landing that awaits its repair"));
         }
         if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
@@ -37,9 +37,10 @@ impl<D: Driver> Node<D> {
         }
         self.sync_log_for_peer().await?;
         // An outcome that resolves one of these later is among the pages, or is found by the requester's repair.
-        let inherited_hashes = self.list_inherited_hashes();
-        if !inherited_hashes.is_empty() {
-            stream.send_frame(CatchUpFrame::DamagedHashes(inherited_hashes)).await?;
+        let mut cursor = (self.count_inherited_hashes() > 0).then_some(0);
+        while cursor.is_some() {
+            let hashes = self.list_inherited_hashes(&mut cursor, CatchUpFrame::MAX_ITEM_COUNT);
+            stream.send_frame(CatchUpFrame::DamagedHashes(hashes)).await?;
         }
         // The long part goes first, so that the state below is recent when it arrives.
         self.send_pages(stream, &request, &mut position).await?;
