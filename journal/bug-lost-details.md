@@ -18,9 +18,9 @@ fix skipped a paused peer, which a tester (a model) showed as `paused_source_los
 A landing that an executor's node omitted, or whose fee payer it did not watch, reached its store only when a client asked for the id.
 
 **Fix** (`catch_up/overlooked.rs`): every 5 s an executor compares the sum of the keys that its scanner saw with two peers' sums. Only a difference costs a comparison of keys.
-A range that too few peers have answered is stored, so it outlasts a restart.
+The start of the next range is stored, so it outlasts a restart.
 
-**Cost:** two short connections per executor every 5 s. A restart within 10 s of the omission, before any comparison has failed, still skips that range.
+**Cost:** two short connections per executor every 5 s.
 
 The first comparison of a process follows a whole interval of service. With an earlier one, `short_window_does_not_congest_links_that_carry_the_load` missed 35 intents, although
 no key was copied and the simulator charges no link for a stream: only the random draws had shifted. That workload is at the edge of its link. With or without the comparison it misses 1,200 to 4,400
@@ -28,6 +28,18 @@ of 15,000 intents on five of the seeds 42 to 48, which is not fixed.
 
 **Tests:** `omitted_landing_reaches_the_outcome_stream`, `landing_that_two_connected_executors_overlook_reaches_their_outcome_streams`,
 `landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream`.
+
+### A restart within 10 s of the omission
+
+**Found by:** the comparison's author (a model). The range's start was stored only after a failed comparison, because a new process has no digest of earlier blocks.
+
+**Fix:** the start is always stored. For a range that began before its scan, an executor computes the digest from the end of its store (`catch_up/recent_landings.rs`), on either side of the comparison.
+
+**Rejected, by reading:** comparing keys after every restart needs a look-up for each landing of the downtime, at two peers, and most of those read the disk.
+
+**Cost:** one sequential read of the outcomes since about 10 s before the crash. A peer that has restarted too reads for at most 2 s; keys are compared if that does not suffice.
+
+**Test:** `restart_directly_after_an_omission_compares_its_range`.
 
 ## A landing from the block alone passed every token filter and outlasted the retention (rows 23 and 53)
 
@@ -43,6 +55,15 @@ which takes up to 2 s and happens at most once a minute.
 that outlasts the retention, no peer has the details any more.
 
 **Tests:** `landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention`, and `tests/completion.rs` in `quorate-storage`.
+
+### A crash before the range was logged
+
+**Found by:** a model, by reading, and shown in the simulator. The scanner stores a landing, and a progress record has its range up to 100 ms later. After a crash in between the landing
+was known, so nothing noted it again, and it never got its token.
+
+**Fix:** a start reads the landings after the logged followed slot, and notes those without details. A recovery also notes the landings that it has to copy without them.
+
+**Test:** `landing_that_is_stored_directly_before_a_crash_gets_its_token`.
 
 ## A voter that inherited a damaged landing lost its details
 

@@ -324,8 +324,8 @@ impl Coordinator {
     }
 
     /// See [`Progress::uncompared_start`].
-    pub fn set_uncompared_start(&mut self, start: Option<Checkpoint>) {
-        self.progress.uncompared_start = start;
+    pub fn set_uncompared_start(&mut self, start: Checkpoint) {
+        self.progress.uncompared_start = Some(start);
     }
 
     /// See [`Progress::incomplete_sequences`].

@@ -78,7 +78,7 @@ pub struct Progress {
     pub revoked_stop_ids: StopIds,
     /// The peers that had replied when a recovery met an unknown landing. One of their disks may be the stale one.
     pub suspect_sources: ExecutorSet,
-    /// The progress from which too few peers have compared their landings with this executor's, if a comparison has failed.
+    /// The progress from which too few peers have compared their landings with this executor's.
     pub uncompared_start: Option<Checkpoint>,
     /// The part of the store whose landings may lack details that a peer has.
     pub incomplete_sequences: Option<Range<u64>>,

@@ -56,7 +56,7 @@ pub enum CatchUpFrame {
         start_slot: Slot,
         end_slot: Slot,
     },
-    /// The digest is `None` if the peer's scan began after `start_slot`.
+    /// The digest is `None` if the peer could not compute it in time.
     Digest {
         scanned_slot: Slot,
         digest: Option<u64>,

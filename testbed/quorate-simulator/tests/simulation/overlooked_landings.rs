@@ -249,14 +249,17 @@ fn landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_
 }
 
 #[test]
-#[should_panic(expected = "the store lacks the landing")]
-fn known_issue_restart_directly_after_an_omission_skips_its_comparison() {
-    let mut world = start_world(create_settings());
-    drop_messages(&mut world, &ALL, &[E]);
-    world.apply_fault(FaultKind::OmittedLandings.with_targets([E]));
-    world.fire_trigger(&create_trigger(A));
-    assert!(world.wait_until(TIMEOUT_US, |world| get_intent(world).overlooked_by.contains(E)));
-    world.run_for(800 * MS);
-    world.apply_fault(FaultKind::Kill.with_targets([E]));
-    await_stored_landing(&mut world, E);
+fn restart_directly_after_an_omission_compares_its_range() {
+    for (service_us, targets) in [(0, &[E][..]), (20 * SECOND, &[E]), (20 * SECOND, &ALL)] {
+        let mut world = start_world(create_settings());
+        world.run_for(service_us);
+        drop_messages(&mut world, &ALL, &[E]);
+        world.apply_fault(FaultKind::OmittedLandings.with_targets([E]));
+        world.fire_trigger(&create_trigger(A));
+        assert!(world.wait_until(TIMEOUT_US, |world| get_intent(world).overlooked_by.contains(E)));
+        world.run_for(800 * MS);
+        assert!(world.list_outcomes(E).is_empty());
+        world.apply_fault(FaultKind::Kill.with_targets(targets.iter().copied()));
+        await_stored_landing(&mut world, E);
+    }
 }

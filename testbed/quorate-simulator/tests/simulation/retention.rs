@@ -1,7 +1,7 @@
 //! A retention that only some executors have.
 
 use quorate_protocol::{Answer, RequestFlags, TokenId};
-use quorate_simulator::{ChainSettings, FaultKind, SECOND, Settings, Trigger, create_topology};
+use quorate_simulator::{ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
 
 use crate::fixture::*;
 
@@ -71,6 +71,23 @@ fn landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention() {
         let has_token = world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E)[0].details.token == expected);
         assert!(has_token, "restarts={restarts}");
         assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
+        finish_run(&mut world);
+    }
+}
+
+#[test]
+fn landing_that_is_stored_directly_before_a_crash_gets_its_token() {
+    for (kind, delay_us) in [(FaultKind::Kill, 0), (FaultKind::PowerLoss, 10 * MS)] {
+        let mut world = start_world(create_settings());
+        world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
+        let expected = Some(TokenId::from_name("bot"));
+        world.fire_trigger(&Trigger { token: expected, ..create_trigger(A) });
+        assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+        world.run_for(delay_us);
+        world.apply_fault(kind.with_targets([E]));
+        world.undo_all_faults();
+        let has_token = |world: &World| world.list_outcomes(E).iter().any(|outcome| outcome.details.token == expected);
+        assert!(world.wait_until(TIMEOUT_US, has_token), "kind={kind:?}");
         finish_run(&mut world);
     }
 }

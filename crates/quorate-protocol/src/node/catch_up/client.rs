@@ -170,7 +170,11 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
         // An outcome that this store has dropped would otherwise appear in its stream a second time.
         let retention_floor = self.node.get_own_retention_floor();
         outcomes.retain(|outcome| outcome.is_retained(retention_floor));
+        let start_sequence = self.node.driver.get_store_status().outcome_count;
         self.counts.outcome_count += self.node.driver.import_outcomes(&outcomes).await;
+        if !has_details {
+            self.node.note_incomplete_outcomes(start_sequence);
+        }
         Ok(())
     }
 

@@ -2,13 +2,13 @@
 //! them a landing passes every token filter, and the retention cannot tell whether its id is slot-bound.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use super::CatchUpStream;
 use super::details::{DetailSources, lacks_details};
-use crate::ExecutorIndex;
-use crate::node::{Driver, Node};
+use crate::node::{ControlInput, Driver, Node};
 use crate::wire::CatchUpFrame;
+use crate::{ExecutorIndex, Outcome};
 
 const COMPLETION_INTERVAL_US: u64 = 5_000_000;
 /// A completion rewrites whole segments, so the next one waits this long, unless it continues the same range.
@@ -26,8 +26,22 @@ impl<D: Driver> Node<D> {
             Some(sequences.as_ref().map_or(start_sequence, |known| known.start.min(start_sequence))..end_sequence);
     }
 
+    /// Finds the landings without details that an earlier process stored, but had not yet noted in its progress. The
+    /// scanner notes them before their block counts as followed.
+    async fn note_recent_landings(&self) {
+        let followed_slot = self.ask_control(ControlInput::CreateCheckpoint).await.followed_slot;
+        let note_landing = |outcome: &Outcome, _, page_start| {
+            if lacks_details(outcome) {
+                self.note_incomplete_outcomes(page_start);
+            }
+            ControlFlow::Continue(())
+        };
+        self.visit_recent_landings(followed_slot, note_landing).await;
+    }
+
     /// Runs for the life of the executor. `connect` opens a stream to a peer.
     pub async fn run_completions<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) -> ! {
+        self.note_recent_landings().await;
         loop {
             self.driver.sleep(COMPLETION_INTERVAL_US).await;
             let has_quorum = self.cluster.find_quorum_delay_us(self.get_view().inactive).is_some();

@@ -7,6 +7,7 @@ mod details;
 mod gaps;
 mod inherited_damage;
 mod overlooked;
+mod recent_landings;
 mod repair;
 mod server;
 mod stalled_log;

@@ -3,18 +3,22 @@
 //!
 //! Executors compare a digest of the landings that their scanners saw in a range of slots. Only a difference costs a
 //! comparison of keys. A quorum includes an executor that overlooked nothing, so each range is compared with that many.
+//! For a range that began before this process's scan, the digest is that of the stored landings.
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::ControlFlow;
 
 use super::CatchUpStream;
 use crate::node::{ControlInput, Driver, Node};
 use crate::wire::CatchUpFrame;
-use crate::{CatchUpRequest, Checkpoint, ExecutorIndex, IntentKey, Slot};
+use crate::{CatchUpRequest, Checkpoint, ExecutorIndex, IntentKey, Outcome, Slot};
 
 const COMPARISON_INTERVAL_US: u64 = 5_000_000;
 /// The peers' scanners get this long to reach the end of a range.
 const SCANNER_MARGIN_US: u64 = 1_000_000;
+/// A peer's request for a digest reads the store for at most this long, so that its stream does not time out.
+const MAX_READ_TIME_US: u64 = 2_000_000;
 /// The digests of this many blocks with a landing are kept, which is at least 29 hours on Solana.
 const MAX_BLOCK_COUNT: usize = 1 << 18;
 
@@ -24,7 +28,7 @@ pub(in crate::node) struct LandingDigests {
     /// Each slot with the sum through it, in order. The first is the scan's start, or the oldest that is kept.
     sums: VecDeque<(Slot, u64)>,
     scanned_slot: Slot,
-    /// The progress at the scan's start, or at an earlier comparison that is still due.
+    /// The progress at the last comparison of an earlier process, or else at the scan's start.
     first_range_start: Option<Checkpoint>,
 }
 
@@ -72,9 +76,10 @@ impl<D: Driver> Node<D> {
             let start = range_start.or(self.landing_digests.lock().first_range_start).unwrap_or(end);
             self.driver.sleep(SCANNER_MARGIN_US).await;
             let is_complete = self.compare_landings(&connect, &start, end.followed_slot).await;
-            range_start = Some(if is_complete { end } else { start });
-            let uncompared_start = (!is_complete).then(|| Box::new(start));
-            self.driver.send_to_control(&mut vec![ControlInput::UncomparedLandings(uncompared_start)]);
+            if is_complete {
+                range_start = Some(end);
+                self.driver.send_to_control(&mut vec![ControlInput::UncomparedLandings(Box::new(end))]);
+            }
         }
     }
 
@@ -89,9 +94,13 @@ impl<D: Driver> Node<D> {
         if end_slot <= start_slot {
             return true;
         }
-        let own_digest = self.landing_digests.lock().compute_digest(start_slot, end_slot);
+        let peers = self.cluster.peers - self.get_view().inactive;
+        if peers.len() < required_count {
+            return false;
+        }
+        let own_digest = self.find_digest(start_slot, end_slot, u64::MAX).await;
         let (mut compared_count, mut differing_peers) = (0, Vec::new());
-        for peer in Vec::from_iter(self.cluster.iter_nearest_peers(self.cluster.peers - self.get_view().inactive)) {
+        for peer in Vec::from_iter(self.cluster.iter_nearest_peers(peers)) {
             let exchange = async {
                 let mut stream = connect(peer).await?;
                 stream.send_frame(CatchUpFrame::DigestRequest { start_slot, end_slot }).await?;
@@ -125,11 +134,26 @@ impl<D: Driver> Node<D> {
         false
     }
 
-    pub(super) fn create_digest_frame(&self, start_slot: Slot, end_slot: Slot) -> CatchUpFrame {
-        let digests = self.landing_digests.lock();
-        CatchUpFrame::Digest {
-            scanned_slot: digests.scanned_slot,
-            digest: digests.compute_digest(start_slot, end_slot),
+    /// Returns the digest of the landings after `start_slot` through `end_slot`, unless reading them lasts until `end_us`.
+    async fn find_digest(&self, start_slot: Slot, end_slot: Slot, end_us: u64) -> Option<u64> {
+        let scanned_digest = self.landing_digests.lock().compute_digest(start_slot, end_slot);
+        if scanned_digest.is_some() {
+            return scanned_digest;
         }
+        let mut digest = 0_u64;
+        let add_landing = |outcome: &Outcome, slot: Slot, _| {
+            if slot <= end_slot {
+                digest = digest.wrapping_add(LandingDigests::hash_key(outcome.key));
+            }
+            if self.driver.get_monotonic_us() < end_us { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        self.visit_recent_landings(start_slot, add_landing).await.map(|()| digest)
+    }
+
+    pub(super) async fn create_digest_frame(&self, start_slot: Slot, end_slot: Slot) -> CatchUpFrame {
+        let scanned_slot = self.landing_digests.lock().scanned_slot;
+        let end_us = self.driver.get_monotonic_us() + MAX_READ_TIME_US;
+        let digest = if scanned_slot < end_slot { None } else { self.find_digest(start_slot, end_slot, end_us).await };
+        CatchUpFrame::Digest { scanned_slot, digest }
     }
 }

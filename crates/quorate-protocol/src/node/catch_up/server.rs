@@ -23,7 +23,7 @@ impl<D: Driver> Node<D> {
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
             CatchUpFrame::DetailRequest(keys) => return self.serve_details(stream, keys).await,
             CatchUpFrame::DigestRequest { start_slot, end_slot } => {
-                return stream.send_frame(self.create_digest_frame(start_slot, end_slot)).await;
+                return stream.send_frame(self.create_digest_frame(start_slot, end_slot).await).await;
             }
             _ => return Err(io::Error::other("expected a request frame")),
         };
