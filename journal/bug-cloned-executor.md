@@ -12,12 +12,7 @@ peers or every peer's reply. It stays complete, so it is still a source, and fiv
 
 **Tests:** `restored_copy_waits_for_the_peers_that_hold_a_refusal`, `three_moved_disks_start_with_an_empty_one`.
 
-## Still open: a rolled-back block device (row 1)
-
-In run 1, A, B and C refuse an id while D and E are down, and A's device is rolled back. In run 2, A is switched off at the snapshot and
-nothing is refused. B and C are then unreachable. A, D and E have equal bytes in both runs, and the ledger has no trace of a refusal. They must serve in
-run 2, so they land the id in run 1. Only state outside the device could tell the runs apart.
-**Expected failure:** `known_issue_rolled_back_block_device_forgets_a_refusal`.
+A rolled-back block device (row 1) has [its own entry](bug-rollback-without-a-trace.md).
 
 ## An identical clone across a partition (row 7)
 

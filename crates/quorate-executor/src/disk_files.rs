@@ -28,7 +28,6 @@ impl DiskFiles {
         store_options: StoreOptions,
         has_retention: bool,
     ) -> anyhow::Result<(Self, Replay)> {
-        let has_disk_moved = directory.has_moved();
         let open_store =
             |options| start_threads(Placement::Idle, || OutcomeStore::open_with_options(directory, options));
         let (store, log) = std::thread::scope(|scope| {
@@ -37,6 +36,8 @@ impl DiskFiles {
             (store, log_thread.join().expect("opening the log does not panic"))
         });
         let OpenedLog { log, mut records, gap_index, fingerprints } = log?;
+        log.start_witness(gap_index.is_some())?;
+        let has_disk_moved = directory.has_moved();
         // The segments beside a run of another history count only if the log's digest proves them whole.
         let provable = fingerprints.last().filter(|fingerprint| fingerprint.has_digest());
         let has_foreign_run = store.as_ref().is_err_and(StorageError::is_mixed_histories) && provable.is_some();

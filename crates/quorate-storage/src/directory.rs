@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use quorate_types::ExecutorIndex;
@@ -45,7 +45,7 @@ struct LockedDirectory {
     path: PathBuf,
     /// The low and high halves of the cluster id, the executor index, and 1 if formatted.
     identity: Mutex<ControlFile<4>>,
-    has_moved: bool,
+    has_moved: AtomicBool,
     /// See [`DataDirectory::invalidate_location`].
     is_invalidated: AtomicBool,
     /// `None` before [`DataDirectory::claim_location`].
@@ -105,7 +105,7 @@ impl DataDirectory {
         let directory = Self(Arc::new(LockedDirectory {
             path: path.to_owned(),
             identity: Mutex::new(identity),
-            has_moved,
+            has_moved: has_moved.into(),
             is_invalidated: AtomicBool::new(false),
             claim: Mutex::default(),
             lock,
@@ -124,11 +124,21 @@ impl DataDirectory {
     /// Returns whether the directory was copied, restored or moved to another machine between the last
     /// [`DataDirectory::record_location`] and its opening. It is false without a record, and true if that is corrupt.
     pub fn has_moved(&self) -> bool {
-        self.0.has_moved
+        self.0.has_moved.load(Ordering::Relaxed)
+    }
+
+    /// Durably counts the directory as restored, although it matches its location.
+    pub(crate) fn mark_restored(&self) -> Result<()> {
+        self.0.has_moved.store(true, Ordering::Relaxed);
+        self.invalidate_location()
     }
 
     pub(crate) fn get_invalidation_flag(&self) -> &AtomicBool {
         &self.0.is_invalidated
+    }
+
+    pub(crate) fn get_identity_values(&self) -> [u64; 4] {
+        self.0.identity.lock().get_values()
     }
 
     pub(crate) fn get_claim(&self) -> &Mutex<Option<Claim>> {

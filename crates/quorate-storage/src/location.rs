@@ -9,7 +9,8 @@
 //! - `location` holds its own inode number, and the executor replaces it whenever it has stored something new. An older
 //!   one therefore differs, even if it is written back without a truncation.
 //!
-//! A snapshot of the block device reproduces all that, so it is detected only on a machine with another id.
+//! A snapshot of the block device reproduces all that, so it is detected only on a machine with another id, or by the
+//! [log's witness](crate::Log::start_witness).
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -158,6 +159,13 @@ impl Claim {
 }
 
 impl DataDirectory {
+    /// Returns a hash that a restore in place or of the block device keeps, and that any other directory lacks.
+    pub(crate) fn compute_identity_hash(&self) -> Result<u64> {
+        let [path, ..] = list_control_paths(self.get_path());
+        let (file, [low, high, executor_index, _]) = (FileIdentity::read(&path)?, self.get_identity_values());
+        Ok(hash_values(&[low, high, executor_index, file.inode_number, file.birth_time_ns]))
+    }
+
     /// Makes every later start count the directory as moved, until [`DataDirectory::record_location`]. It must precede
     /// [`DataDirectory::claim_location`].
     pub fn invalidate_location(&self) -> Result<()> {

@@ -11,6 +11,7 @@ mod salvage;
 mod segments;
 mod threads;
 mod trailer;
+mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,7 +61,7 @@ pub struct Log {
     shared: Arc<Shared>,
     writer_thread: Option<JoinHandle<()>>,
     segment_thread: Option<JoinHandle<()>>,
-    _directory: DataDirectory,
+    directory: DataDirectory,
 }
 
 impl Log {
@@ -101,7 +102,7 @@ impl Log {
         let writer_thread = Some(spawn_thread("log-writer", move || thread_shared.run_writer()));
         let thread_shared = Arc::clone(&shared);
         let segment_thread = Some(spawn_thread("log-segments", move || thread_shared.run_segment_manager(files)));
-        Ok((Self { shared, writer_thread, segment_thread, _directory: directory.clone() }, replay.records))
+        Ok((Self { shared, writer_thread, segment_thread, directory: directory.clone() }, replay.records))
     }
 
     /// Queues `batch` without I/O. It is durable once [`LogListener::on_synced`] reports this ticket or a later one,

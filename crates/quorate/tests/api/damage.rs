@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use quorate_api::Intent;
@@ -131,18 +131,59 @@ async fn cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_t
         let status = Command::new("chmod").args(["--recursive", "go-rwx"]).arg(&executor.data_dir).status();
         assert!(status.unwrap().success());
         let path = executor.data_dir.join("log/000000000001.segment");
-        let block_index = fs::read(&path).unwrap().chunks(4096).rposition(|block| block[..8] == 1_u64.to_le_bytes());
-        File::options()
-            .write(true)
-            .open(path)
-            .unwrap()
-            .write_all_at(&[0; 512], block_index.unwrap() as u64 * 4096)
-            .unwrap();
+        let bytes = fs::read(&path).unwrap();
+        let blocks = Vec::from_iter(bytes.chunks(4096));
+        // The replay reads the second copy only if the first is bad. A later frame, if there is one, is an empty seal.
+        let is_mirrored = |pair: &[&[u8]]| pair[0][..8] == 1_u64.to_le_bytes() && pair[0][40..] == pair[1][40..];
+        let offset = blocks.windows(2).rposition(is_mirrored).unwrap() as u64 * 4096;
+        File::options().write(true).open(path).unwrap().write_all_at(&[0; 512], offset).unwrap();
     }
     cluster.cluster.undo_fault(outage).unwrap();
     let address = cluster.description.executors[0].http_url.trim_start_matches("http://");
     wait_until(async || std::net::TcpStream::connect(address).is_ok()).await;
     wait_until(async || cluster.get(0, "/v1/intents/late?wait_ms=100").await.1["status"] == "refused").await;
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+/// As after a rollback of the block device, every inode stays and `location` matches them.
+#[tokio::test]
+async fn executor_whose_disk_is_rolled_back_without_a_trace_waits_for_the_holders_of_a_refusal() {
+    let cluster = TestCluster::start().await;
+    let executors = &cluster.description.executors;
+    let kill_executors = |indexes: Range<usize>| {
+        let targets = executors[indexes].iter().map(|executor| executor.name.clone()).collect();
+        cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap()
+    };
+    let first_outage = kill_executors(3..EXECUTOR_COUNT);
+    let list_history = || ["log", "outcomes"].map(|name| list_files(&executors[0].data_dir.join(name))).concat();
+    let pause = cluster.apply_fault(FaultKind::Pause, &executors[0].name);
+    let snapshot = Vec::from_iter(list_history().into_iter().filter_map(|path| Some((fs::read(&path).ok()?, path))));
+    cluster.cluster.undo_fault(pause).unwrap();
+    let late_intent = Intent { triggered_at_ms: Some(1_700_000_000_000), ..create_intent("late", 0) };
+    assert_eq!(cluster.submit(0, &late_intent).await["status"], "refused");
+    let [own_outage, holder_outage] = [0..1, 1..3].map(kill_executors);
+    for path in list_history().into_iter().filter(|path| snapshot.iter().all(|(_, kept)| kept != path)) {
+        fs::remove_file(path).unwrap();
+    }
+    for (bytes, path) in &snapshot {
+        let file = File::options().write(true).create(true).truncate(false).open(path).unwrap();
+        file.write_all_at(bytes, 0).unwrap();
+        if file.metadata().unwrap().len() > bytes.len() as u64 {
+            file.set_len(bytes.len() as u64).unwrap();
+        }
+    }
+    let log_length = fs::read_to_string(&executors[0].log).unwrap().len();
+    let has_logged = |text: &str| fs::read_to_string(&executors[0].log).unwrap()[log_length..].contains(text);
+    [first_outage, own_outage].into_iter().for_each(|outage| cluster.cluster.undo_fault(outage).unwrap());
+    wait_until(async || has_logged("is a copy or may be stale") || has_logged("recovery is complete")).await;
+    assert!(!has_logged("recovery is complete"), "the rollback goes undetected");
+    cluster.cluster.undo_fault(holder_outage).unwrap();
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    assert_eq!(cluster.submit(3, &create_intent("late", 0)).await["status"], "refused");
 }
 
 #[tokio::test]

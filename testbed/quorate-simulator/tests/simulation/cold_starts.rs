@@ -112,6 +112,7 @@ fn restored_copy_waits_for_the_peers_that_hold_a_refusal() {
     check_service(&mut world, &ALL, outcome);
 }
 
+/// The machine is rebooted too, so the log has no witness.
 #[test]
 #[should_panic(expected = "the refused id has landed")]
 fn known_issue_rolled_back_block_device_forgets_a_refusal() {

@@ -1,0 +1,38 @@
+# A rollback that leaves no trace on the disk forgot a refusal
+
+Covers a rolled-back block device, a `restic` restore directly after a crash, and a last log write with both copies overwritten.
+**Found by:** reviews by a model, and by independent testers (models). With two peers unreachable, a refused id landed, or a stop was forgotten.
+
+**Cause:** in all three cases the disk equals one whose executor went down a little earlier, and such a disk must count in a cold start.
+
+**Fix** (`log/witness.rs`): the earlier arguments took the disk for the executor's only memory, but the machine's memory outlives the process. The log's writer copies each synced position to a file in `/dev/shm`
+before it reports the sync. A start whose log ends before that position counts as restored, which `location` keeps until a recovery ends. The position is never ahead of a completed sync, so no crash
+makes an intact disk look restored. The file's name has the cluster, the executor and the inode of `identity`, so an empty directory or an unmounted volume has another one.
+
+**Cost:** one write to tmpfs per sync, and one page of memory per data directory until the next reboot. No format changes. A rolled-back disk that has lost nothing of importance now also waits for three active peers or every peer's reply.
+
+**Rejected:** a witness on another disk survives a reboot, but makes every vote wait for a second device, and a snapshot of a virtual machine includes it. Replacing `location` before each refusal counts
+would put two more syncs before the votes in the same frame, and help only against `restic`. The peers already remember each executor's log position and incarnations, but the two that remain in these cases have heard nothing since the snapshot.
+
+**Tests:** `tests/witness.rs` in `quorate-storage`, and `executor_whose_disk_is_rolled_back_without_a_trace_waits_for_the_holders_of_a_refusal` on real processes.
+
+## What remains: the machine's memory is lost too
+
+A stop is covered from the first sync of the log after it, which its confirmation does not [await](bug-resume-during-recovery.md). Otherwise only a reboot hides a rollback.
+
+**Claim.** If all of A's state can return to an earlier time, and executors submit only their clients' transactions, then promises 1 and 4 cannot both hold.
+
+**Proof.** D and E are off from before time t until time u.
+
+1. In run 1, A loses power at t. B and C then decide nothing, and fail for good. At u, A, D and E start and get a request for x. They are a connected quorum, so promise 1 makes them land x.
+2. In run 2, A runs on after t, and A, B and C refuse x, as promise 3 requires of a late request. B and C fail, and A's state returns to t. At u, A, D and E start and get the same request.
+
+From u on, A, D and E have the same state, clocks and messages in both runs. They read the same blocks, because a refusal submits nothing. They therefore land x in run 2, after a client was told "refused". ∎
+
+The same holds for a stop, and for a last write whose copies are all erased: t is then the moment before that write. For `restic` the proof holds only within the 100 ms before `location` is renewed, and syncs before each refusal could close that window.
+
+The second assumption is a choice. Three executors could anchor each refusal in a transaction of their own before they answer. That spends fees on bytes that no client asked for, leaves every
+refusal `pending` during a ledger outage, and cannot cover a stop, which forbids sending.
+
+**Expected failures:** `known_issue_rolled_back_block_device_forgets_a_refusal`, `known_issue_snapshot_from_just_before_a_crash_is_a_restore_even_without_a_truncation`,
+`known_issue_overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write`.
