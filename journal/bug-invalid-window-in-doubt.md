@@ -13,3 +13,8 @@ take the backup. A 401 or `missing_scope` does not, because it can overtake the 
 
 **Tests.** `test_empty_window_is_rejected_without_a_backup`, and the scenarios `invalid_intent_with_a_lost_backup_is_rejected_after_its_window`
 and `rejection_does_not_end_an_intent_whose_backup_is_at_a_silent_executor`.
+
+## oversized_intent_in_doubt
+
+An independent tester (a model) showed the same for a 413, in 89 of 90 calls from a distant bot. An executor judges a size by the bytes alone, so its 413 now counts like a 400.
+The scenario is `oversized_intent_with_a_lost_backup_is_rejected_after_its_window`. A 410 does not count, because the backup may have come before the slot left the retention.

@@ -171,7 +171,7 @@ export class Router {
     if (call.kind !== "read" && mayHaveEffect) call.indeterminateReason = error.message;
     call.lastError = error;
     // The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance.
-    if ([400, 403].includes(error.httpStatus) && error.code !== "missing_scope") call.expiredBackups &= ~link.mask;
+    if ([400, 403, 413].includes(error.httpStatus) && error.code !== "missing_scope") call.expiredBackups &= ~link.mask;
     if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
     if (mayResend && this.#tryResend(call, error, now)) return;
