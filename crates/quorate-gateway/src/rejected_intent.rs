@@ -8,12 +8,14 @@ use quorate_protocol::{ActionHash, Answer, PendingReason};
 use quorate_transaction::compute_action_hash;
 
 use crate::engine::Reply;
+use crate::service::Service;
 
 /// A shorter wait would end before the peers deny an unused id, and so turn every error into `pending`.
 pub(crate) const MIN_READ_TIMEOUT_MS: u32 = 1_000;
 
 pub(crate) struct RejectedIntent {
     error: ApiError,
+    body: Box<[u8]>,
     /// The hashes of the action and of the whole body, which outcomes from before format version 3 hold.
     action_hashes: [ActionHash; 2],
 }
@@ -21,12 +23,17 @@ pub(crate) struct RejectedIntent {
 impl RejectedIntent {
     pub fn new(error: ApiError, body: &[u8]) -> Self {
         let body_hash = ActionHash::from_body(&[body]);
-        Self { error, action_hashes: [compute_action_hash(body).unwrap_or(body_hash), body_hash] }
+        Self { error, body: body.into(), action_hashes: [compute_action_hash(body).unwrap_or(body_hash), body_hash] }
     }
 
     /// Returns the request's result, given the `reply` to the read of its id. Returns `None` if `reply` is an error
     /// that takes precedence, because it leaves open whether the id is known. `may_have_outcome` is about this executor's store.
-    pub fn resolve_reply(&self, reply: Reply, may_have_outcome: bool) -> Option<Result<IntentStatus, ApiError>> {
+    pub fn resolve_reply(
+        &self,
+        service: &Service,
+        reply: Reply,
+        may_have_outcome: bool,
+    ) -> Option<Result<IntentStatus, ApiError>> {
         match reply {
             Reply::Answer(Answer::Unknown) => Some(Err(self.error.clone())),
             Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) if may_have_outcome => None,
@@ -39,7 +46,8 @@ impl RejectedIntent {
                 Some(Err(self.error.clone()))
             }
             Reply::Answer(Answer::Final { outcome, .. }) => {
-                let is_conflict = outcome.action_hash.is_some_and(|hash| !self.action_hashes.contains(&hash));
+                let is_conflict = outcome.action_hash.is_some_and(|hash| !self.action_hashes.contains(&hash))
+                    && !service.engine.load_validator().differs_only_by_named_fee_payer(&self.body, &outcome);
                 IntentStatus::from_answer(Answer::Final { outcome, is_conflict }).map(Ok)
             }
             _ => None,

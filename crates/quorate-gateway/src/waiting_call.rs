@@ -79,7 +79,7 @@ impl WaitingCall {
     pub fn convert_reply(&self, service: &Service, reply: Reply) -> Result<IntentStatus, ApiError> {
         let Self { key, kind, .. } = self;
         if let CallKind::Rejected(intent) = kind
-            && let Some(result) = intent.resolve_reply(reply, self.may_have_outcome(service))
+            && let Some(result) = intent.resolve_reply(service, reply, self.may_have_outcome(service))
         {
             return result;
         }
@@ -104,7 +104,12 @@ impl WaitingCall {
             }
             Reply::Answer(Answer::OutsideRetention) => Err(ErrorCode::OutsideRetention
                 .with_message(format_args!("the slot of intent key {key} has left the retention"))),
-            Reply::Answer(answer) => {
+            Reply::Answer(mut answer) => {
+                if let (CallKind::Submit { body, .. }, Answer::Final { outcome, is_conflict: is_conflict @ true }) =
+                    (kind, &mut answer)
+                {
+                    *is_conflict = !service.engine.load_validator().differs_only_by_named_fee_payer(body, outcome);
+                }
                 let mut status = IntentStatus::from_answer(answer).ok_or_else(|| {
                     ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))
                 })?;

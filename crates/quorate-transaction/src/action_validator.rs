@@ -3,9 +3,10 @@
 use std::cell::LazyCell;
 
 use bytes::Bytes;
-use quorate_types::{IntentKey, TokenId};
+use quorate_types::{ActionHash, FeePayerId, IntentKey, Outcome, TokenId};
 use solana_address::Address;
 
+use crate::body::{BodyView, compute_action_hash};
 use crate::{Action, MessageBuilder, SignerSecret, SigningKey, TransactionOptions, ValidationError};
 
 #[derive(Clone, Debug)]
@@ -50,6 +51,24 @@ impl ActionValidator {
             *address = self.derive_temporary_signer(dry_run_key).expect("the secret exists").to_bytes();
         }
         body.into()
+    }
+
+    /// Returns whether `outcome` ran the action of `body` with the same fee payer, which only one of the two requests named.
+    pub fn differs_only_by_named_fee_payer(&self, body: &[u8], outcome: &Outcome) -> bool {
+        let compute_other_hash = || {
+            let mut view = BodyView::parse(body).ok()?;
+            view.options.fee_payer = match view.options.fee_payer {
+                Some(named) if outcome.details.fee_payer == Some(FeePayerId::from_address(named.as_array())) => None,
+                Some(_) => return None,
+                None => {
+                    let default = self.message_builder.get_default_fee_payer(outcome.pinned_slot?);
+                    Some(self.message_builder.find_signing_fee_payer(&view).unwrap_or(default))
+                }
+            };
+            let other_body = view.encode().ok()?;
+            Some(compute_action_hash(&other_body).unwrap_or_else(|| ActionHash::from_body(&[&other_body])))
+        };
+        compute_other_hash().is_some_and(|hash| outcome.action_hash == Some(hash))
     }
 
     pub fn get_fee_payer_addresses(&self) -> &[Address] {

@@ -2,8 +2,8 @@
 
 use quorate_api::Intent;
 use quorate_gateway::{NodeState, Rejection, Reply};
-use quorate_protocol::{ActionHash, Answer, IntentKey, Outcome, PendingReason};
-use quorate_transaction::{Address, TransactionOptions, encode_body};
+use quorate_protocol::{ActionHash, Answer, FeePayerId, IntentKey, Outcome, PendingReason};
+use quorate_transaction::{Action, Address, FeePayer, TransactionOptions, encode_body};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create_intent, get_error};
@@ -31,6 +31,35 @@ async fn conflict_is_null_for_a_call_without_an_action() {
     assert_eq!(get_conflict(fixture.submit(&create_intent("a")).await), false);
     assert_eq!(get_conflict(fixture.post("/v1/settlements/a", "").await), Value::Null);
     assert_eq!(get_conflict(fixture.get("/v1/intents/a").await), Value::Null);
+}
+
+#[tokio::test]
+async fn naming_the_fee_payer_that_ran_is_no_conflict() {
+    let fixture = Fixture::start();
+    let default = FeePayer::from_seed([1; 32]).get_address();
+    let other = Address::from([9; 32]);
+    let create_request = |fee_payer| Intent {
+        options: TransactionOptions { fee_payer, ..TransactionOptions::default() },
+        ..create_intent("a")
+    };
+    // The fee payer that the first request named, the one that ran, the one that the resend names, and the conflict.
+    let cases = [
+        (None, default, Some(default), false),
+        (Some(default), default, None, false),
+        (None, other, Some(default), true),
+        (Some(other), other, None, true),
+    ];
+    for (named, ran, resent, expected) in cases {
+        let first = create_request(named);
+        let mut outcome = create_outcome(IntentKey::from_intent_id("a"));
+        outcome.action_hash = Some(ActionHash::from_body(&[&encode_body(&first.action, &first.options).unwrap()]));
+        outcome.details.fee_payer = Some(FeePayerId::from_address(ran.as_array()));
+        *fixture.engine.script.lock() = Script::Reply(Reply::Answer(Answer::Final { outcome, is_conflict: true }));
+        let resend = create_request(resent);
+        assert_eq!(get_conflict(fixture.submit(&resend).await), expected, "named={named:?}, resent={resent:?}");
+        let action = Action::Liquidation { version: 1, position: other };
+        assert_eq!(get_conflict(fixture.submit(&Intent { action, ..resend }).await), true);
+    }
 }
 
 #[tokio::test]

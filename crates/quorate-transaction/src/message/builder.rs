@@ -83,6 +83,12 @@ impl MessageBuilder {
     }
 
     /// Returns the fee payer of a request that names none and pins `pinned_slot`.
+    /// Returns the first configured fee payer that the instructions of `body` name as a signer.
+    pub(crate) fn find_signing_fee_payer(&self, body: &BodyView<'_>) -> Option<Address> {
+        let input = (body.strategy_name == instructions::NAME).then_some(body.input)?;
+        instructions::iter_signers(input).find(|signer| self.signers.fee_payers.contains(signer)).copied()
+    }
+
     pub fn get_default_fee_payer(&self, pinned_slot: Slot) -> Address {
         self.signers.get_default_fee_payer(pinned_slot)
     }
@@ -209,10 +215,7 @@ impl MessageBuilder {
             .map_err(ValidationError::from_invalid_action)?;
         let named_fee_payer = match body.options.fee_payer {
             Some(address) => self.signers.check_fee_payer(&address).map(|()| Some(address))?,
-            None if body.strategy_name == instructions::NAME => {
-                instructions::iter_signers(body.input).find(|signer| self.signers.fee_payers.contains(signer)).copied()
-            }
-            None => None,
+            None => self.find_signing_fee_payer(&body),
         };
         let compute_unit_limit = match body.options.compute_unit_limit {
             Some(limit) => limit,

@@ -1,0 +1,10 @@
+# named_default_fee_payer_conflicts
+
+**Found by** an independent tester (a model). A resend that named the fee payer that had run by default got `conflict: true`, on which a bot pays again.
+
+**Cause.** The action's hash includes the option, so an absent one differed from every key.
+
+**Fix.** Before it reports a conflict, the gateway hashes the other form of the request. It drops a named fee payer that the outcome records as the one that ran, and names the one that an unnamed request
+would have had at the outcome's pin. Stored hashes are unchanged.
+
+**Test.** `naming_the_fee_payer_that_ran_is_no_conflict`.
