@@ -27,3 +27,14 @@ and the error is a 400 where a 503 would send the client to another executor.
 
 **Tests.** `call_that_never_returns_only_refuses_its_intent`, `version_with_16_stuck_calls_gets_no_further_call`,
 `stack_overflow_outside_a_strategy_ends_the_process`, and the ids `looping` and `recursive` in `tests/interop/test_refusals.py`.
+
+## logging_loop_hangs_executors
+
+**Found by** an independent tester (a model). A strategy that logged in an endless loop hung up to all five executors within seven requests. One that printed silenced their logs.
+
+**Cause.** The thread was halted while it held the lock of the log's queue, or that of the standard library's `stderr`.
+
+**Fix.** The log's writer defers a halt until it has released its lock. It first touches 64 KiB of stack, so that an overflow precedes the lock. The log's thread writes to a duplicate of the descriptor.
+A strategy's own locks, and that of `eprintln!`, stay held. They block only later calls of strategies, which then time out.
+
+**Tests.** `call_is_not_halted_while_it_defers_that`, and the ids `printing` and `logging` in `tests/interop/test_refusals.py`.

@@ -39,7 +39,9 @@ def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> Non
             command = [str(binary), "explain", "--data-dir", str(tmp_path), reason]
             assert expected_text in subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
-        for intent_id, parameters in {"threaded": "AQ==", "looping": "Ag==", "recursive": "Aw=="}.items():
+        # The first call keeps the lock of standard error, which the log must not need.
+        calls = {"printing": "BQ==", "threaded": "AQ==", "looping": "Ag==", "recursive": "Aw=="}
+        for intent_id, parameters in (calls | {f"logging-{index}": "BA==" for index in range(3)}).items():
             action = {"kind": "custom", "strategy": "panicking", "parameters": parameters}
             answer = cluster.submit_intent({"intent_id": intent_id, "window_ms": 10_000, "action": action})
             assert answer["reason"] == "strategy_panicked", answer

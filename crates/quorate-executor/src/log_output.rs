@@ -5,10 +5,13 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use quorate_transaction::defer_halt;
 
 const MAX_LINE_COUNT: usize = 4096;
 /// An exit or a panic waits for standard error until the oldest queued line has this age.
@@ -28,13 +31,15 @@ pub struct LogWriter;
 
 impl Write for LogWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let mut queue = QUEUE.lock();
-        if queue.lines.len() < MAX_LINE_COUNT {
-            queue.lines.push_back((Instant::now(), bytes.to_vec()));
-            CHANGE_SIGNAL.notify_all();
-        } else {
-            queue.dropped_count += 1;
-        }
+        defer_halt(|| {
+            let mut queue = QUEUE.lock();
+            if queue.lines.len() < MAX_LINE_COUNT {
+                queue.lines.push_back((Instant::now(), bytes.to_vec()));
+                CHANGE_SIGNAL.notify_all();
+            } else {
+                queue.dropped_count += 1;
+            }
+        });
         Ok(bytes.len())
     }
 
@@ -68,11 +73,13 @@ pub fn flush_log_output(timeout: Duration) {
 
 fn write_lines() {
     quorate_scheduling::mark_service_thread();
+    // A strategy that is halted in `eprintln!` keeps the lock of `io::stderr`.
+    let mut output = File::from(io::stderr().as_fd().try_clone_to_owned().expect("standard error is open"));
     let mut queue = QUEUE.lock();
     loop {
         CHANGE_SIGNAL.wait_while(&mut queue, |queue| queue.lines.is_empty());
         let line = std::mem::take(&mut queue.lines[0].1);
-        let is_written = MutexGuard::unlocked(&mut queue, || io::stderr().write_all(&line).is_ok());
+        let is_written = MutexGuard::unlocked(&mut queue, || output.write_all(&line).is_ok());
         queue.lines.pop_front();
         queue.dropped_count += u64::from(!is_written);
         CHANGE_SIGNAL.notify_all();

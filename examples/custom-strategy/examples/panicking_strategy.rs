@@ -26,6 +26,16 @@ impl Strategy for Panicking {
             [2] => loop {
                 black_box(vec![0u8; 64]);
             },
+            [4] => loop {
+                tracing::info!("the strategy loops");
+            },
+            [5] => {
+                // `eprintln!` holds this lock for most of its time.
+                let _guard = std::io::stderr().lock();
+                loop {
+                    std::hint::spin_loop();
+                }
+            }
             _ => panic!("depth={}", compute_depth(u64::MAX)),
         }
     }

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::os::unix::thread::JoinHandleExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
 use std::sync::{Arc, OnceLock};
 use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
@@ -14,9 +14,14 @@ const STACK_BYTES: usize = 8 << 20;
 /// The guard page lies at most this much beyond [`STACK_BYTES`] from a thread's first frame.
 const GUARD_MARGIN_BYTES: usize = 1 << 20;
 
+/// A call under [`defer_halt`] may use this much stack.
+const RESERVED_STACK_BYTES: usize = 64 << 10;
+
 thread_local! {
     /// An address in the first frame of a haltable thread, and its flag. The pointer is null on any other thread.
     static HALT_STATE: Cell<(usize, *const AtomicBool)> = const { Cell::new((0, ptr::null())) };
+    /// Under [`defer_halt`], whether a request has arrived.
+    static DEFERRED_REQUEST: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
 /// The action that reports an overflow on any other thread.
@@ -61,6 +66,28 @@ impl HaltableThread {
     }
 }
 
+/// Runs `call`, in which a strategy's thread is not halted, so that it may take a lock that other threads need.
+pub fn defer_halt<T>(call: impl FnOnce() -> T) -> T {
+    // An overflow cannot be deferred, so it must precede the call.
+    #[inline(never)]
+    fn touch_reserved_stack() {
+        std::hint::black_box(&mut [0_u8; RESERVED_STACK_BYTES]);
+    }
+    if HALT_STATE.get().1.is_null() || DEFERRED_REQUEST.get().is_some() {
+        return call();
+    }
+    touch_reserved_stack();
+    DEFERRED_REQUEST.set(Some(false));
+    compiler_fence(Ordering::SeqCst);
+    let result = call();
+    compiler_fence(Ordering::SeqCst);
+    if DEFERRED_REQUEST.take() == Some(true) {
+        // SAFETY: `handle_fault` takes the signal for a request.
+        unsafe { libc::raise(libc::SIGSEGV) };
+    }
+    result
+}
+
 /// Returns the previous action. The standard library gives each of its threads the alternate stack.
 fn install_handler() -> libc::sigaction {
     // SAFETY: Zeros are a valid `sigaction`, and `handle_fault` has the signature that `SA_SIGINFO` requires.
@@ -84,6 +111,8 @@ extern "C" fn handle_fault(signal: c_int, information: *mut libc::siginfo_t, _co
         stack_start.checked_sub(fault_address).is_some_and(|depth| depth <= STACK_BYTES + GUARD_MARGIN_BYTES);
     if is_request && std::thread::panicking() {
         HALT_STATE.set((0, ptr::null()));
+    } else if is_request && DEFERRED_REQUEST.get().is_some() {
+        DEFERRED_REQUEST.set(Some(true));
     } else if let Some(is_halted) = flag.filter(|_| is_request || is_overflow) {
         is_halted.store(true, Ordering::SeqCst);
         loop {

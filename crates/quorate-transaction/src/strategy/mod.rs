@@ -10,6 +10,7 @@ mod supervised;
 mod worker;
 
 pub use determinism::{DeterminismError, check_determinism};
+pub use haltable_thread::defer_halt;
 pub(crate) use instruction_pool::{create_instruction, release_instructions};
 pub use isolation::abort_on_panic_outside_strategies;
 pub(crate) use isolation::call_strategy;

@@ -8,7 +8,7 @@ use quorate_transaction::RefusalReason::*;
 use quorate_transaction::builtin::EXCHANGE_PROGRAM;
 use quorate_transaction::{
     AccountMeta, Action, ActiveBuilder, Address, Instruction, Limits, PinnedState, Plan, RefusalReason, Strategy,
-    StrategyInput, StrategyRegistry, TransactionBuilder, abort_on_panic_outside_strategies,
+    StrategyInput, StrategyRegistry, TransactionBuilder, abort_on_panic_outside_strategies, defer_halt,
 };
 use quorate_types::{BuildError, Request};
 
@@ -16,6 +16,25 @@ use crate::fixture::*;
 
 fn compute_depth(remaining_count: u64) -> u64 {
     if remaining_count == 0 { 0 } else { black_box(compute_depth(black_box(remaining_count - 1))) + 1 }
+}
+
+static SHARED_LOCK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
+/// Spends most of its time and its deepest frames under the lock.
+fn use_shared_lock() {
+    defer_halt(|| {
+        let _guard = SHARED_LOCK.lock();
+        compute_depth(black_box(200));
+    });
+}
+
+fn recurse_with_shared_lock(remaining_count: u64) {
+    use_shared_lock();
+    let frame = black_box([0_u8; 1024]);
+    if remaining_count > 0 {
+        recurse_with_shared_lock(remaining_count - 1);
+    }
+    black_box(&frame);
 }
 
 /// Panics in the method whose number is the first parameter byte. With 3, it overflows the stack.
@@ -41,6 +60,10 @@ impl Strategy for Fragile {
                 std::thread::park();
             },
             [6] => _ = std::thread::spawn(|| compute_depth(u64::MAX)).join(),
+            [7] => loop {
+                use_shared_lock();
+            },
+            [8] => recurse_with_shared_lock(u64::MAX),
             _ => {}
         }
         Ok(())
@@ -138,6 +161,16 @@ fn call_that_never_returns_only_refuses_its_intent() {
         // On a busy machine a call may time out before it overflows.
         let has_cause = detail.contains(cause) || detail.contains("did not return");
         assert!(reason == StrategyPanicked && has_cause, "method={method}, detail={detail}");
+    }
+}
+
+#[test]
+fn call_is_not_halted_while_it_defers_that() {
+    let builder = create_active_builder().load();
+    for method in [7, 8].repeat(5) {
+        let error = builder.validate(&create_fragile_action(method), &Default::default()).unwrap_err();
+        assert_eq!(error.code, "strategy_panicked");
+        assert!(SHARED_LOCK.try_lock().is_ok(), "method={method}");
     }
 }
 
