@@ -215,7 +215,7 @@ impl MessageBuilder {
             .map_err(ValidationError::from_invalid_action)?;
         let named_fee_payer = match body.options.fee_payer {
             Some(address) => self.signers.check_fee_payer(&address).map(|()| Some(address))?,
-            None => self.find_signing_fee_payer(&body),
+            None => self.find_signing_fee_payer(body),
         };
         let compute_unit_limit = match body.options.compute_unit_limit {
             Some(limit) => limit,
