@@ -1,29 +1,56 @@
-# Up to 5/3 of a cap lands under concurrency (fixed) or faults (open)
+# Up to 5/3 of a cap lands under concurrency (fixed) or faults (narrowed)
 
-**Found by** the design itself ([spending-limits.md](spending-limits.md)). Each executor votes for at most one cap, and a landing needs three of five votes. Each
+**Found by** the design itself ([spending-limits.md](spending-limits.md)), and by independent testers (models). Each executor votes for at most one cap, and a landing needs three of five votes. Each
 reserved concurrent intents in its own order, so their quorums could exceed the cap, or split so that all were refused.
 
 **Fix.** Near a cap, an executor decides only after the sequencer has, which is the most central executor that it does not suspect. It thereby reserves what the
 sequencer has admitted. It still applies the cap to its own count, so the bound of 5/3 holds whatever the sequencer does. It stops waiting when its vote would be too late.
 
-**Cost.** An intent is near a cap if it and the open reservations take over 1/16 of the remainder. Its votes then wait up to one more delay between regions, and
-in `global` it still lands within 150 ms. Without us-east, Tokyo's intents need 231 ms instead of 122. Any other intent with a charge takes the meter's lock once more, and one without a charge nothing.
+The tests below are in the simulator's `sequencer.rs` and `missed_charges.rs`.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 33 of 30 landed without a fault. | A compact vote reaches every intent with the same four bytes of key. An unreadable one counted as the sequencer's, and made it look divergent. | The sequencer also sends its record in full. Only a readable vote counts, and only a record proves a divergence. | `simultaneous_intents_with_one_key_prefix_do_not_exceed_a_cap` |
+| Quorums that changed within two seconds exceeded the cap. | The executors of the third quorum had each missed other landings, and sums cannot be merged. | A peer that returns from a silence gets the notices of the certified intents and of the landings since then. They name their keys, so each counts once, also after its block. | `changing_quorums_do_not_exceed_a_cap`, `returning_executor_counts_each_landing_once_whether_or_not_it_has_read_the_block` |
+| By reading: with slow finality, an announced charge was released before its block. | The wait for an intent's expiry ignored the announced pin. | It includes that pin. | `announced_charge_stays_reserved_until_its_block_is_final` |
+| After a restart of all, an executor counted too little for seconds. | Its sources had only reserved the last landings when they sent their counters. | A source names its reservations, and the receiver adds those that have landed to that source's counters. | `restart_of_all_counts_the_last_landings_at_executors_that_had_not_voted` |
+| Without us-east, Tokyo's intents took 231 ms. | Tokyo's vote waited for Frankfurt's. | If only a quorum is left, a distant executor votes first and excludes all others, so every certificate with its vote has the sequencer's. | `intent_near_a_cap_lands_within_150_ms_from_every_ingress` |
+| With executors down, a burst filled only part of a cap. | Split votes kept their reservations until the expiry, and an executor refused an admitted intent before the refunds could arrive. | A vote that the closes keep out of every certificate is refunded at once. A refund goes to the intents that the sequencer admits. | `votes_that_precede_a_refusal_of_the_sequencer_are_refunded_in_time_to_fill_the_cap` |
+
+## Measured in the simulator
+
+The topology is `global`, the cap 300, and about 65 intents arrive per second. A fault of one or two random executors is replaced by the next every 100 ms to the time given. Each row has 40 seeds.
+
+| Faults | Runs over the cap, before | Worst | After | Worst |
+| --- | --- | --- | --- | --- |
+| Partitions, up to 0.5 s | 37 | 406 | 1 | 302 |
+| Partitions, up to 1.6 s | 26 | 432 | 1 | 301 |
+| Cut links, up to 0.7 s | 7 | 303 | 0 | 300 |
+| Pauses, up to 0.7 s | 1 | 302 | 0 | 300 |
+| Partitions, with a power loss of all at every eighth | 16 | 387 | 0 | 300 |
+
+With windows of 300 ms, a burst of several times the cap fills 88 to 100% of it with up to two executors down, and 71% at worst if us-east dies at that moment.
+
+**Cost.** An intent is near a cap if it and the open reservations take over 1/16 of the remainder. Its votes then wait up to one more delay between regions, and the sequencer sends
+one more message. With a cap, a shard keeps its last 1,024 charges, and sends a returning peer at most 2,048 notices, twice. No format changed.
 
 **Failed.**
 
 - Following the sequencer's refusal outright let one executor with a wrong count refuse for all. Its refusal now only delays a vote that the own count permits.
-- Waiting for a readable vote of the sequencer cost a round trip if it built other bytes or its vote was lost, and with us-east corrupt, Tokyo's intents missed
-  (`divergent_sequencer_misses_intents`, by an independent tester, a model). A divergent executor is now no sequencer, an unreadable vote counts, and so does a peer's
-  once the sequencer's is overdue. Counting a peer's vote at once landed 102 of 90. A compact vote reaches every intent with the
-  same four bytes of key, so two such intents that are open together near a cap are not ordered: the simulator, whose keys collide on purpose, landed 33 of 30.
-  Their votes can also make the sequencer look divergent for 2 s. This is open: `known_issue_simultaneous_intents_with_one_key_prefix_exceed_a_cap`.
-- A fixed margin of 20 ms for the last vote missed intents on slow disks, because two syncs are in series (`slow_disks_miss_near_cap`, by the same tester). It now includes the recent sync time.
+- Waiting for a readable compact vote cost a round trip if the sequencer built other bytes or its vote was lost (`divergent_sequencer_misses_intents`). A divergent executor is now no
+  sequencer, and a peer's vote counts once the sequencer's is overdue. Counting a peer's vote at once landed 102 of 90.
+- A fixed margin of 20 ms for the last vote missed intents on slow disks, because two syncs are in series (`slow_disks_miss_near_cap`). It now includes the recent sync time.
+- With early votes, Tokyo's own waiting intents took the refunds, and a burst filled 20%. No vote is now early for a round trip after a charge has not fitted.
 
-**What remains.** The order holds only while the executors agree on the sequencer and know its earlier votes. Take a cap of 3, and five intents of 1, each voted by another
-three consecutive executors of a ring while the other two are cut off. Each executor sees three intents. It cannot tell this run from one in which the other two do
-not exist, and there its vote is needed for the third to land. So a vote that rests on its executor's own count either exceeds the cap or refuses intents that fit it.
+## What remains
 
-A new quorum would have to merge its members' reservations and landings by key before it votes, since sums cannot be merged: a view change, with a log of
-all charges that some executor may lack. That was not built. An operator who needs a hard limit can configure 3/5 of it.
+The notices are repeated only after a silence, and take a round trip. Take a cap of 3, and five intents of 1, each voted by another three consecutive executors of a ring while
+the messages to the other two are lost. Each executor sees three intents. It cannot tell this run from one in which the other two do not exist, and there its vote is needed for
+the third to land. So a vote that rests on its executor's own count either exceeds the cap or refuses intents that fit it
+(`known_issue_quorums_that_change_without_a_silence_exceed_a_cap`).
 
-**Tests.** The simulator's `sequencer.rs`, and `known_issue_changing_quorums_exceed_a_cap`.
+An exact cap needs every charge to pass a sequencer that has first collected a quorum's reservations, also far from the cap, and no vote at the last moment. That was not built. In `global`, a
+Tokyo intent that meets the loss of us-east then needs the detection, a round trip to a quorum and its own votes, which is more than its window. An operator who needs a hard limit can configure 3/5 of it.
+
+If the windows leave no time for the order, the votes of a burst split, and it can fill much less than the cap, down to nothing with two executors down and windows of 200 ms
+(`known_issue_burst_without_time_for_an_order_does_not_fill_a_cap`).

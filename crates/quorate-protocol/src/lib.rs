@@ -38,7 +38,8 @@ pub use rules::{
 };
 pub use shard::{
     BuildId, BuildResult, BuildResults, Delivery, Effects, Event, Landing, LedgerDelay, LogSequence, Lookup,
-    MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, Shard, SharedQueries, UnfinishedIntent,
+    MAX_BUILD_BATCH_COUNT, OutcomeSource, PREFETCH_BATCH_COUNT, Priority, ReturnedPeers, Shard, SharedQueries,
+    UnfinishedIntent,
 };
 pub use spending::{
     CapUsage, Counter, Counters, Headroom, LoggedSpending, SpendingMeter, SpendingReport, split_counters,

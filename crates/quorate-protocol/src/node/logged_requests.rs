@@ -10,8 +10,27 @@ use crate::{Counters, IntentKey, IntentKind, Outcome, SpendingMeter, UnfinishedI
 #[derive(Default)]
 pub(super) struct LoggedRequests {
     by_intent: BTreeMap<IntentKey, UnfinishedIntent>,
-    /// The spending counters of the peers that have been copied.
-    pub peer_counters: Vec<Counters>,
+    /// One for each peer that has been copied.
+    pub peers: Vec<PeerSpending>,
+}
+
+/// A peer's spending counters, and the intents that it had reserved and not counted in them.
+#[derive(Default)]
+pub(super) struct PeerSpending {
+    pub counters: Counters,
+    reserved: Vec<UnfinishedIntent>,
+}
+
+impl PeerSpending {
+    /// Moves the charges out of the peer's `intents`. They belong to its votes, so this executor must not log them.
+    pub fn take_charges(&mut self, intents: &mut [UnfinishedIntent]) {
+        for intent in
+            intents.iter_mut().filter(|intent| intent.requests.iter().any(|request| !request.charge.is_empty()))
+        {
+            self.reserved.push(intent.clone());
+            intent.requests.iter_mut().for_each(|request| request.charge.clear());
+        }
+    }
 }
 
 impl LoggedRequests {
@@ -22,7 +41,7 @@ impl LoggedRequests {
             intent.requests.iter().for_each(|request| spending.restore_charge(intent.terms.key, request));
             by_intent.insert(intent.terms.key, intent.clone());
         }
-        Self { by_intent, peer_counters: Vec::new() }
+        Self { by_intent, peers: Vec::new() }
     }
 
     /// Completes the copy of a peer that may know the landing from its block alone.
@@ -63,7 +82,13 @@ impl<D: Driver> Node<D> {
                 }
             }
         }
-        for counters in &mut logged.peer_counters {
+        for PeerSpending { counters, reserved } in &mut logged.peers {
+            // After a restart of all, no peer had counted the last landings when it replied.
+            for intent in reserved {
+                if let Ok(Some(outcome)) = self.driver.read_outcome(intent.terms.key).await {
+                    self.spending.add_peer_landing(counters, &outcome, &intent.requests, intent.terms.deadline_ms);
+                }
+            }
             self.spending.subtract_reservations(counters, &expired_keys);
             self.spending.merge_counters(counters);
         }

@@ -82,13 +82,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     }
                 })
             }
-            Message::ChargeNotice { terms, request } => self.load_and_update(terms.key, |intent, context| {
-                if let Some(voting) = intent.get_voting_mut() {
-                    context.header.learn_kind(terms.kind);
-                    context.header.learn_deadline(terms.deadline_ms);
-                    voting.handle_charge_notice(context, request);
-                }
-            }),
+            Message::ChargeNotice { terms, request } => {
+                self.load_and_update(terms.key, |intent, context| intent.handle_charge_notice(context, terms, request))
+            }
             // An outcome that the store has dropped would appear in its stream a second time.
             // The floor may come from a peer, and this store then still has the outcome and acknowledges it.
             Message::Outcome { outcome, is_synced, is_ingress }

@@ -3,8 +3,8 @@
 //! An executor votes only while the spent and the reserved amounts stay within every cap. A landing needs a quorum of
 //! votes, so with `n` executors and a quorum of `q`, at most `n / q` times a cap lands in a period.
 //!
-//! The sender of a transaction announces its charge to the executors that have not voted for it, and [`reports`] supplies
-//! what an executor has missed nevertheless.
+//! The sender of a transaction announces its charge to the executors that have not voted for it. A peer that returns from a
+//! silence gets those notices again, and [`reports`] supplies what an executor has missed nevertheless.
 //!
 //! The log holds each charge with its vote, and each counter's value before the outcome that raised it.
 //! `journal/spending-limits.md` has the alternatives.
@@ -126,6 +126,19 @@ fn iter_amounts(request: &RequestSummary) -> impl Iterator<Item = (Budget, u64)>
     tokens.flat_map(|token| request.charge.iter().map(move |&(resource, amount)| (Budget { token, resource }, amount)))
 }
 
+/// Returns what `outcome` has spent, if one of `requests` has landed.
+fn compute_spent_amounts(outcome: &Outcome, requests: &[RequestSummary]) -> BTreeMap<Budget, u64> {
+    let landed = requests.iter().filter(|request| request.has_landed(outcome));
+    // A transaction that fails pays only its fee.
+    let is_spent = |budget: &Budget| budget.resource == Resource::Fee || outcome.details.execution.error.is_none();
+    landed.flat_map(iter_amounts).filter(|(budget, _)| is_spent(budget)).collect()
+}
+
+/// Returns the earliest Unix time of a landing with `deadline_ms`. Its outcome can be learned any time later.
+fn compute_window_start_s(deadline_ms: u64) -> u64 {
+    deadline_ms.saturating_sub(MAX_WINDOW_MS.into()) / 1000
+}
+
 impl SpendingMeter {
     pub fn new(logged: LoggedSpending) -> Self {
         let LoggedSpending { counters, unconfirmed, presumed, counted_period_s, counted_keys } = logged;
@@ -198,18 +211,20 @@ impl SpendingMeter {
         self.state.lock().reservations.contains_key(&key)
     }
 
+    /// Releases the reservation of an intent whose votes by this executor are in no certificate.
+    pub fn refund_reservation(&self, key: IntentKey) {
+        self.state.lock().release_reservation(key);
+    }
+
     /// Replaces the intent's reservation by what `outcome` has spent, if one of `requests` landed. The log must get the
-    /// queued records before the outcome. `deadline_ms` is the intent's.
-    pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary], deadline_ms: u64) {
+    /// queued records before the outcome. `deadline_ms` is the intent's. Returns whether it is a landing of the present
+    /// period.
+    pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary], deadline_ms: u64) -> bool {
         let mut state = self.state.lock();
         let reservation = state.release_reservation(outcome.key);
-        let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return };
+        let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return false };
         let is_counted = state.counted_keys.remove(&outcome.key);
-        let landed = requests.iter().filter(|request| !is_counted && request.has_landed(outcome));
-        // A transaction that fails pays only its fee.
-        let is_spent = |budget: &Budget| budget.resource == Resource::Fee || outcome.details.execution.error.is_none();
-        let mut amounts: BTreeMap<_, _> =
-            landed.flat_map(iter_amounts).filter(|(budget, _)| is_spent(budget)).collect();
+        let mut amounts = compute_spent_amounts(outcome, if is_counted { &[] } else { requests });
         let reserved_s = reservation.as_ref().and_then(|reservation| reservation.reserved_s);
         let withheld = match reservation {
             Some(reservation) => reservation.find_withheld_amounts(slot, state.adopted_slot),
@@ -220,14 +235,14 @@ impl SpendingMeter {
                 *amount = withheld.get(budget).map_or(0, |&withheld_amount| withheld_amount.min(*amount));
             }
         }
-        // An outcome can be learned any time after its landing, which is no earlier than the start of the window.
-        let window_start_s = deadline_ms.saturating_sub(MAX_WINDOW_MS.into()) / 1000;
+        let window_start_s = compute_window_start_s(deadline_ms);
         if !state.is_time_known {
             state.now_s = state.now_s.max(window_start_s);
         }
         let earliest_s = reserved_s.unwrap_or(window_start_s);
         let is_confirmed = earliest_s.min(deadline_ms / 1000) >= state.get_period_start_s(state.now_s);
         state.count_amounts(outcome.key, amounts, is_confirmed.then_some(slot));
+        is_confirmed
     }
 
     /// Returns the counters that a recovering peer adopts.
@@ -238,6 +253,26 @@ impl SpendingMeter {
             (budget, Counter { spent: counter.spent.saturating_sub(unconfirmed), ..*counter })
         };
         state.counters.iter().map(to_confirmed).collect()
+    }
+
+    /// Adds what `outcome` has spent to the `counters` of a peer that had only reserved `requests`, if it is certainly a
+    /// landing of the present period.
+    pub fn add_peer_landing(
+        &self,
+        counters: &mut Counters,
+        outcome: &Outcome,
+        requests: &[RequestSummary],
+        deadline_ms: u64,
+    ) {
+        let (state, window_start_s) = (self.state.lock(), compute_window_start_s(deadline_ms));
+        for (budget, amount) in compute_spent_amounts(outcome, requests) {
+            let counter = counters.get(&budget).copied().unwrap_or_default();
+            let updated_s = counter.updated_s.max(state.now_s).max(window_start_s);
+            if window_start_s >= state.get_period_start_s(updated_s) && !state.is_optional(budget) {
+                let spent = state.get_spent(&counter, updated_s).saturating_add(amount);
+                counters.insert(budget, Counter { updated_s, spent });
+            }
+        }
     }
 
     /// Raises each counter to a peer's count of the same landings.

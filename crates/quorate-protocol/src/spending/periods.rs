@@ -13,6 +13,12 @@ impl SpendingMeter {
         self.state.lock().settings.period_s
     }
 
+    /// Returns the Unix time at which the present period began, if there is a cap.
+    pub fn find_period_start_s(&self) -> Option<u64> {
+        let state = self.state.lock();
+        (!state.settings.caps.is_empty()).then(|| state.get_period_start_s(state.now_s))
+    }
+
     /// Returns those `counters` of a peer with `peer_period_s` that hold only landings of this executor's period.
     pub fn filter_peer_counters(&self, mut counters: Counters, peer_period_s: u64) -> Counters {
         let period_s = self.get_period_s();

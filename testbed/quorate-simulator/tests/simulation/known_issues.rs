@@ -2,46 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use quorate_protocol::TokenId;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::{ActionKind, CapSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
+use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
 use crate::fixture::*;
 use crate::load::{run_narrow_links, run_overloaded_links, run_timeline};
 
 const PARTITION: FaultKind = FaultKind::Partition { is_one_way: false };
-
-fn start_capped_world(maximum: u64) -> (World, Trigger) {
-    let token = TokenId::from_name("capped");
-    let cap = Some(CapSettings { token, maximum, period_s: 86_400 });
-    let world = start_world(Settings { cap, ..create_settings() });
-    (world, Trigger { token: Some(token), ..create_trigger(A) })
-}
-
-/// See `bug-cap-under-concurrency.md`.
-#[test]
-#[should_panic(expected = "more than the cap landed")]
-fn known_issue_changing_quorums_exceed_a_cap() {
-    let (mut world, trigger) = start_capped_world(30);
-    let sum_transfers = |world: &World| -> u64 {
-        world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
-    };
-    for first in ALL {
-        let partition = world.apply_fault(PARTITION.with_targets([(first + 3) % 5, (first + 4) % 5]));
-        world.run_for(100 * MS);
-        let earlier_sum = sum_transfers(&world);
-        for intent_number in (10 * first as u64..).take(7) {
-            if sum_transfers(&world) < earlier_sum + 7 {
-                let executors = Some(to_set(&[first]));
-                world.fire_trigger(&Trigger { intent_number, executors, region_index: first, ..trigger });
-                world.run_for(30 * MS);
-            }
-        }
-        world.undo_fault(partition);
-    }
-    assert!(sum_transfers(&world) <= 30, "more than the cap landed: sum={}", sum_transfers(&world));
-}
 
 /// See `bug-late-sends-and-landings.md`.
 #[test]

@@ -16,6 +16,7 @@ mod known_issues;
 mod load;
 mod long_windows;
 mod lost_skip;
+mod missed_charges;
 mod operator_failures;
 mod overlooked_landings;
 mod reads;

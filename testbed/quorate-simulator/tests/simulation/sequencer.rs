@@ -10,17 +10,34 @@ fn get_token() -> TokenId {
 }
 
 /// A transaction transfers 1 to 3.
-fn start_capped_world(settings: Settings, maximum: u64) -> World {
+pub fn start_capped_world(settings: Settings, maximum: u64) -> World {
     start_world(Settings { cap: Some(CapSettings { token: get_token(), maximum, period_s: 86_400 }), ..settings })
 }
 
-fn create_capped_trigger(world: &World, intent_number: u64, ingress: ExecutorIndex) -> Trigger {
+pub fn create_capped_trigger(world: &World, intent_number: u64, ingress: ExecutorIndex) -> Trigger {
     let region_index = world.get_settings().topology.get_region_index(ingress);
     Trigger { intent_number, region_index, token: Some(get_token()), pin: Pin::Default(-1), ..create_trigger(ingress) }
 }
 
-fn sum_transfers(world: &World) -> u64 {
+pub fn sum_transfers(world: &World) -> u64 {
     world.get_history().ledger.landings.iter().map(|landing| landing.transaction.get_transfer_amount()).sum()
+}
+
+fn start_global_world_without(dead: &[ExecutorIndex], maximum: u64) -> World {
+    let mut world = start_capped_world(Settings::from_built_in(1, "global"), maximum);
+    world.apply_fault(FaultKind::Kill.with_targets(dead.iter().copied()));
+    world.run_for(SECOND);
+    world
+}
+
+/// Fires 180 simultaneous intents at the live executors, and returns what they have transferred.
+fn sum_burst(mut world: World, dead: &[ExecutorIndex], window_ms: u64) -> u64 {
+    for (intent_number, ingress) in (0..180).zip(ALL.into_iter().filter(|index| !dead.contains(index)).cycle()) {
+        world.fire_trigger(&Trigger { window_ms, ..create_capped_trigger(&world, intent_number, ingress) });
+    }
+    world.run_for(SECOND);
+    finish_run(&mut world);
+    sum_transfers(&world)
 }
 
 /// The numbers of the intents are `number_step` apart.
@@ -56,22 +73,40 @@ fn simultaneous_intents_at_all_ingresses_fill_a_cap_and_do_not_exceed_it() {
     assert_cap_is_filled(2);
 }
 
-/// Every eighth key has one prefix, and a vote for any of those looks like one for other bytes of each. See
-/// `bug-cap-under-concurrency.md`.
+/// Every eighth key has one prefix, and a compact vote for any of those looks like one for other bytes of each.
 #[test]
-#[should_panic(expected = "more than the cap landed")]
-fn known_issue_simultaneous_intents_with_one_key_prefix_exceed_a_cap() {
+fn simultaneous_intents_with_one_key_prefix_do_not_exceed_a_cap() {
     assert_cap_is_filled(1);
 }
 
 #[test]
 fn intent_near_a_cap_lands_within_150_ms_from_every_ingress() {
-    for ingress in ALL {
-        let mut world = start_capped_world(Settings::from_built_in(1, "global"), 3);
-        world.fire_trigger(&create_capped_trigger(&world, 0, ingress));
-        world.run_for(150 * MS);
-        assert_eq!(count_landings(&world), 1, "ingress={ingress}");
+    for dead in [&[][..], &[A], &[C], &[A, B], &[A, C], &[A, E], &[C, D], &[C, E]] {
+        for ingress in ALL.into_iter().filter(|index| !dead.contains(index)) {
+            let mut world = start_global_world_without(dead, 3);
+            world.fire_trigger(&create_capped_trigger(&world, 0, ingress));
+            // Without a cap too, the votes of Frankfurt and Tokyo take 150 ms to return to New York.
+            world.run_for(if dead == [A, C] && ingress == B { 155 * MS } else { 150 * MS });
+            assert_eq!(count_landings(&world), 1, "dead={dead:?} ingress={ingress}");
+        }
     }
+}
+
+/// Tokyo reserves its own intents before it hears the sequencer, which refuses them.
+#[test]
+fn votes_that_precede_a_refusal_of_the_sequencer_are_refunded_in_time_to_fill_the_cap() {
+    for dead in [[A, B], [A, C], [C, D]] {
+        let sum = sum_burst(start_global_world_without(&dead, 90), &dead, 300);
+        assert!((88..=90).contains(&sum), "dead={dead:?} sum={sum}");
+    }
+}
+
+/// See `bug-cap-under-concurrency.md`. The votes have no time to follow the sequencer's, and split.
+#[test]
+#[should_panic(expected = "the cap is not filled")]
+fn known_issue_burst_without_time_for_an_order_does_not_fill_a_cap() {
+    let sum = sum_burst(start_global_world_without(&[A], 90), &[A], 140);
+    assert!(sum >= 81, "the cap is not filled: sum={sum}");
 }
 
 #[test]
@@ -98,7 +133,7 @@ fn intent_near_a_cap_lands_although_the_sequencer_has_just_failed() {
 fn sequencer_with_wrong_bytes_or_a_lost_vote_delays_no_intent_by_a_round_trip() {
     let cases = [
         (FaultKind::CorruptInput.with_targets([A]), 130 * MS),
-        (FaultKind::CorruptInput.with_targets([A, B]), 240 * MS),
+        (FaultKind::CorruptInput.with_targets([A, B]), 160 * MS),
         (FaultKind::MessageLoss { peers: to_set(&[C, D, E]) }.with_targets([A]), 150 * MS),
     ];
     for ((fault, timeout_us), ingress) in cases.into_iter().flat_map(|case| [B, D, E].map(|ingress| (case, ingress))) {

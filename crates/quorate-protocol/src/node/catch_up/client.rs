@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 
 use super::CatchUpStream;
 use super::details::DetailSources;
+use crate::node::logged_requests::PeerSpending;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
 use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey, Outcome, StorePosition};
@@ -105,7 +106,7 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
 
     /// Returns the reply once this store has every outcome that the peer had before it.
     async fn receive_state(&mut self, stream: &mut impl CatchUpStream) -> io::Result<CatchUpReply> {
-        let mut peer_counters = Vec::new();
+        let mut peer_spending = PeerSpending::default();
         loop {
             let start_us = self.node.driver.get_monotonic_us();
             match stream.receive_frame().await? {
@@ -128,20 +129,21 @@ impl<'a, D: Driver, S: CatchUpStream, C: AsyncFn(ExecutorIndex) -> io::Result<S>
                     let _import_guard = self.allow_import().await?;
                     self.node.ask_control(|reply| ControlInput::InheritDamage(hashes, reply)).await;
                 }
-                CatchUpFrame::Unfinished(intents) => {
+                CatchUpFrame::Unfinished(mut intents) => {
                     let _import_guard = self.allow_import().await?;
+                    peer_spending.take_charges(&mut intents);
                     self.node.restore_intents(&intents);
                     self.node.ask_shards(ShardInput::Flush).await;
                     self.counts.unfinished_count += intents.len();
                 }
                 CatchUpFrame::Outcomes(outcomes) => self.import_outcomes(outcomes).await?,
                 CatchUpFrame::Spending(counters, period_s) => {
-                    peer_counters.push(self.node.spending.filter_peer_counters(counters, period_s));
+                    peer_spending.counters.extend(self.node.spending.filter_peer_counters(counters, period_s));
                 }
                 CatchUpFrame::Reply(reply) => {
                     self.fetch_unknown_outcomes(stream).await?;
                     let _import_guard = self.allow_import().await?;
-                    self.node.logged_requests.lock().peer_counters.extend(peer_counters);
+                    self.node.logged_requests.lock().peers.push(peer_spending);
                     self.node.driver.sync_store().await;
                     return Ok(*reply);
                 }

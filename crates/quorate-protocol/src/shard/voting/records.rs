@@ -5,8 +5,8 @@ use crate::shard::context::Context;
 use crate::shard::{Event, LogSequence, UnfinishedIntent};
 use crate::wire::{LogRecord, Message};
 use crate::{
-    Close, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Record, RefusalReason, Slot, Tally, TokenId, UnsyncedRecord,
-    Version, Vote,
+    Close, Cluster, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Record, RefusalReason, Slot, Tally, TokenId,
+    UnsyncedRecord, Version, Vote,
 };
 
 #[derive(Default)]
@@ -59,6 +59,22 @@ impl Records {
 
     pub fn iter_votes(&self, voter: ExecutorIndex) -> impl Iterator<Item = Vote> {
         (0..self.tally.get_round_count(voter)).filter_map(move |round| self.tally.get_vote(voter, round))
+    }
+
+    /// Returns whether this executor has voted, and the peers' records keep each of its votes out of every certificate.
+    pub fn are_own_votes_void(&self, cluster: &Cluster) -> bool {
+        let (tally, own_index) = (&self.tally, cluster.get_own_index());
+        let has_lost_votes = |author| tally.get_close(author).map(|close| close.has_lost_votes);
+        let is_void = |round| {
+            let Some(vote) = tally.get_vote(own_index, round) else { return true };
+            let is_unknown = |peer| tally.get_round_count(peer) <= round && has_lost_votes(peer) != Some(false);
+            let possible = cluster.members.filter(is_unknown) | tally.find_voters(round, &vote.version);
+            (possible - vote.excluded).len() < cluster.get_quorum_size()
+        };
+        !self.is_awaiting_sync()
+            && has_lost_votes(own_index) != Some(true)
+            && self.iter_votes(own_index).next().is_some()
+            && (0..tally.get_round_count(own_index)).all(is_void)
     }
 
     /// Returns the executors that voted other bytes for a request that this executor has built.

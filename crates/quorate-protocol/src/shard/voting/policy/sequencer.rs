@@ -3,59 +3,108 @@
 //! Executors that reserve concurrent intents in their own orders can each stay within a cap while their quorums exceed
 //! it, or can split so that no intent gets a quorum. The sequencer is the most central executor that is healthy. The
 //! others vote or refuse once it has, so they reserve what it has admitted. Each applies the caps to its own count.
+//!
+//! A compact vote reaches every intent with the same key prefix, so the sequencer also sends its record in full.
 
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
-use crate::shard::voting::records::Records;
-use crate::{ExecutorIndex, ExecutorSet, Headroom, RefusalReason};
+use crate::{Cluster, DEFAULT_WINDOW_MS, ExecutorIndex, ExecutorSet, Headroom, RefusalReason, Tally};
 
 /// How often an executor that waits reads the failure detector and its reservations.
 const POLL_INTERVAL_US: u64 = 10_000;
 /// What the queues and the margin of a first copy add to the delay between a vote and a landing.
 const LANDING_MARGIN_US: u64 = 20_000;
+/// If the only healthy quorum needs longer than this for votes that follow the sequencer's, they may precede it.
+const MAX_ORDERED_DELAY_US: u64 = DEFAULT_WINDOW_MS as u64 * 1000 / 2 - LANDING_MARGIN_US;
 
-/// Returns whether this executor's own count may now decide on a vote for a request of `ingress`, whose charge has
-/// `headroom`. The executors in `unmatched` have voted for bytes that are unknown here, and have reserved all the same.
+/// How an executor proceeds with a vote that has a charge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SequencerStep {
+    Wait,
+    /// Its own count decides.
+    Decide,
+    /// Its own count decides, and the peers wait for the result.
+    DecideAsSequencer,
+    /// It votes before the sequencer, and excludes these executors, so every certificate with its vote has the sequencer's.
+    VoteEarly(ExecutorSet),
+    /// The sequencer has refused, and too few executors are left for a certificate.
+    Refuse,
+}
+
+/// Returns the next step toward a vote for a request of `ingress`, whose charge has `headroom`. `awaits_refund` is set
+/// once that charge has not fitted beside the reservations.
 pub fn poll_sequencer(
     context: &mut Context,
     (ingress, headroom): (ExecutorIndex, Headroom),
-    records: &Records,
-    unmatched: ExecutorSet,
-) -> bool {
+    tally: &Tally,
+    awaits_refund: &mut bool,
+) -> SequencerStep {
     if matches!(headroom, Headroom::Ample | Headroom::Spent) {
-        return true;
+        return SequencerStep::Decide;
     }
-    let (cluster, view, tally) = (&context.shared.cluster, &context.shared.view, records.get_tally());
-    // If a quorum seems to build other bytes, the fault is this executor's, or two keys have had the same prefix.
-    let divergent = Some(context.get_divergent_peers()).filter(|peers| peers.len() < cluster.get_quorum_size());
+    if headroom == Headroom::Reserved {
+        *awaits_refund = true;
+        context.shared.cap_contended_until_us = context.now_us + context.shared.cluster.max_round_trip_us;
+    }
+    let (cluster, view) = (&context.shared.cluster, &context.shared.view);
+    // If a quorum builds other bytes, the fault is this executor's.
+    let divergent = Some(context.get_proven_divergent_peers()).filter(|peers| peers.len() < cluster.get_quorum_size());
     let failed = view.suspected | view.lagging | view.unable_to_submit | context.find_isolated_peers();
-    let impaired = failed | divergent.unwrap_or_default();
-    let (own_index, sequencer) = (cluster.get_own_index(), cluster.find_central_executor(impaired & cluster.peers));
+    let impaired = (failed | divergent.unwrap_or_default()) & cluster.peers;
+    let (own_index, sequencer) = (cluster.get_own_index(), cluster.find_central_executor(impaired));
     if sequencer == own_index {
-        return true;
+        return SequencerStep::DecideAsSequencer;
     }
     // If the two counts disagree, one still lacks reservations or refunds that the other has.
     let has_refused =
         tally.get_close(sequencer).is_some_and(|close| close.reason == RefusalReason::PeriodLimitExceeded);
-    let has_decided = (tally.get_authors() | unmatched).contains(sequencer);
-    if has_decided && has_refused == (headroom == Headroom::Reserved) {
-        return true;
+    let (has_decided, fits) = (tally.get_authors().contains(sequencer), headroom == Headroom::Scarce);
+    if has_decided && has_refused != fits {
+        return SequencerStep::Decide;
+    }
+    let (healthy, unable) = (cluster.members - impaired, view.inactive | divergent.unwrap_or_default());
+    if has_refused && (cluster.members - unable - tally.get_closed()).len() < cluster.get_quorum_size() {
+        return SequencerStep::Refuse;
+    }
+    let detour_us = (cluster.get_delay_us(ingress, sequencer) + cluster.get_delay_us(sequencer, own_index))
+        .saturating_sub(cluster.get_delay_us(ingress, own_index));
+    if context.now_us >= context.shared.cap_contended_until_us
+        && !has_decided
+        && !tally.get_authors().contains(own_index)
+        && healthy.len() == cluster.get_quorum_size()
+        && detour_us > cluster.settings.vote_timeout_us
+        && compute_ordered_delay_us(cluster, healthy, ingress, sequencer) > MAX_ORDERED_DELAY_US
+    {
+        return SequencerStep::VoteEarly(impaired);
     }
     // Neither an undetected fault of the sequencer nor a wrong count there may cost the action.
     let delay_us = cluster.find_quorum_delay_us(impaired | ExecutorSet::from_index(sequencer));
-    let transit_us = delay_us.or(cluster.find_quorum_delay_us(impaired)).unwrap_or(0) + cluster.min_ledger_delay_us;
+    // A refund goes to the intents that the sequencer admits, as long as this executor could still send their bytes itself.
+    let transit_us = delay_us.or(cluster.find_quorum_delay_us(impaired)).filter(|_| !*awaits_refund).unwrap_or(0);
     // The vote's record waits for the sync in progress, and then for its own.
-    let last_vote_us = context.get_deadline_us().saturating_sub(2 * view.sync_time_us + transit_us + LANDING_MARGIN_US);
+    let margin_us = 2 * view.sync_time_us + cluster.min_ledger_delay_us + LANDING_MARGIN_US;
+    let last_vote_us = context.get_deadline_us().saturating_sub(transit_us + margin_us);
     let timeout_us = cluster.max_round_trip_us + 4 * cluster.settings.suspicion_timeout_us;
-    let detour_us = (cluster.get_delay_us(ingress, sequencer) + cluster.get_delay_us(sequencer, own_index))
-        .saturating_sub(cluster.get_delay_us(ingress, own_index));
     let vote_timeout_us = detour_us + cluster.settings.vote_timeout_us + context.compute_queue_margin_us();
     // A peer's vote stands for an overdue one of the sequencer, which was then lost on its way here.
-    let is_lost =
-        context.poll_timeout(Timer::SequencerVote, vote_timeout_us) && !has_decided && !tally.get_versions().is_empty();
+    let is_overdue = context.poll_timeout(Timer::SequencerVote, vote_timeout_us);
+    let is_lost = is_overdue && fits && !has_decided && !tally.get_versions().is_empty();
     if is_lost || context.now_us >= last_vote_us || context.poll_timeout(Timer::Sequencer, timeout_us) {
-        return true;
+        return SequencerStep::Decide;
     }
     context.poll_time(Timer::Suspicion, last_vote_us.min(context.now_us + POLL_INTERVAL_US));
-    false
+    SequencerStep::Wait
+}
+
+/// Returns the time from a request at `ingress` to the first certificate of `voters`, if they vote after `sequencer`.
+fn compute_ordered_delay_us(
+    cluster: &Cluster,
+    voters: ExecutorSet,
+    ingress: ExecutorIndex,
+    sequencer: ExecutorIndex,
+) -> u64 {
+    let compute_certificate_us = |holder| {
+        voters.iter().map(|voter| cluster.get_delay_us(sequencer, voter) + cluster.get_delay_us(voter, holder)).max()
+    };
+    cluster.get_delay_us(ingress, sequencer) + voters.iter().filter_map(compute_certificate_us).min().unwrap_or(0)
 }

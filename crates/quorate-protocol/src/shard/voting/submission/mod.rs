@@ -13,6 +13,7 @@ use self::order::Turn;
 use super::candidates::Candidate;
 use super::records::Records;
 use crate::shard::context::{Context, compute_backoff_us};
+use crate::shard::missed_charges::create_notice;
 use crate::shard::timer::Timer;
 use crate::shard::{Delivery, Event};
 use crate::wire::Message;
@@ -26,8 +27,6 @@ const LAST_CHANCE_MARGIN_US: u64 = 10_000;
 const HELD_COPY_INTERVAL_US: u64 = 5_000;
 /// Without receipts, the connection gets the bytes again at this interval.
 const BLIND_RESEND_INTERVAL_US: u64 = 100_000;
-/// A longer charge may not fit a packet. Its rest reaches the other executors with the spending reports.
-const MAX_ANNOUNCED_RESOURCE_COUNT: usize = 20;
 
 #[derive(Clone, Copy)]
 struct KnownCopy {
@@ -98,10 +97,9 @@ impl Submission {
         };
         context.effects.transactions.push(transaction);
         if !self.has_sent() && !built.charge.is_empty() {
-            let (terms, mut request) = (context.header.get_terms(), Box::new(candidate.to_summary()));
-            context.queries.get_spending().truncate_charge(&mut request, MAX_ANNOUNCED_RESOURCE_COUNT);
-            let receivers = context.shared.cluster.peers - certificate.voters;
-            context.send_with_delivery(receivers, Message::ChargeNotice { terms, request }, Delivery::LIVE);
+            let notice =
+                create_notice(context.queries.get_spending(), context.header.get_terms(), candidate.to_summary());
+            context.send_with_delivery(context.shared.cluster.peers - certificate.voters, notice, Delivery::LIVE);
         }
         self.record_send(context);
     }

@@ -1,0 +1,107 @@
+//! Repeats the charge notices that a peer has missed while it was silent or did not hear this executor.
+//!
+//! The peers' sums complete a count only seconds later, and only if one of them is complete. Notices name their intents,
+//! so they can be merged: any quorum includes a voter of every landing, and its members then each count all of them.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashSet;
+
+use super::context::Context;
+use super::table::Entry;
+use super::{Delivery, Shard, SharedQueries};
+use crate::wire::{IntentTerms, Message};
+use crate::{ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, RequestSummary, SpendingMeter};
+
+/// A longer charge may not fit a packet. Its rest reaches the other executors with the spending reports.
+const MAX_ANNOUNCED_RESOURCE_COUNT: usize = 20;
+/// A shard repeats the notices of at most this many landings, and of as many open intents, to one peer.
+const MAX_NOTICE_COUNT: usize = 1_024;
+/// A shard remembers this many landings whose charges it lacks.
+const MAX_UNCOUNTED_COUNT: usize = 4 * MAX_NOTICE_COUNT;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReturnedPeers {
+    pub peers: ExecutorSet,
+    /// The monotonic time from which each may have missed messages.
+    pub silent_from_us: [u64; MAX_EXECUTOR_COUNT],
+}
+
+struct CountedLanding {
+    counted_us: u64,
+    terms: IntentTerms,
+    request: RequestSummary,
+}
+
+#[derive(Default)]
+pub(super) struct MissedCharges {
+    /// The newest landings that this shard has counted, the oldest first.
+    landings: VecDeque<CountedLanding>,
+    /// The newest landings that it could not count, and their order.
+    uncounted_keys: HashSet<IntentKey>,
+    uncounted_order: VecDeque<IntentKey>,
+}
+
+pub(super) fn create_notice(spending: &SpendingMeter, terms: IntentTerms, mut request: RequestSummary) -> Message {
+    spending.truncate_charge(&mut request, MAX_ANNOUNCED_RESOURCE_COUNT);
+    Message::ChargeNotice { terms, request: Box::new(request) }
+}
+
+impl Context<'_> {
+    /// Keeps the `request` of a landing that has been counted in the present period.
+    pub fn note_counted_landing(&mut self, request: RequestSummary) {
+        let landings = &mut self.shared.missed_charges.landings;
+        if landings.len() == MAX_NOTICE_COUNT {
+            landings.pop_front();
+        }
+        landings.push_back(CountedLanding { counted_us: self.now_us, terms: self.header.get_terms(), request });
+    }
+
+    /// Notes that the intent has landed in bytes whose charge is unknown here.
+    pub fn note_uncounted_landing(&mut self) {
+        let MissedCharges { uncounted_keys, uncounted_order, .. } = &mut self.shared.missed_charges;
+        // The counters that a recovery adopts may include the landing.
+        if self.shared.is_active && uncounted_keys.insert(self.header.key) {
+            uncounted_order.push_back(self.header.key);
+        }
+        if uncounted_order.len() > MAX_UNCOUNTED_COUNT {
+            uncounted_order.pop_front().map(|key| uncounted_keys.remove(&key));
+        }
+    }
+
+    /// Counts the `request` of a notice that has arrived after `outcome`, unless the landing has been counted.
+    pub fn count_late_notice(&mut self, outcome: &Outcome, request: RequestSummary, deadline_ms: u64) {
+        if request.has_landed(outcome) && self.shared.missed_charges.uncounted_keys.remove(&outcome.key) {
+            let spending = self.open_spending();
+            spending.reserve_announced_charge(outcome.key, &request);
+            spending.count_outcome(outcome, &[request], deadline_ms);
+        }
+    }
+}
+
+impl<W, Q: SharedQueries> Shard<W, Q> {
+    /// Sends `returned` the notices of the certified intents, and of this period's landings that they may have missed.
+    pub fn repeat_charge_notices(&mut self, returned: &ReturnedPeers) {
+        let spending = self.queries.get_spending();
+        let Some(period_start_s) = spending.find_period_start_s() else { return };
+        let mut send_notice = |receivers, terms, request| {
+            self.effects.messages.push((receivers, create_notice(spending, terms, request), Delivery::REPAIR));
+        };
+        let entries = self.intents.list_indexes().into_iter().filter_map(|index| self.intents.get(index));
+        let find_certified = |Entry { header, intent }: &Entry<W>| {
+            Some((header.get_terms(), intent.get_voting()?.find_certified_charge(header.kind)?))
+        };
+        for (terms, request) in entries.filter_map(find_certified).take(MAX_NOTICE_COUNT) {
+            send_notice(returned.peers, terms, request);
+        }
+        let period_start_us = (period_start_s * 1_000_000).saturating_add_signed(-self.shared.view.clock_offset_us);
+        for landing in
+            self.shared.missed_charges.landings.iter().rev().take_while(|landing| landing.counted_us >= period_start_us)
+        {
+            let receivers = returned.peers.filter(|peer| landing.counted_us >= returned.silent_from_us[peer]);
+            if !receivers.is_empty() {
+                send_notice(receivers, landing.terms, landing.request.clone());
+            }
+        }
+    }
+}
