@@ -20,3 +20,6 @@ have asked for it for 30 s without a sync in under 4 s, which makes it an ordina
 
 That rule ended all four sources at once if all their disks were slow (`slow_disks_end_every_source`, same finder). An executor now exits only if two other peers are active
 without a stalled disk. **Test:** `stalled_disks_of_all_sources_end_no_executor`.
+
+That condition counted only one recovering peer, so two stalled disks blocked two restarts for good (`stalled_disks_block_two_restarts`, found by an independent tester (a model)). It now asks for three peers with complete,
+working disks, active or recovering. **Test:** `two_stalled_disks_do_not_block_two_recoveries`.

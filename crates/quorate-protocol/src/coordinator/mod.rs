@@ -532,7 +532,10 @@ impl Coordinator {
             is_majority_stopped: self.is_majority_stopped(inactive),
             acknowledged_stop: self.find_acknowledged_stop(now_us, reached),
             may_be_temporary_disk: self.may_be_temporary_disk(),
-            stalled_disks: all_peers.filter(|peer| now_us < peers[peer].disk_stalled_until_us),
+            working_disks: (all_peers - self.silent).filter(|peer| {
+                CatchUpScope::Outcomes.permits_source(peers[peer].heartbeat.phase)
+                    && now_us >= peers[peer].disk_stalled_until_us
+            }),
             lease_end_us: self.find_lease_end_us(),
             has_second_quorum: self.second_quorum.is_detected,
         };

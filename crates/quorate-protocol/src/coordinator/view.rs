@@ -67,8 +67,8 @@ pub struct View {
     pub acknowledged_stop: Option<bool>,
     /// A stop on this disk may not bind the executor's next start, and so does not count toward a majority.
     pub may_be_temporary_disk: bool,
-    /// Peers whose log has recently waited seconds for a sync.
-    pub stalled_disks: ExecutorSet,
+    /// The peers that are heard, have a complete disk, and have not recently waited seconds for a sync.
+    pub working_disks: ExecutorSet,
     /// The monotonic time from which this executor sends no transaction, because it may have missed a majority's stop.
     pub lease_end_us: u64,
     /// The blocks show that another quorum is voting. This executor then decides no intent.

@@ -239,6 +239,18 @@ fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
 }
 
 #[test]
+fn two_stalled_disks_do_not_block_two_recoveries() {
+    let (mut world, outcome) = start_world_with_landing();
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 600 * SECOND }.with_targets([A, B]));
+    let outage = kill_executors(&mut world, &[C, D]);
+    world.undo_fault(outage);
+    let has_recovered = |world: &World| (to_set(&[C, D, E]) - world.find_active_executors()).is_empty();
+    assert!(world.wait_until(50 * SECOND, has_recovered), "active={:?}", world.find_active_executors());
+    let call = world.fire_trigger(&create_trigger(C));
+    assert_eq!(await_outcome(&mut world, call).get_signature(), outcome.get_signature());
+}
+
+#[test]
 fn stalled_disks_of_all_sources_end_no_executor() {
     let (mut world, outcome) = start_world_with_landing();
     let slow_disks = world.apply_fault(FaultKind::SlowDisk { delay_us: 6 * SECOND }.with_targets([A, B, C, D]));

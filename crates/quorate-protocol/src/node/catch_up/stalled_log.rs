@@ -24,9 +24,8 @@ impl<D: Driver> Node<D> {
             times_us.insert((recent.map_or(now_us, |(first_us, _)| first_us), now_us)).0
         };
         let (stall_us, backlog_us) = (now_us.saturating_sub(first_us), self.driver.get_log_backlog_us());
-        // The exit helps only if the requester and the peers with working disks are a quorum.
-        let view = self.get_view();
-        let has_sources = self.cluster.find_quorum_delay_us(view.inactive | view.stalled_disks).is_some();
+        // The exit helps only if a quorum of the others can then start, whether they are active or recovering.
+        let has_sources = self.get_view().working_disks.len() >= self.cluster.get_quorum_size();
         let is_fatal = stall_us > FATAL_STALL_US && self.is_ready() && has_sources;
         if is_fatal || backlog_us > MAX_LOG_BACKLOG_US {
             let kind = if is_fatal { io::ErrorKind::ResourceBusy } else { io::ErrorKind::Other };
