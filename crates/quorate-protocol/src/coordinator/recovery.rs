@@ -90,6 +90,8 @@ pub(super) struct Source {
     first_attempt_us: Option<u64>,
     /// The last copy has failed.
     has_failed: bool,
+    /// Since when the peer's heartbeats have said that it does not hear this executor.
+    unheard_since_us: Option<u64>,
     /// The number of pages of keys that have arrived, and the sum of their transfer times.
     key_pages: (u64, u64),
     pub reply: Option<CatchUpReply>,
@@ -158,7 +160,9 @@ impl Recovery {
         page_time_us.min(BULK_TIMEOUT_US << MAX_BULK_DOUBLING_COUNT)
     }
 
-    pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
+    pub fn note_heartbeat(&mut self, now_us: u64, sender: ExecutorIndex, heartbeat: &Heartbeat, is_unheard: bool) {
+        let since_us = &mut self.sources[sender].unheard_since_us;
+        *since_us = is_unheard.then(|| since_us.unwrap_or(now_us));
         self.ledger_ids[sender] = Some(heartbeat.ledger_id);
         self.incomplete_peers.remove(sender);
         if heartbeat.get_anomalies().is_disk_incomplete {
@@ -415,8 +419,14 @@ impl Coordinator {
                 true => missing,
                 false => missing - (reachable & self.recovery.incomplete_peers),
             };
+            // A peer that gets nothing from this executor is as unreachable as a silent one, although it is heard.
+            let unreachable = active.filter(|peer| {
+                let source = self.recovery.sources[peer];
+                let is_unheard = source.unheard_since_us.is_some_and(|since_us| now_us >= since_us + SOURCE_TIMEOUT_US);
+                is_unheard && is_failing(source)
+            });
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
-            let has_replies = active.len() < quorum_size || replied.len() >= quorum_size;
+            let has_replies = (active - unreachable).len() < quorum_size || replied.len() >= quorum_size;
             if self.is_disk_suspect() && !awaited.is_empty() {
                 self.recovery.wait = Some(RecoveryWait::EveryPeer { missing: awaited });
             } else if self.local.followed_slot < end_slot {

@@ -175,6 +175,18 @@ fn stalled_source_does_not_lower_the_number_of_replies() {
 }
 
 #[test]
+fn recovery_ends_beside_two_active_peers_that_hear_nobody() {
+    let (mut world, _) = start_world_with_landing();
+    world.apply_fault(FaultKind::Partition { is_one_way: true }.with_targets([A, D, E]));
+    restart_executor(&mut world, A, FaultKind::Kill);
+    await_activation(&mut world, A);
+    world.run_for(SECOND);
+    let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(D) });
+    assert!(await_outcome(&mut world, call).get_signature().is_some());
+    finish_run(&mut world);
+}
+
+#[test]
 fn waiting_recovery_appends_few_log_records() {
     let mut world = start_world(create_settings());
     kill_executors(&mut world, &[C, D, E]);
