@@ -6,5 +6,6 @@
 A completion adds a peer's token, and the export had not counted a copy without one as undecided. It now does, so the first export exits with 3.
 The test is the case `abb--` of `row_has_the_token_of_most_copies_in_any_order`.
 
-**rewrite_delays_stream (open).** The rewrite of the last segment holds the appender's lock, and delayed the outcome stream by 2.5 and 3.1 s instead of at most 1 s.
-Writing the synced prefix before taking the lock has not been tried.
+**rewrite_delays_stream.** The rewrite of the last segment held the appender's lock, and delayed the outcome stream by 2.5 and 3.1 s instead of at most 1 s.
+It now writes the synced records first, and takes the lock only for the rest and the rename. The segment may have become full by then, in which case the next start may verify it.
+The test is `store_syncs_while_its_last_segment_is_rewritten`.

@@ -7,8 +7,8 @@ use quorate_types::IntentKey;
 
 use super::digest::{Digest, PrefixDigest};
 use super::key_hashes::KeyHashFile;
-use super::output::Pace;
-use super::segment::{Layout, Record, encode_record, encode_segment_header, write_segment};
+use super::output::{FileOutput, Pace};
+use super::segment::{Layout, encode_record, encode_segment_header};
 use super::table::MemoryTable;
 use crate::control::ControlFile;
 use crate::error::{IoContext, Result};
@@ -152,13 +152,17 @@ impl Appender {
         Ok(())
     }
 
-    /// Atomically replaces the last segment, unless that is full, with the same outcomes as `table` has them.
-    pub fn rewrite_tail(&mut self, table: &MemoryTable, pace: Pace) -> Result<()> {
-        self.sync()?;
-        if self.file.is_some() {
-            let (number, length) = self.layout.split_sequence(self.written_count);
-            let records = Vec::from_iter((0..length).map(|index| Record::Intact(table.get_outcome(index))));
-            write_segment(&self.layout, number, &records, pace)?;
+    /// Returns whether a segment that is not full has a file.
+    pub fn has_partial_segment(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// Adds the remaining written records to `copy`, and atomically replaces its segment, which may have become full.
+    pub fn replace_segment(&mut self, mut copy: SegmentCopy) -> Result<()> {
+        let number = copy.table.segment_number;
+        copy.extend_to(self.written_count, Pace::Unlimited)?;
+        copy.file.publish(&self.layout.get_segment_path(number))?;
+        if self.file.is_some() && self.layout.split_sequence(self.written_count).0 == number {
             self.file = Some(StorageFile::open_writable(&self.layout.get_segment_path(number), 0)?);
         }
         Ok(())
@@ -170,5 +174,33 @@ impl Appender {
         file.write_at(&encode_segment_header(0, segment_number), 0)?;
         file.publish(&path)?;
         StorageFile::open_writable(&path, 0)
+    }
+}
+
+/// The temporary file that replaces the segment of a table. Most of it is written without the appender's lock.
+pub(super) struct SegmentCopy<'a> {
+    layout: &'a Layout,
+    table: &'a MemoryTable,
+    file: StorageFile,
+    record_count: usize,
+}
+
+impl<'a> SegmentCopy<'a> {
+    pub fn create(layout: &'a Layout, table: &'a MemoryTable) -> Result<Self> {
+        let file = StorageFile::create_temporary(&layout.get_segment_path(table.segment_number))?;
+        file.write_at(&encode_segment_header(0, table.segment_number), 0)?;
+        Ok(Self { layout, table, file, record_count: 0 })
+    }
+
+    /// Adds the table's records below `end_sequence`.
+    pub fn extend_to(&mut self, end_sequence: u64, pace: Pace) -> Result<()> {
+        let first_sequence = self.table.segment_number * self.layout.segment_capacity;
+        let end_index = (end_sequence - first_sequence).min(self.layout.segment_capacity) as usize;
+        let mut output = FileOutput::new(&self.file, Layout::get_record_offset(self.record_count), pace);
+        for index in self.record_count..end_index {
+            output.write(&encode_record(&self.table.get_bytes(index), first_sequence + index as u64))?;
+        }
+        self.record_count = self.record_count.max(end_index);
+        output.finish()
     }
 }

@@ -3,10 +3,12 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use quorate_types::{IntentKey, Outcome, OutcomeDetails};
 
 use super::OutcomeStore;
+use super::appender::SegmentCopy;
 use super::memory::wait_until_unshared;
 use super::segment::{Record, salvage_segment};
 use super::shared::Shared;
@@ -59,15 +61,24 @@ impl Shared {
             return Ok(true);
         }
         // The lock keeps the segment from becoming full on the disk, after which the indexer would read it.
-        let mut appender = self.appender.lock();
+        let appender = self.appender.lock();
         self.check_failure()?;
         if self.layout.split_sequence(appender.checkpoint.synced_count).0 != number {
             return Ok(false);
         }
-        if let Some(table) = self.complete_table(number, copies) {
-            appender.rewrite_tail(&table, self.get_pace())?;
-        }
-        Ok(true)
+        let Some(table) = self.complete_table(number, copies).filter(|_| appender.has_partial_segment()) else {
+            return Ok(true);
+        };
+        let synced_count = appender.checkpoint.synced_count;
+        // The paced write takes seconds, during which the store must go on syncing.
+        drop(appender);
+        let mut copy = SegmentCopy::create(&self.layout, &table)?;
+        copy.extend_to(synced_count, self.get_pace())?;
+        copy.extend_to(synced_count.max(self.synced_count.load(Ordering::Acquire)), self.get_pace())?;
+        let mut appender = self.appender.lock();
+        self.check_failure()?;
+        // The failure is final before the next sync can take the lock.
+        self.record_failure(appender.replace_segment(copy)).map(|()| true)
     }
 
     /// Publishes a completed copy of the segment's table, if there is one, because its readers take no lock.
