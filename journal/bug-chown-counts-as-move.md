@@ -11,16 +11,21 @@ executor, or swapped in during its recovery, counted as the original, so a refus
 number, and each start replaces it, so an older one differs even if it is written back without a truncation. The start claims the control files once. If they change afterwards, the executor exits
 within 100 ms, and the end of a recovery does not record them. The comparison precedes any upgrade of the format, which replaces the control files.
 
-**Cost.** 768 KiB of disk, and two more syncs per start. A file system without `fallocate` still uses the change time, so there a `chown` of a stopped executor counts.
+**Cost.** 768 KiB of disk, and two more syncs per start. A file system without `fallocate` first kept the change time, so there a `chown` of a stopped executor counted. Each start now sets the modification
+time of `identity` instead, which shows any backup from before that start, and `location` shows any later one. Only a file system without birth times too keeps the change time.
 A directory that 7eb1caa has left, and whose owner changes before the upgrade, counts as moved once.
 
 **Found in the fix,** by an independent tester (a model), on real processes:
 
 - `restore_without_truncation`: `restic` overwrites without truncating, so a snapshot from the same run kept every sign, and a refused id landed. The executor now replaces `location` directly after a close,
   a refusal or a stop, at most every 100 ms, and every second while its store grows. Each replacement takes two syncs off the path of a vote, and an idle executor makes none. A crash before the first
-  replacement after the snapshot still hides the restore. The change time would show that, but it cannot tell a restore from a `chown` to the same owner.
-  **Expected failure:** `known_issue_snapshot_from_just_before_a_crash_is_a_restore_even_without_a_truncation`.
+  replacement still hid the restore, until [a refusal had to wait for it](bug-refusal-precedes-renewal.md).
 - `interrupted_upgrade_counts_as_move`: a crash between the preallocation and the new record looked like a move. A record of the inodes alone now precedes the preallocation.
 - `backup_counts_as_move_without_fallocate`: on ext3, a hard link to a running executor's files looked like a restore. There the executor records a new change time again.
 
 **Tests.** `location.rs` and `without_fallocate.rs` in `crates/quorate-storage/tests`, `executor_exits_when_a_backup_is_copied_over_it`, `cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write`.
+
+## A machine id that could not be read
+
+**Found by** a model, by reading. Each renewal read `/etc/machine-id` and took a failure for an empty id. A process with one free descriptor recorded that, so its next start counted as moved.
+No loss followed. The id is now read once. A failed read of `location` no longer passes for an intact one either. **Test:** `renewal_with_too_few_descriptors_is_no_move`.

@@ -30,4 +30,4 @@ the next frames. It also protects no better: the marker is one more block that c
 
 **Tests.** `overwritten_sector_of_the_last_mirrored_frame_loses_nothing`, `cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write`.
 
-**Limit.** If sectors of both copies are overwritten, the disk is one that was [rolled back](bug-rollback-without-a-trace.md) by one write, which shows unless the machine was rebooted.
+If sectors of both copies are overwritten, [`location` shows the loss](bug-refusal-precedes-renewal.md).

@@ -50,15 +50,20 @@ disk incomplete (`damaged_manifest_counts_as_loss`). If both lose an entry, the 
 **Cause.** The log's progress says that the store has every landing through a slot, so no recovery copied those. Verifying the files cannot help: such a disk has the bytes of a valid
 history in which another id took that landing's sequence number.
 
-**Fix.** The first start does not believe such a log. It invalidates `location`, so a cold start needs every executor, and its recovery copies the sources' stores from their beginning. A flag in the
-fingerprint repeats that after a restart, until an activation. One intact copy among the five then suffices. The same mistake on all five could leave none, so the start also looks for a key that is stored twice, which is
+**Fix.** The first start does not believe such a log. Its recovery copies the store of every working peer from the beginning, and the active executor copies the others when they return. A flag in the
+fingerprint repeats that after a restart, until every peer is copied. One intact copy among the five then suffices. The same mistake on all five could leave none, so the start also looks for a key that is stored twice, which is
 what an outcome that has crossed a segment's end leaves behind. That counts as a loss.
 
-**Cost.** Each executor receives all outcomes once during the upgrade from 7eb1caa or earlier. With a machine down, that upgrade waits until the operator deletes `location` on the others.
+**Cost.** Each executor receives all outcomes once during the upgrade from 7eb1caa or earlier.
+
+**Undone.** Such a directory first counted as moved, so that a cold start needed every executor. That left no gap, but an ordinary upgrade with a dead machine did not start.
 
 **Rejected.** A rescan of the blocks needs a ledger node with the whole history. File times do not show a plain `cp`.
 
-**Tests.** `three_unverified_stores_copy_a_landing_that_their_logs_claim`, `store_of_an_earlier_release_is_unverified_and_needs_every_peer_until_a_recovery_ends`,
+**Tests.** `three_unverified_stores_copy_a_landing_that_their_logs_claim`, `store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied`,
 `segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss`, `segments_of_two_histories_with_their_own_runs_repeat_a_key`.
+
+**Open, and no fix exists.** Three such disks without a repeated key land the id again while the other two are down. They look like three intact disks, which must serve.
+**Expected failure:** `known_issue_three_unverified_stores_without_their_peers_land_an_id_twice`.
 
 **Limit.** A landing that all five stores lack, without a repeated key, is outside the fault model and is not detected.

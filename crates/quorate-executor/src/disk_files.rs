@@ -36,6 +36,11 @@ impl DiskFiles {
             (store, log_thread.join().expect("opening the log does not panic"))
         });
         let OpenedLog { log, mut records, gap_index, fingerprints } = log?;
+        // The replay takes an overwritten last frame for a torn one.
+        if gap_index.is_none() && log.get_mark() < directory.get_recorded_log_position() {
+            tracing::error!("the log has lost its last records; a cold start now needs every executor");
+            directory.invalidate_location()?;
+        }
         log.start_witness(gap_index.is_some())?;
         let has_disk_moved = directory.has_moved();
         // The segments beside a run of another history count only if the log's digest proves them whole.
@@ -56,14 +61,10 @@ impl DiskFiles {
             store = None;
         }
         // Nothing on this disk shows that the store has what such a log claims, so only the peers can.
-        let is_first_digest = is_first_digest && store.is_some();
-        if is_first_digest {
-            tracing::warn!(
-                "the log is from a release without a digest of the outcomes; a cold start now needs every executor"
-            );
-            directory.invalidate_location()?;
-        }
         let is_store_unverified = is_first_digest || fingerprints.iter().any(|fingerprint| fingerprint.is_unverified);
+        if is_store_unverified {
+            tracing::info!("the outcomes of an earlier release are compared with those of every peer");
+        }
         let fingerprints = FingerprintWriter::new(is_store_unverified);
         records.extend(migrate_spending_file(directory, &log)?);
         if let Some(damage) = assess_disk_damage(&mut records, gap_index, store.as_ref().map(OutcomeStore::get_count)) {
@@ -85,7 +86,6 @@ impl DiskFiles {
         log.sync()?;
         directory.claim_location()?;
         let is_formatted = directory.get_state() == DirectoryState::Formatted;
-        let has_disk_moved = has_disk_moved || is_first_digest;
         let replay = replay_log(records, is_formatted, store.get_count());
         let replay = Replay { has_disk_moved, is_store_unverified, ..replay };
         store.import(&replay.outcomes)?;

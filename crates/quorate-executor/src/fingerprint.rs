@@ -68,7 +68,7 @@ impl FingerprintWriter {
         Self { is_unverified: is_unverified.into(), ..Self::default() }
     }
 
-    /// Must follow the store's sync at the end of a recovery.
+    /// Must follow the store's sync of every peer's outcomes.
     pub fn mark_verified(&self) {
         self.is_unverified.store(false, Ordering::Release);
     }
@@ -99,7 +99,7 @@ impl FingerprintWriter {
     }
 
     pub fn encode_fingerprint(&self, batch: &mut RecordBatch) {
-        // In this order, a fingerprint without the flag covers the outcomes that the recovery has copied.
+        // In this order, a fingerprint without the flag covers the outcomes that were copied.
         let is_unverified = self.is_unverified.load(Ordering::Acquire);
         if let Some(mut fingerprint) = self.fingerprint.load().as_deref().cloned() {
             fingerprint.is_unverified = is_unverified;

@@ -5,8 +5,11 @@ use quorate_types::Slot;
 use crate::DataDirectory;
 use crate::control::ControlFile;
 use crate::error::Result;
+use crate::file::rename_durably;
 
 const FILE_NAME: &str = "alarms";
+/// Holds the blocks of the first alarm, which may come when the disk is full.
+const SPARE_FILE_NAME: &str = "alarms-spare";
 const MAGIC: [u8; 4] = *b"QRAL";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,11 +37,27 @@ impl AlarmRecord {
         Ok(Self { count, highest_slot, cause, subject })
     }
 
-    /// Replaces the file atomically and durably.
+    /// Allocates the space of the first [`AlarmRecord::write`].
+    pub fn reserve_space(directory: &DataDirectory) -> Result<()> {
+        let path = directory.get_path().join(SPARE_FILE_NAME);
+        match ControlFile::<11>::open(&path, MAGIC) {
+            Err(error) if error.is_corrupt() => ControlFile::create(&path, MAGIC, [0; 11]),
+            result => result.map(drop),
+        }
+    }
+
+    /// Replaces the record atomically and durably. After [`AlarmRecord::reserve_space`] it needs no free block.
     pub fn write(&self, directory: &DataDirectory) -> Result<()> {
         let subject = self.subject.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));
         let values: Vec<u64> = [self.count, self.highest_slot, self.cause].into_iter().chain(subject).collect();
         let values = values.try_into().expect("a record has 11 values");
-        ControlFile::<11>::create(&directory.get_path().join(FILE_NAME), MAGIC, values)
+        let [path, spare_path] = [FILE_NAME, SPARE_FILE_NAME].map(|name| directory.get_path().join(name));
+        if let Ok(mut file) = ControlFile::<11>::open(&path, MAGIC) {
+            return file.write_values(values);
+        }
+        match ControlFile::open(&spare_path, MAGIC) {
+            Ok(mut file) => file.write_values(values).and_then(|()| rename_durably(&spare_path, &path)),
+            Err(_) => ControlFile::create(&path, MAGIC, values),
+        }
     }
 }

@@ -3,7 +3,6 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use quorate_types::ExecutorIndex;
@@ -11,7 +10,7 @@ use quorate_types::ExecutorIndex;
 use crate::control::ControlFile;
 use crate::error::{DecodeError, IoContext, Result, StorageError};
 use crate::file::{rename_durably, sync_parent};
-use crate::location::{Claim, detect_move};
+use crate::location::LocationState;
 use crate::{log, store};
 
 const IDENTITY_FILE_NAME: &str = "identity";
@@ -45,11 +44,7 @@ struct LockedDirectory {
     path: PathBuf,
     /// The low and high halves of the cluster id, the executor index, and 1 if formatted.
     identity: Mutex<ControlFile<4>>,
-    has_moved: AtomicBool,
-    /// See [`DataDirectory::invalidate_location`].
-    is_invalidated: AtomicBool,
-    /// `None` before [`DataDirectory::claim_location`].
-    claim: Mutex<Option<Claim>>,
+    location: LocationState,
     lock: File,
 }
 
@@ -90,7 +85,7 @@ impl DataDirectory {
             ControlFile::create(&identity_path, IDENTITY_MAGIC, values)?;
             sync_parent(&path.canonicalize().add_context("resolve", path)?)?;
         }
-        let has_moved = detect_move(path)?;
+        let location = LocationState::read(path)?;
         let identity = ControlFile::open(&identity_path, IDENTITY_MAGIC)?;
         let [low, high, stored_index, _] = identity.get_values();
         let stored_cluster_id = u128::from(high) << 64 | u128::from(low);
@@ -102,14 +97,8 @@ impl DataDirectory {
                 return Err(StorageError::IdentityMismatch { path: path.to_owned(), field, expected, actual });
             }
         }
-        let directory = Self(Arc::new(LockedDirectory {
-            path: path.to_owned(),
-            identity: Mutex::new(identity),
-            has_moved: has_moved.into(),
-            is_invalidated: AtomicBool::new(false),
-            claim: Mutex::default(),
-            lock,
-        }));
+        let directory =
+            Self(Arc::new(LockedDirectory { path: path.to_owned(), identity: Mutex::new(identity), location, lock }));
         if directory.get_state() == DirectoryState::Empty {
             directory.restore_corrupt_log()?;
             directory.create_subdirectories()?;
@@ -121,28 +110,12 @@ impl DataDirectory {
         &self.0.path
     }
 
-    /// Returns whether the directory was copied, restored or moved to another machine between the last
-    /// [`DataDirectory::record_location`] and its opening. It is false without a record, and true if that is corrupt.
-    pub fn has_moved(&self) -> bool {
-        self.0.has_moved.load(Ordering::Relaxed)
-    }
-
-    /// Durably counts the directory as restored, although it matches its location.
-    pub(crate) fn mark_restored(&self) -> Result<()> {
-        self.0.has_moved.store(true, Ordering::Relaxed);
-        self.invalidate_location()
-    }
-
-    pub(crate) fn get_invalidation_flag(&self) -> &AtomicBool {
-        &self.0.is_invalidated
-    }
-
     pub(crate) fn get_identity_values(&self) -> [u64; 4] {
         self.0.identity.lock().get_values()
     }
 
-    pub(crate) fn get_claim(&self) -> &Mutex<Option<Claim>> {
-        &self.0.claim
+    pub(crate) fn get_location_state(&self) -> &LocationState {
+        &self.0.location
     }
 
     /// Returns the genesis hash of the ledger to which the outcomes refer, unless none is stored or the file is corrupt.

@@ -57,6 +57,8 @@ pub enum DecodeError {
     Truncated,
     #[error("file is missing")]
     Missing,
+    #[error("another process has modified the file")]
+    Modified,
     #[error("the device cannot read the data")]
     Unreadable,
     #[error("damaged records have lost their key hashes too: record_count={record_count}")]

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use crate::error::{DecodeError, IoContext, Result, StorageError};
 use crate::log::frame::BLOCK_BYTES;
@@ -72,6 +73,17 @@ impl StorageFile {
 
     pub fn truncate(&self, length: u64) -> Result<()> {
         self.file.set_len(length).add_context("truncate", &self.path)
+    }
+
+    /// Sets the modification time to the present, with the full precision if this process owns the file.
+    pub fn update_modification_time(&self) -> Result<()> {
+        self.file.set_modified(SystemTime::now()).or_else(|_| self.truncate(self.get_length()?))
+    }
+
+    /// Returns the length and the modification time, one of which any write changes.
+    pub fn read_version(&self) -> Result<(u64, i64, i64)> {
+        let metadata = self.file.metadata().add_context("stat", &self.path)?;
+        Ok((metadata.len(), metadata.mtime(), metadata.mtime_nsec()))
     }
 
     /// Durably allocates the first `length` bytes and keeps the file's length, if the file system can and has the space.
@@ -157,6 +169,31 @@ impl StorageFile {
 
 pub(crate) fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).add_context("sync", path)
+}
+
+/// Syncs the files in `path` and in its subdirectories, and the directories that lead to them. It skips what it may not open.
+pub(crate) fn sync_tree(path: &Path) -> Result<()> {
+    let path = path.canonicalize().add_context("resolve", path)?;
+    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+    let entries = list_entries(&path).flat_map(|entry| list_entries(&entry).chain([entry]));
+    let device = fs::metadata(&path).add_context("stat", &path)?.dev();
+    let ancestors =
+        path.ancestors().take_while(|path| fs::metadata(path).is_ok_and(|metadata| metadata.dev() == device));
+    for path in entries.filter(|entry| entry.is_file() || entry.is_dir()).chain(ancestors.map(Path::to_owned)) {
+        match File::open(&path) {
+            Err(error) if [ErrorKind::PermissionDenied, ErrorKind::NotFound].contains(&error.kind()) => {}
+            result => result.and_then(|file| file.sync_all()).add_context("sync", &path)?,
+        }
+    }
+    Ok(())
+}
+
+/// Syncs a file that another process may have written, unless it is missing.
+pub(crate) fn sync_file(path: &Path) -> Result<()> {
+    match StorageFile::open_read_only(path) {
+        Err(error) if error.is_corrupt() => Ok(()),
+        result => result?.sync(),
+    }
 }
 
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {

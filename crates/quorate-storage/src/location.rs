@@ -5,26 +5,30 @@
 //!
 //! - The inode number and the birth time of each control file show a file that was replaced.
 //! - Each control file has blocks allocated beyond its end. A copy in place truncates the file first, which frees them.
-//!   On a file system without such blocks, the change time of `identity` stands in for them.
+//!   On a file system without such blocks, each start sets the modification time of `identity`, which stands in for them.
+//!   If it has no birth times either, the change time does, because the next sign then fails whenever an inode is reused.
 //! - `location` holds its own inode number, and the executor replaces it whenever it has stored something new. An older
 //!   one therefore differs, even if it is written back without a truncation.
 //!
 //! A snapshot of the block device reproduces all that, so it is detected only on a machine with another id, or by the
 //! [log's witness](crate::Log::start_witness).
+//!
+//! The file also says how far the log was synced, which nothing in the log can show of its last frame.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
-use std::time::UNIX_EPOCH;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::DataDirectory;
 use crate::control::{ControlFile, ControlRecord};
 use crate::directory::CONTROL_FILE_PATHS;
 use crate::error::{IoContext, Result, StorageError};
-use crate::file::StorageFile;
+use crate::file::{StorageFile, sync_tree};
+use crate::{DataDirectory, Ticket};
 
 const FILE_NAME: &str = "location";
 const MAGIC: [u8; 4] = *b"QRLO";
@@ -32,15 +36,27 @@ const MACHINE_ID_PATH: &str = "/etc/machine-id";
 /// Far more than any file system allocates by itself for a control file.
 const PREALLOCATED_BYTES: u64 = 256 << 10;
 
-/// The hashes of the machine id, of the three control files, and of `location` itself, which earlier releases left zero.
-/// The last value is 1 while the control files are being preallocated, and only their inodes count then.
-type Location = [u64; 6];
+/// The hashes of the machine id, of the three control files, and of `location` itself. The next value is 1 while the control
+/// files are being marked, and only their inodes count then. The last is the log's position. Earlier releases left the last
+/// three values zero, or the last one.
+type Location = [u64; 7];
 /// Matches no directory.
-const MOVED_LOCATION: Location = [0; 6];
+const MOVED_LOCATION: Location = [0; 7];
+
+pub(crate) struct LocationState {
+    /// It is read once, because a later read can fail for lack of a file descriptor.
+    machine_hash: u64,
+    has_moved: AtomicBool,
+    recorded_log_position: Ticket,
+    /// `None` before [`DataDirectory::claim_location`].
+    claim: Mutex<Option<Claim>>,
+}
 
 /// What a process knows of the directory that it runs on.
-pub(crate) struct Claim {
+struct Claim {
+    machine_hash: u64,
     files: [FileIdentity; 3],
+    log_position: Ticket,
     /// What it has last written to `location`.
     location: Location,
 }
@@ -51,25 +67,35 @@ struct FileIdentity {
     inode_number: u64,
     /// Zero where the file system has none.
     birth_time_ns: u64,
-    is_preallocated: bool,
+    /// What a copy in place changes: 1 for preallocated blocks, else a modification time, or zero for nothing.
+    mark: u64,
+}
+
+fn to_unix_ns(time: io::Result<SystemTime>) -> u64 {
+    time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default().as_nanos() as u64
 }
 
 impl FileIdentity {
-    fn read(path: &Path) -> Result<Self> {
+    /// `is_constant` says that the executor does not write to the file while it runs.
+    fn read(path: &Path, is_constant: bool) -> Result<Self> {
         let metadata = match fs::metadata(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             result => result.add_context("stat", path)?,
         };
-        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(Self {
-            inode_number: metadata.ino(),
-            birth_time_ns: birth_time.unwrap_or_default().as_nanos() as u64,
-            is_preallocated: metadata.blocks() * 512 >= PREALLOCATED_BYTES,
-        })
+        let birth_time_ns = to_unix_ns(metadata.created());
+        let mark = match metadata.blocks() * 512 >= PREALLOCATED_BYTES {
+            false if is_constant && birth_time_ns > 0 => to_unix_ns(metadata.modified()),
+            is_preallocated => is_preallocated.into(),
+        };
+        Ok(Self { inode_number: metadata.ino(), birth_time_ns, mark })
+    }
+
+    fn is_preallocated(&self) -> bool {
+        self.mark == 1
     }
 
     fn compute_hash(&self) -> u64 {
-        hash_values(&[self.inode_number, self.birth_time_ns, 1][..2 + usize::from(self.is_preallocated)])
+        hash_values(&[self.inode_number, self.birth_time_ns, self.mark][..2 + usize::from(self.mark > 0)])
     }
 }
 
@@ -82,68 +108,83 @@ fn list_control_paths(directory: &Path) -> [PathBuf; 3] {
 }
 
 fn read_control_files(directory: &Path) -> Result<[FileIdentity; 3]> {
-    let [identity, log, outcomes] = list_control_paths(directory).map(|path| FileIdentity::read(&path));
-    Ok([identity?, log?, outcomes?])
+    let [identity, log, outcomes] = list_control_paths(directory);
+    Ok([FileIdentity::read(&identity, true)?, FileIdentity::read(&log, false)?, FileIdentity::read(&outcomes, false)?])
 }
 
-/// `own_file` is the file that holds the result.
-fn compute_location(
-    directory: &Path,
-    files: [FileIdentity; 3],
-    own_file: FileIdentity,
-    is_preallocating: bool,
-) -> Result<Location> {
-    // A container may have no machine id.
-    let machine_id = fs::read(MACHINE_ID_PATH).unwrap_or_default();
-    let files = files.map(|file| FileIdentity { is_preallocated: file.is_preallocated && !is_preallocating, ..file });
-    let [mut identity_hash, log_hash, outcomes_hash] = files.map(|file| file.compute_hash());
-    if !files[0].is_preallocated && !is_preallocating {
-        let [path, ..] = list_control_paths(directory);
-        let identity = fs::metadata(&path).add_context("stat", &path)?;
-        identity_hash = hash_values(&[identity.ino(), identity.ctime() as u64, identity.ctime_nsec() as u64]);
+fn hash_change_time(directory: &Path) -> Result<u64> {
+    let [path, ..] = list_control_paths(directory);
+    let identity = fs::metadata(&path).add_context("stat", &path)?;
+    Ok(hash_values(&[identity.ino(), identity.ctime() as u64, identity.ctime_nsec() as u64]))
+}
+
+impl LocationState {
+    /// Compares `directory` with its `location`. No control file may have been opened, because an upgrade replaces it.
+    pub fn read(directory: &Path) -> Result<Self> {
+        // A container may have no machine id.
+        let machine_hash = xxh3_64(fs::read(MACHINE_ID_PATH).unwrap_or_default().trim_ascii());
+        let (has_moved, recorded_log_position) = detect_move(directory, machine_hash)?;
+        // A copy may be in the page cache alone.
+        if has_moved || !directory.join(FILE_NAME).exists() {
+            sync_tree(directory)?;
+        }
+        Ok(Self { machine_hash, has_moved: has_moved.into(), recorded_log_position, claim: Mutex::default() })
     }
-    Ok([
-        xxh3_64(machine_id.trim_ascii()),
-        identity_hash,
-        log_hash,
-        outcomes_hash,
-        own_file.compute_hash(),
-        is_preallocating.into(),
-    ])
 }
 
-/// Compares `directory` with its `location`. No control file may have been opened, because an upgrade replaces it.
-pub(crate) fn detect_move(directory: &Path) -> Result<bool> {
+/// Also returns the log's recorded position.
+fn detect_move(directory: &Path, machine_hash: u64) -> Result<(bool, Ticket)> {
     let path = directory.join(FILE_NAME);
     if !path.exists() {
-        return Ok(false);
+        return Ok((false, 0));
     }
-    let (files, own_file) = (read_control_files(directory)?, FileIdentity::read(&path)?);
+    let (files, own_file) = (read_control_files(directory)?, FileIdentity::read(&path, false)?);
     let recorded: Location = match ControlFile::open(&path, MAGIC) {
-        Err(error) if error.is_corrupt() => return Ok(true),
+        Err(error) if error.is_corrupt() => return Ok((true, 0)),
         result => result?.get_values(),
     };
-    let current = compute_location(directory, files, own_file, recorded[5] == 1)?;
-    Ok(if recorded[4] == 0 { recorded[..4] != current[..4] } else { recorded != current })
-}
-
-/// Durably replaces `location`, and returns its values.
-fn write_location(directory: &Path, files: [FileIdentity; 3], is_preallocating: bool) -> Result<Location> {
-    let mut location = MOVED_LOCATION;
-    ControlFile::create_with(&directory.join(FILE_NAME), MAGIC, |own_path| {
-        location = compute_location(directory, files, FileIdentity::read(own_path)?, is_preallocating)?;
-        Ok(location)
-    })?;
-    Ok(location)
+    let claim = Claim { machine_hash, files, log_position: recorded[6], location: recorded };
+    let mut current = claim.compute_location(directory, own_file, recorded[5] == 1)?;
+    // Earlier releases recorded the change time of any `identity` that was not preallocated.
+    if recorded[1] == hash_change_time(directory)? {
+        current[1] = recorded[1];
+    }
+    Ok((if recorded[4] == 0 { recorded[..4] != current[..4] } else { recorded != current }, recorded[6]))
 }
 
 impl Claim {
+    /// `own_file` is the file that holds the result.
+    fn compute_location(&self, directory: &Path, own_file: FileIdentity, is_marking: bool) -> Result<Location> {
+        let [mut identity_hash, log_hash, outcomes_hash] =
+            self.files.map(|file| if is_marking { FileIdentity { mark: 0, ..file } } else { file }.compute_hash());
+        if self.files[0].mark == 0 && !is_marking {
+            identity_hash = hash_change_time(directory)?;
+        }
+        let own_hash = own_file.compute_hash();
+        Ok([self.machine_hash, identity_hash, log_hash, outcomes_hash, own_hash, is_marking.into(), self.log_position])
+    }
+
+    /// Durably replaces `location`.
+    fn write_location(&mut self, directory: &Path, is_marking: bool) -> Result<()> {
+        let mut location = MOVED_LOCATION;
+        ControlFile::create_with(&directory.join(FILE_NAME), MAGIC, |own_path| {
+            location = self.compute_location(directory, FileIdentity::read(own_path, false)?, is_marking)?;
+            Ok(location)
+        })?;
+        self.location = location;
+        Ok(())
+    }
+
     fn check_files(&self, directory: &Path) -> Result<()> {
-        let bytes = fs::read(directory.join(FILE_NAME)).unwrap_or_default();
+        let path = directory.join(FILE_NAME);
+        let bytes = match StorageFile::open_read_only(&path).and_then(|file| file.read_intact_bytes()) {
+            Err(error) if error.is_corrupt() => Vec::new(),
+            result => result?,
+        };
         // A failed replacement may have left a newer record, which matches its own inode.
         let is_stale = |values: Location| {
             values != self.location
-                && FileIdentity::read(&directory.join(FILE_NAME)).is_ok_and(|file| file.compute_hash() != values[4])
+                && FileIdentity::read(&path, false).is_ok_and(|file| file.compute_hash() != values[4])
         };
         let is_restored = ControlRecord::decode(&bytes, MAGIC).is_ok_and(|record| is_stale(record.values));
         if is_restored || read_control_files(directory)? != self.files {
@@ -154,7 +195,7 @@ impl Claim {
 
     fn record_location(&mut self, directory: &Path) -> Result<()> {
         self.check_files(directory)?;
-        write_location(directory, self.files, false).map(|location| self.location = location)
+        self.write_location(directory, false)
     }
 }
 
@@ -162,34 +203,52 @@ impl DataDirectory {
     /// Returns a hash that a restore in place or of the block device keeps, and that any other directory lacks.
     pub(crate) fn compute_identity_hash(&self) -> Result<u64> {
         let [path, ..] = list_control_paths(self.get_path());
-        let (file, [low, high, executor_index, _]) = (FileIdentity::read(&path)?, self.get_identity_values());
+        let (file, [low, high, executor_index, _]) = (FileIdentity::read(&path, false)?, self.get_identity_values());
         Ok(hash_values(&[low, high, executor_index, file.inode_number, file.birth_time_ns]))
     }
 
-    /// Makes every later start count the directory as moved, until [`DataDirectory::record_location`]. It must precede
+    /// Returns whether the directory was copied, restored or moved to another machine between the last
+    /// [`DataDirectory::record_location`] and its opening. It is false without a record, and true if that is corrupt.
+    pub fn has_moved(&self) -> bool {
+        self.get_location_state().has_moved.load(Ordering::Relaxed)
+    }
+
+    /// Returns the highest position that the previous process has passed to [`DataDirectory::renew_location`]. A log that ends
+    /// before it has lost synced records.
+    pub fn get_recorded_log_position(&self) -> Ticket {
+        self.get_location_state().recorded_log_position
+    }
+
+    /// Makes this start and every later one count the directory as moved, until [`DataDirectory::record_location`]. It must precede
     /// [`DataDirectory::claim_location`].
     pub fn invalidate_location(&self) -> Result<()> {
-        self.get_invalidation_flag().store(true, Ordering::Relaxed);
+        self.get_location_state().has_moved.store(true, Ordering::Relaxed);
         ControlFile::create(&self.get_path().join(FILE_NAME), MAGIC, MOVED_LOCATION)
     }
 
     /// Takes the present control files for this process's own, once it has opened the log and the store. A directory that
     /// [has moved](DataDirectory::has_moved) still counts as moved at every start until [`DataDirectory::record_location`].
     pub fn claim_location(&self) -> Result<()> {
-        let (directory, files) = (self.get_path(), read_control_files(self.get_path())?);
-        let has_moved = self.has_moved() || self.get_invalidation_flag().load(Ordering::Relaxed);
-        // A crash during the preallocation must neither erase the sign of a copy in place nor create one.
+        let (directory, state) = (self.get_path(), self.get_location_state());
+        let files = read_control_files(directory)?;
+        let mut claim = Claim { machine_hash: state.machine_hash, files, log_position: 0, location: MOVED_LOCATION };
+        let has_moved = self.has_moved();
+        // A crash while the files are marked must neither erase the sign of a copy in place nor create one.
         if has_moved {
             self.invalidate_location()?;
-        } else if files.iter().any(|file| !file.is_preallocated) {
-            write_location(directory, files, true)?;
+        } else if !files.iter().all(FileIdentity::is_preallocated) {
+            claim.write_location(directory, true)?;
         }
-        for (path, _) in list_control_paths(directory).iter().zip(files).filter(|(_, file)| !file.is_preallocated) {
-            StorageFile::open_writable(path, 0)?.try_preallocate(PREALLOCATED_BYTES)?;
+        for (path, _) in list_control_paths(directory).iter().zip(files).filter(|(_, file)| !file.is_preallocated()) {
+            let file = StorageFile::open_writable(path, 0)?;
+            file.update_modification_time()?;
+            file.try_preallocate(PREALLOCATED_BYTES)?;
         }
-        let files = read_control_files(directory)?;
-        let location = if has_moved { MOVED_LOCATION } else { write_location(directory, files, false)? };
-        *self.get_claim().lock() = Some(Claim { files, location });
+        claim.files = read_control_files(directory)?;
+        if !has_moved {
+            claim.write_location(directory, false)?;
+        }
+        *state.claim.lock() = Some(claim);
         Ok(())
     }
 
@@ -198,13 +257,11 @@ impl DataDirectory {
     /// count as a restore.
     pub fn check_location(&self) -> Result<()> {
         self.use_claim(|claim| {
-            claim.check_files(self.get_path())?;
-            if claim.location == MOVED_LOCATION || claim.files[0].is_preallocated {
-                return Ok(());
+            let uses_change_time = claim.location != MOVED_LOCATION && claim.files[0].mark == 0;
+            match uses_change_time && hash_change_time(self.get_path())? != claim.location[1] {
+                true => claim.record_location(self.get_path()),
+                false => claim.check_files(self.get_path()),
             }
-            let [_, identity_hash, ..] =
-                compute_location(self.get_path(), claim.files, FileIdentity::default(), false)?;
-            if identity_hash == claim.location[1] { Ok(()) } else { claim.record_location(self.get_path()) }
         })
     }
 
@@ -214,14 +271,19 @@ impl DataDirectory {
         self.use_claim(|claim| claim.record_location(self.get_path()))
     }
 
-    /// Makes every earlier backup count as one, even if it is restored in place. A moved directory stays moved.
-    pub fn renew_location(&self) -> Result<()> {
-        self.use_claim(
-            |claim| if claim.location == MOVED_LOCATION { Ok(()) } else { claim.record_location(self.get_path()) },
-        )
+    /// Makes every earlier backup count as one, even if it is restored in place, and records that the log is synced through
+    /// at least `log_position`. A moved directory stays moved.
+    pub fn renew_location(&self, log_position: Ticket) -> Result<()> {
+        self.use_claim(|claim| {
+            claim.log_position = claim.log_position.max(log_position);
+            match claim.location {
+                MOVED_LOCATION => claim.check_files(self.get_path()),
+                _ => claim.record_location(self.get_path()),
+            }
+        })
     }
 
     fn use_claim(&self, action: impl FnOnce(&mut Claim) -> Result<()>) -> Result<()> {
-        action(self.get_claim().lock().as_mut().expect("the location is claimed first"))
+        action(self.get_location_state().claim.lock().as_mut().expect("the location is claimed first"))
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use quorate_storage::format::ControlRecord;
-use quorate_storage::{DataDirectory, DirectoryState, StorageError};
+use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, StorageError};
 
 const CLUSTER_ID: [u8; 16] = *b"0123456789abcdef";
 
@@ -60,4 +60,19 @@ fn another_format_version_is_not_corruption() {
     fs::write(root.path().join("identity"), record.encode().repeat(2)).unwrap();
     let result = DataDirectory::open(root.path(), CLUSTER_ID, 0);
     assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 4, actual: 5, .. })));
+}
+
+#[test]
+fn alarms_are_stored_without_a_new_file() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(root.path(), [7; 16], 0).unwrap();
+    AlarmRecord::reserve_space(&directory).unwrap();
+    assert_eq!(AlarmRecord::read(&directory).unwrap(), AlarmRecord::EMPTY);
+    // As on a full disk, the temporary file cannot be created.
+    std::fs::create_dir(root.path().join("alarms.tmp")).unwrap();
+    for count in 1..3 {
+        let record = AlarmRecord { count, ..AlarmRecord::EMPTY };
+        record.write(&directory).unwrap();
+        assert_eq!(AlarmRecord::read(&directory).unwrap(), record);
+    }
 }

@@ -115,31 +115,25 @@ fn snapshot_from_before_a_renewal_is_a_restore_even_without_a_truncation() {
     let root = tempfile::tempdir().unwrap();
     let (directory, path) = (record_location(root.path()), root.path().join("location"));
     let snapshot = fs::read(&path).unwrap();
-    directory.renew_location().unwrap();
+    directory.renew_location(0).unwrap();
     directory.check_location().unwrap();
     fs::File::options().write(true).open(path).unwrap().write_all_at(&snapshot, 0).unwrap();
-    assert!(matches!(directory.renew_location(), Err(StorageError::Overwritten { .. })));
+    assert!(matches!(directory.renew_location(0), Err(StorageError::Overwritten { .. })));
     drop(directory);
     let directory = open_directory(root.path());
-    directory.claim_location().and_then(|()| directory.renew_location()).unwrap();
+    directory.claim_location().and_then(|()| directory.renew_location(0)).unwrap();
     drop(directory);
     assert!(has_moved(root.path()));
 }
 
-/// The executor crashes before it renews its location. See `bug-chown-counts-as-move.md`.
 #[test]
-#[should_panic(expected = "the restore goes undetected")]
-fn known_issue_snapshot_from_just_before_a_crash_is_a_restore_even_without_a_truncation() {
+fn highest_log_position_is_kept_until_the_next_claim() {
     let root = tempfile::tempdir().unwrap();
-    write_data(root.path());
-    record_location(root.path());
-    let paths = CONTROL_FILE_NAMES.into_iter().chain(["location"]).map(|name| root.path().join(name));
-    let snapshot = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
-    write_data(root.path());
-    for (bytes, path) in snapshot {
-        fs::File::options().write(true).open(path).unwrap().write_all_at(&bytes, 0).unwrap();
-    }
-    assert!(has_moved(root.path()), "the restore goes undetected");
+    let directory = record_location(root.path());
+    [70, 0].into_iter().for_each(|position| directory.renew_location(position).unwrap());
+    drop(directory);
+    assert_eq!(record_location(root.path()).get_recorded_log_position(), 70);
+    assert_eq!(open_directory(root.path()).get_recorded_log_position(), 0);
 }
 
 #[test]

@@ -207,17 +207,6 @@ fn overwritten_sector_of_the_last_mirrored_frame_loses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "two overwritten copies look torn")]
-fn known_issue_overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write() {
-    let root = tempfile::tempdir().unwrap();
-    let frames = write_mirrored_frames(root.path(), 2);
-    for frame in &frames[frames.len() - 2..] {
-        modify_file(&frame.path, |bytes| bytes[frame.offset..][..512].fill(0));
-    }
-    assert!(open_log(root.path()).is_err(), "two overwritten copies look torn");
-}
-
-#[test]
 fn salvage_returns_a_mirrored_record_once() {
     let root = tempfile::tempdir().unwrap();
     let frames = write_mirrored_frames(root.path(), 10);

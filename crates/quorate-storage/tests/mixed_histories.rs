@@ -222,3 +222,28 @@ fn segments_of_two_histories_with_their_own_runs_repeat_a_key() {
         assert_eq!(store.find_duplicate_key().unwrap(), Some(outcomes[sequence].key), "count={count}");
     }
 }
+
+#[test]
+fn foreign_run_that_is_copied_over_an_open_store_hides_no_key() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    create_similar_stores(own.path(), other.path(), 0);
+    let store = open_store(own.path()).unwrap();
+    let name = "outcomes/0000000000-0000000004.index";
+    fs::copy(other.path().join(name), own.path().join(name)).unwrap();
+    // The read fails until the run is rebuilt.
+    wait_until(|| store.read(create_outcome(0).key).inspect(|found| assert!(found.is_some())).is_ok());
+    assert_eq!(check_prefix(&store), COUNT + 1);
+}
+
+#[test]
+fn foreign_sparse_segment_that_is_copied_over_an_open_store_hides_no_key() {
+    let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    create_history(own.path(), COUNT as usize, false);
+    create_history(other.path(), 0, true);
+    let store = open_store(other.path()).unwrap();
+    store.set_retention_floor(1024);
+    wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
+    let (store, name) = (open_store(own.path()).unwrap(), "outcomes/0000000000.segment");
+    fs::copy(other.path().join(name), own.path().join(name)).unwrap();
+    assert!(store.read(create_outcome(5).key).unwrap_err().is_mixed_histories());
+}

@@ -5,6 +5,8 @@ mod common;
 use std::ffi::c_int;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
 
 use common::*;
 
@@ -13,25 +15,44 @@ extern "C" fn fallocate(_descriptor: c_int, _mode: c_int, _offset: i64, _length:
     -1
 }
 
-#[test]
-fn change_of_metadata_is_a_move_only_while_the_executor_is_stopped() {
-    let root = tempfile::tempdir().unwrap();
-    let path = root.path().join("identity");
+fn change_metadata(path: &Path) {
     let get_change_time = || path.metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec())).unwrap();
+    let change_time = get_change_time();
     // The kernel's file times have a resolution of several milliseconds.
-    let change_metadata = || {
-        let change_time = get_change_time();
-        wait_until(|| {
-            fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
-            get_change_time() != change_time
-        });
-    };
-    let directory = open_directory(root.path());
+    wait_until(|| {
+        fs::set_permissions(path, path.metadata().unwrap().permissions()).unwrap();
+        get_change_time() != change_time
+    });
+}
+
+#[test]
+fn change_of_metadata_is_no_move() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, path) = (open_directory(root.path()), root.path().join("identity"));
     directory.claim_location().unwrap();
-    change_metadata();
+    change_metadata(&path);
     directory.check_location().unwrap();
     drop(directory);
     assert!(!open_directory(root.path()).has_moved());
-    change_metadata();
-    assert!(open_directory(root.path()).has_moved());
+    change_metadata(&path);
+    let has_birth_time = path.metadata().unwrap().created().is_ok();
+    assert_eq!(open_directory(root.path()).has_moved(), !has_birth_time);
+}
+
+#[test]
+fn restore_in_place_is_a_move_even_without_the_file_location() {
+    for option in ["--preserve=timestamps", "--no-preserve=timestamps"] {
+        let root = tempfile::tempdir().unwrap();
+        let (path, backup_path) = (root.path().join("data/identity"), root.path().join("backup"));
+        let copy_file =
+            |paths: [&Path; 2]| assert!(Command::new("cp").arg(option).args(paths).status().unwrap().success());
+        let open = || open_directory(&root.path().join("data"));
+        open().claim_location().unwrap();
+        copy_file([&path, &backup_path]);
+        open().claim_location().unwrap();
+        assert!(!open().has_moved());
+        change_metadata(&path);
+        copy_file([&backup_path, &path]);
+        assert!(open().has_moved(), "option={option}");
+    }
 }

@@ -352,7 +352,7 @@ impl World {
     /// Gives `target`, which is down, a log of a release without a digest, and a store that lacks `missing_key`.
     pub fn mix_earlier_disk(&mut self, target: ExecutorIndex, missing_key: IntentKey) {
         let disk = &mut self.machines[target].disk;
-        (disk.has_moved, disk.is_store_unverified) = (true, true);
+        disk.is_store_unverified = true;
         disk.store.remove_outcome(missing_key);
     }
 

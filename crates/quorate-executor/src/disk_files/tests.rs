@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{Incarnation, Outcome, Progress};
-use quorate_storage::format::ControlRecord;
+use quorate_storage::format::{BLOCK_BYTES, ControlRecord};
 use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -28,7 +28,7 @@ fn create_outcome(index: u64) -> Outcome {
     Outcome { pinned_slot: Some(index), is_slot_bound: index % 3 == 1, ..create_preloaded_outcome(index) }
 }
 
-fn open_files(path: &Path) -> anyhow::Result<(DiskFiles, Replay)> {
+fn open_directory(path: &Path) -> anyhow::Result<DataDirectory> {
     let directory = DataDirectory::open(path, [7; 16], 0)?;
     if fs::read_dir(path.join("log"))?.count() == 1 {
         // The log keeps this segment size.
@@ -38,10 +38,22 @@ fn open_files(path: &Path) -> anyhow::Result<(DiskFiles, Replay)> {
             LogOptions { segment_bytes: 512 << 10, ..Default::default() },
         );
     }
+    Ok(directory)
+}
+
+/// Does what a start does.
+fn start_files(path: &Path) -> anyhow::Result<(DataDirectory, DiskFiles, Replay)> {
     let options = StoreOptions { segment_capacity: 256, max_table_count: 1000, ..StoreOptions::default() };
-    let opened = DiskFiles::open(&directory, &IgnoringListener, options, false)?;
+    let directory = open_directory(path)?;
+    let (files, replay) = DiskFiles::open(&directory, &IgnoringListener, options, false)?;
+    Ok((directory, files, replay))
+}
+
+/// Also records the location, as the end of a recovery does.
+fn open_files(path: &Path) -> anyhow::Result<(DiskFiles, Replay)> {
+    let (directory, files, replay) = start_files(path)?;
     directory.record_location()?;
-    Ok(opened)
+    Ok((files, replay))
 }
 
 fn wait_until(mut predicate: impl FnMut() -> bool) {
@@ -189,20 +201,16 @@ fn convert_to_earlier_release(path: &Path) {
 }
 
 #[test]
-fn store_of_an_earlier_release_is_unverified_and_needs_every_peer_until_a_recovery_ends() {
+fn store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied() {
     let root = tempfile::tempdir().unwrap();
     extend_history(root.path(), &[0, 1], 2, 0);
     convert_to_earlier_release(root.path());
     let start = || {
-        let directory = DataDirectory::open(root.path(), [7; 16], 0).unwrap();
-        let (files, replay) = DiskFiles::open(&directory, &IgnoringListener, StoreOptions::default(), false).unwrap();
+        let (_, files, replay) = start_files(root.path()).unwrap();
         assert!(replay.progress.is_complete);
         (files, (replay.has_disk_moved, replay.is_store_unverified))
     };
-    for _ in 0..2 {
-        assert_eq!(start().1, (true, true));
-    }
-    fs::remove_file(root.path().join("location")).unwrap();
+    assert_eq!(start().1, (false, true));
     let (DiskFiles { log, fingerprints, .. }, flags) = start();
     assert_eq!(flags, (false, true));
     let mut batch = RecordBatch::new();
@@ -226,6 +234,32 @@ fn segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss() {
         copy_file(&other, &own, Path::new(name));
     }
     assert!(!check_start(&own).unwrap().is_complete);
+}
+
+#[test]
+fn overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write() {
+    for is_protected in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("log/000000000001.segment");
+        // This log has no witness, as after a reboot.
+        let directory = open_directory(root.path()).unwrap();
+        let (log, _) = Log::open(&directory, IgnoringListener).unwrap();
+        directory.claim_location().unwrap();
+        let mut batch = RecordBatch::new();
+        batch.push_with(|output| LogRecord::Outcome(create_outcome(0)).encode(output));
+        let ticket = log.append_mirrored(&batch);
+        log.sync().unwrap();
+        directory.renew_location(if is_protected { ticket } else { 0 }).unwrap();
+        drop((log, directory));
+        // This erases both copies, and the empty frame that a crash would have prevented.
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.chunks_mut(BLOCK_BYTES).for_each(|block| block[..512].fill(0));
+        fs::write(path, bytes).unwrap();
+        for _ in 0..2 {
+            let (_, _, replay) = start_files(root.path()).unwrap();
+            assert_eq!((replay.outcomes.len(), replay.has_disk_moved), (0, is_protected));
+        }
+    }
 }
 
 #[test]

@@ -80,7 +80,10 @@ impl Tasks {
                 |space| *disk.space.lock() = space,
             )
         });
-        tasks.spawn("location", Placement::Any, |tasks| tasks.node.get_driver().disk.watch_location());
+        tasks.spawn("location", Placement::Any, |tasks| {
+            let driver = tasks.node.get_driver();
+            driver.disk.watch_location(&driver.queues)
+        });
         tasks.spawn("repair", Placement::Idle, |tasks| tasks.run_repairs());
         tasks.spawn("landing-compare", Placement::Idle, |tasks| {
             block_on(tasks.node.run_landing_comparisons(async |peer| tasks.connect(peer)))
@@ -117,8 +120,9 @@ impl Tasks {
                 disk.refills.complete_recovery(time_ms, tasks.node.has_lost_history())?;
                 disk.directory.record_location()?;
                 block_on(tasks.node.activate());
-                disk.fingerprints.mark_verified();
                 tracing::info!("recovery is complete");
+                block_on(tasks.node.verify_store(async |peer| tasks.connect(peer)));
+                disk.fingerprints.mark_verified();
                 Ok(())
             }),
             Task::ReportWait(wait) => {

@@ -278,6 +278,11 @@ impl Coordinator {
         self.progress.copy_positions = Default::default();
     }
 
+    /// Returns the peers whose outcomes an unverified store may still lack.
+    pub fn get_uncopied_peers(&self) -> ExecutorSet {
+        self.cluster.peers.filter(|peer| self.recovery.is_store_unverified && self.get_reply(peer).is_none())
+    }
+
     /// Returns the slot after which a cold start counts as a long wait. Its log cannot be truncated, so it must not take
     /// every landing of the executors that serve meanwhile.
     pub fn get_last_logged_slot(&self) -> Slot {
@@ -427,6 +432,12 @@ impl Coordinator {
             });
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
             let has_replies = (active - unreachable).len() < quorum_size || replied.len() >= quorum_size;
+            // Two sources may be unverified too, and lack the same outcome. Only a working peer is worth the wait.
+            let is_working = |peer: ExecutorIndex| {
+                CatchUpScope::Outcomes.permits_source(self.peers[peer].heartbeat.phase)
+                    && !is_failing(self.recovery.sources[peer])
+            };
+            let has_replies = has_replies && (self.get_uncopied_peers() & reachable).filter(is_working).is_empty();
             if self.is_disk_suspect() && !awaited.is_empty() {
                 self.recovery.wait = Some(RecoveryWait::EveryPeer { missing: awaited });
             } else if self.local.followed_slot < end_slot {

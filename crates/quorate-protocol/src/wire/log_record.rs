@@ -41,6 +41,10 @@ pub enum LogRecord {
 }
 
 impl LogRecord {
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Outcome(outcome) if outcome.get_signature().is_none())
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
         encode_value(&(LOG_FORMAT_VERSION, self), output);
     }

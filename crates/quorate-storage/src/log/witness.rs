@@ -64,7 +64,7 @@ impl Log {
                 witnessed_position,
                 "the log has lost synced records, as after a restore; a cold start now needs every executor"
             );
-            self.directory.mark_restored()?;
+            self.directory.invalidate_location()?;
         }
         witness.write_position(position);
         _ = self.shared.witness.set(witness);

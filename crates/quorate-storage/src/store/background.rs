@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use super::digest::Digest;
 use super::index_rebuild::IndexRebuild;
-use super::manifest::{SegmentEntry, create_stamp};
+use super::manifest::{SegmentEntry, create_stamp, read_stamp};
 use super::memory::wait_until_unshared;
 use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
@@ -120,7 +120,7 @@ impl Shared {
     fn publish_run(&self, run: Run, is_trusted: bool) -> Result<()> {
         let segments = &run.header.segments;
         if is_trusted {
-            self.manifest.record_run(segments, create_stamp(&self.layout.get_run_path(segments)))?;
+            self.manifest.record_run(segments, read_stamp(&self.layout.get_run_path(segments)))?;
         } else {
             self.manifest.forget_run(segments)?;
         }

@@ -46,7 +46,7 @@ impl IndexRebuild<'_> {
             hashes.into_iter().for_each(|(sequence, hash)| collector.add_hash(sequence - first_sequence, hash));
         }
         let run = collector.write_run(self.layout, segments.clone(), self.pace)?;
-        self.manifest.record_run(&segments, create_stamp(&self.layout.get_run_path(&segments))).map(|()| run)
+        self.manifest.record_run(&segments, read_stamp(&self.layout.get_run_path(&segments))).map(|()| run)
     }
 
     /// Returns the records of a segment, and the key hash of each damaged one by its sequence number.

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreOptions;
 use super::appender::Checkpoint;
-use super::manifest::{self, Manifest, create_stamp};
+use super::manifest::{self, Manifest, read_stamp};
 use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
 use super::recovery::recover_runs;
@@ -78,7 +78,7 @@ pub fn preload(
         let dropped_counts = vec![0; full_segment_count as usize];
         merge_runs(first_layout, &runs.iter().collect::<Vec<_>>(), &dropped_counts, Pace::Unlimited)?;
         let segments = 0..full_segment_count;
-        manifest.record_run(&segments, create_stamp(&first_layout.get_run_path(&segments)))?;
+        manifest.record_run(&segments, read_stamp(&first_layout.get_run_path(&segments)))?;
         runs.into_iter().try_for_each(|run| run.remove_file())?;
     }
     let source_directory = first_layout.directory.clone();

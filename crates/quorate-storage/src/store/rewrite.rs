@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::digest::Digest;
 use super::manifest::{NO_STAMP, SegmentEntry, create_stamp};
 use super::page::compute_index_hash;
-use super::segment::{Record, list_damaged_sequences, write_segment};
+use super::segment::{Record, SegmentReader, list_damaged_sequences, write_segment};
 use super::shared::Shared;
 use super::verification::SegmentSummary;
 use crate::error::{DecodeError, Result, StorageError};
@@ -54,6 +54,26 @@ impl Shared {
         self.dropped_counts.lock()[number as usize] = dropped_count;
         let segment_stamp = create_stamp(&layout.get_segment_path(number));
         manifest.update_entry(number, |entry| Some(SegmentEntry { segment_stamp, ..entry? }))
+    }
+
+    /// Fails if `reader` lacks the record at `sequence` because another process has put a sparse segment there.
+    pub fn check_dropped_record(&self, sequence: u64, reader: &SegmentReader) -> Result<()> {
+        let (number, index) = self.layout.split_sequence(sequence);
+        let has_known_count =
+            |reader: &SegmentReader| reader.dropped_count == self.dropped_counts.lock()[number as usize];
+        if has_known_count(reader) {
+            return Ok(());
+        }
+        // `reader` may be from the other side of a rewrite.
+        let _rewrite_guard = self.quarantine.rewrite_lock.lock();
+        let reader =
+            SegmentReader::open(&self.layout, number).inspect_err(|error| _ = self.quarantine.report_error(error))?;
+        let is_own_file = has_known_count(&reader) || self.manifest.is_segment_unchanged(&self.layout, number);
+        if is_own_file && !reader.retained.contains(index) {
+            Ok(())
+        } else {
+            Err(self.report_mixed_histories(sequence))
+        }
     }
 
     /// Stops the store because the index differs from the record at `sequence`, and makes the next start verify both.

@@ -73,6 +73,8 @@ pub(super) struct Run {
     pub header: RunHeader,
     pub first_sequence: u64,
     file: StorageFile,
+    /// It was read before the header.
+    file_version: (u64, i64, i64),
     is_corrupt: AtomicBool,
 }
 
@@ -80,7 +82,7 @@ impl Run {
     pub fn open(layout: &Layout, segments: &Range<u64>) -> Result<Self> {
         let path = layout.get_run_path(segments);
         let file = StorageFile::open_read_only(&path)?;
-        let mut bytes = [0; RUN_HEADER_BYTES];
+        let (file_version, mut bytes) = (file.read_version()?, [0; RUN_HEADER_BYTES]);
         file.read_at(&mut bytes, 0)?;
         let header = RunHeader::decode(&bytes)
             .and_then(|header| {
@@ -89,7 +91,13 @@ impl Run {
             })
             .map_err(|cause| cause.into_corrupt(&path, 0))?;
         file.check_length(header.get_page_offset(header.page_count))?;
-        Ok(Self { header, first_sequence: segments.start * layout.segment_capacity, file, is_corrupt: false.into() })
+        Ok(Self {
+            header,
+            first_sequence: segments.start * layout.segment_capacity,
+            file,
+            file_version,
+            is_corrupt: false.into(),
+        })
     }
 
     pub fn remove_file(&self) -> Result<()> {
@@ -137,6 +145,19 @@ impl Run {
 
     /// Appends to `sequences` the sequence numbers of all entries with `hash`.
     pub fn find_sequences(&self, hash: u64, sequences: &mut Vec<u64>) -> Result<()> {
+        self.search_pages(hash, sequences).and_then(|()| self.check_unchanged())
+    }
+
+    /// Reports corruption if another process has written to the file. Its pages may then be another history's, which verify
+    /// but lack some keys. A write changes the version first, so this follows the reads that it confirms.
+    fn check_unchanged(&self) -> Result<()> {
+        if self.file.read_version()? == self.file_version {
+            return Ok(());
+        }
+        Err(self.report_error(DecodeError::Modified.into_corrupt(self.file.get_path(), 0)))
+    }
+
+    fn search_pages(&self, hash: u64, sequences: &mut Vec<u64>) -> Result<()> {
         let mut bytes = [0; PAGE_BYTES];
         for page_number in scale_hash(hash, self.header.home_page_count)..self.header.page_count {
             let page = self.read_page(&mut bytes, page_number)?;
@@ -164,6 +185,8 @@ impl Run {
             let entries = page.iterate_from(0).map(|entry| (self.first_sequence + entry.offset, entry.hash));
             hashes.extend(entries.filter(|(sequence, _)| sequences.contains(sequence)));
         }
+        // It only marks the run as corrupt, since an unrelated write leaves the other pages valid.
+        _ = self.check_unchanged();
         Ok(hashes)
     }
 
@@ -218,7 +241,7 @@ impl<'a> RunCursor<'a> {
     pub fn read_entry(&mut self) -> Result<Option<IndexEntry>> {
         while self.entry_index == self.entries.len() {
             if self.next_page_number == self.run.header.page_count {
-                return Ok(None);
+                return self.run.check_unchanged().map(|()| None);
             }
             self.read_pages()?;
         }

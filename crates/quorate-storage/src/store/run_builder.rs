@@ -124,6 +124,8 @@ fn write_run(
     };
     add_entries(&mut builder)?;
     file.write_at(&builder.finish()?.encode(), 0)?;
+    // The kernel's own times are milliseconds apart, so another executor's run could have the same one.
+    file.update_modification_time()?;
     file.publish(&path)?;
     Run::open(layout, &segments)
 }

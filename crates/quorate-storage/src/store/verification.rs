@@ -18,6 +18,7 @@ use super::run::{Run, RunCursor};
 use super::segment::{Layout, Record, RetainedSet, salvage_segment, write_segment};
 use super::time_ranges::{TimeRange, find_legacy_range};
 use crate::error::{DecodeError, Result};
+use crate::file::sync_file;
 
 const MAX_THREAD_COUNT: usize = 4;
 
@@ -110,6 +111,7 @@ impl<'a> Verifier<'a> {
             }
             self.record_segment(number, &summary, is_run_unchanged)?;
         }
+        sync_file(&path)?;
         manifest.record_run(segments, run_stamp)
     }
 
@@ -135,6 +137,8 @@ impl<'a> Verifier<'a> {
     /// Enters a segment into the manifest. It keeps its digest if `is_known`, or if it is a version of the recorded one.
     pub fn record_segment(&self, number: u64, summary: &SegmentSummary, is_known: bool) -> Result<()> {
         let (retained_digest, segment_stamp) = (summary.get_retained_digest(), summary.stamp);
+        // A copy may be in the page cache alone.
+        sync_file(&self.layout.get_segment_path(number))?;
         self.manifest.update_entry(number, |recorded| {
             if let Some(entry) = recorded.filter(|entry| is_known || entry.matches_digest(retained_digest)) {
                 let time_range = entry.time_range.merge(summary.time_range);

@@ -186,6 +186,31 @@ async fn executor_whose_disk_is_rolled_back_without_a_trace_waits_for_the_holder
     assert_eq!(cluster.submit(3, &create_intent("late", 0)).await["status"], "refused");
 }
 
+/// A snapshot that lacks the refusal then has an earlier `location`, which shows its restore whenever the crash comes.
+#[tokio::test]
+async fn refusal_waits_for_a_renewal_of_the_location() {
+    let cluster = TestCluster::start().await;
+    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
+    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
+    let executor = &cluster.description.executors[1];
+    // A directory with the name of the temporary file makes every renewal fail.
+    let (path, blocking_path) = (executor.data_dir.join("location"), executor.data_dir.join("location.tmp"));
+    wait_until(async || fs::create_dir(&blocking_path).is_ok()).await;
+    let snapshot = fs::read(&path).unwrap();
+    let settle = async || cluster.post(0, "/v1/settlements/unused?wait_ms=1000").await.1["status"].take();
+    wait_until(async || {
+        settle().await.is_string() && fs::read_to_string(&executor.log).unwrap().contains("cannot renew")
+    })
+    .await;
+    assert_eq!(settle().await, "pending");
+    fs::remove_dir(&blocking_path).unwrap();
+    wait_until(async || settle().await == "refused").await;
+    assert!(fs::read(&path).unwrap() != snapshot);
+    // A full disk must not prevent a stop.
+    wait_until(async || fs::create_dir(&blocking_path).is_ok()).await;
+    assert_eq!(cluster.post(1, "/v1/stop").await.0, 200);
+}
+
 #[tokio::test]
 async fn executor_exits_when_a_backup_is_copied_over_it() {
     let cluster = TestCluster::start().await;

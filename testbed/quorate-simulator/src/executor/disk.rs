@@ -209,7 +209,7 @@ pub(crate) struct Disk {
     pub is_stopped: bool,
     /// The directory was copied since its last recovery, in a way that a process can detect.
     pub has_moved: bool,
-    /// The log is from a release without a digest of the store, and no recovery has ended since.
+    /// The log is from a release without a digest of the store, and not every peer was copied since.
     pub is_store_unverified: bool,
     pub log: Log,
     pub store: Store,

@@ -48,8 +48,11 @@ impl Process {
             Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
             Task::Activate => {
                 self.get_disk().has_moved = false;
-                self.get_disk().is_store_unverified = false;
-                self.spawn(async |node| node.activate().await);
+                self.spawn(async |node| {
+                    node.activate().await;
+                    node.verify_store(async |peer| connect_to_peer(&node, peer).await).await;
+                    node.get_driver().get_machine().disk.is_store_unverified = false;
+                });
             }
             Task::ReportWait(_) => {}
         }

@@ -67,17 +67,49 @@ fn three_moved_disks_start_with_an_empty_one() {
     check_service(&mut world, &ALL, outcome);
 }
 
-#[test]
-fn three_unverified_stores_copy_a_landing_that_their_logs_claim() {
+/// Restarts the cluster without `absent`, with unverified stores at A, B and C that lack a landing.
+fn start_mixed_disks(absent: &[ExecutorIndex]) -> (World, Outcome, FaultId) {
     let (mut world, outcome) = start_world_with_landing();
     // The logs are truncated behind the landing.
     world.run_for(10 * SECOND);
-    let outage = kill_executors(&mut world, &ALL);
+    let [absence, outage] = [absent, &ALL].map(|targets| kill_executors(&mut world, targets));
     [A, B, C].into_iter().for_each(|index| world.mix_earlier_disk(index, outcome.key));
     world.undo_fault(outage);
-    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready()));
-    kill_executors(&mut world, &[D, E]);
+    assert!(world.wait_until(TIMEOUT_US, |world| (to_set(&[A, B, C]) - world.find_active_executors()).is_empty()));
+    (world, outcome, absence)
+}
+
+#[test]
+fn three_unverified_stores_copy_a_landing_that_their_logs_claim() {
+    // E is the most remote source, and the only one with the landing.
+    let (mut world, outcome, _) = start_mixed_disks(&[D]);
+    kill_executors(&mut world, &[E]);
     check_service(&mut world, &[A, B, C], outcome);
+}
+
+#[test]
+fn three_unverified_stores_start_alone_and_copy_the_peers_that_return() {
+    let (mut world, outcome, absence) = start_mixed_disks(&[D, E]);
+    let outage = kill_executors(&mut world, &ALL);
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_active_executors().len() == 3));
+    world.undo_fault(absence);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.is_ready()));
+    world.run_for(3 * SECOND);
+    kill_executors(&mut world, &[D, E]);
+    // The checkers would report the activations without the landing, which are the known issue below.
+    let call = world.fire_trigger(&create_trigger(A));
+    assert_eq!((await_outcome(&mut world, call).status, count_landings(&world)), (outcome.status, 1));
+}
+
+/// See `bug-restore-mixes-histories.md`.
+#[test]
+#[should_panic(expected = "the id has landed twice")]
+fn known_issue_three_unverified_stores_without_their_peers_land_an_id_twice() {
+    let (mut world, ..) = start_mixed_disks(&[D, E]);
+    world.fire_trigger(&create_trigger(A));
+    world.run_for(2 * SECOND);
+    assert_eq!(count_landings(&world), 1, "the id has landed twice");
 }
 
 /// A, B and C refuse the id. A then starts from an earlier copy, beside D and E only.

@@ -11,6 +11,7 @@ mod recent_landings;
 mod repair;
 mod server;
 mod stalled_log;
+mod store_verification;
 
 use std::io;
 

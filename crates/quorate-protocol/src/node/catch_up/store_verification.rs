@@ -1,0 +1,32 @@
+//! Completes an [unverified store](crate::Coordinator::mark_store_unverified) from the peers that its recovery has not
+//! copied. They may have the only copies of an outcome that a partial restore has taken from all the others.
+
+use std::io;
+
+use super::CatchUpStream;
+use crate::node::{ControlInput, Driver, Node};
+use crate::{CatchUpRequest, ExecutorIndex, StorePosition};
+
+const POLL_INTERVAL_US: u64 = 100_000;
+/// A copy that has failed starts again from the beginning, after this long.
+const RETRY_INTERVAL_US: u64 = 5_000_000;
+
+impl<D: Driver> Node<D> {
+    /// Follows the activation. Returns once the store has synced every outcome of each peer, or at once if it is verified.
+    pub async fn verify_store<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) {
+        let mut missing = self.uncopied_peers.load();
+        while !missing.is_empty() {
+            self.driver.sleep(POLL_INTERVAL_US).await;
+            for peer in (missing - self.get_view().inactive).iter() {
+                let request = self.ask_control(|reply| ControlInput::CreateGapRequest(peer, reply)).await;
+                let request = CatchUpRequest { position: StorePosition::default(), followed_slot: 0, ..request };
+                if self.copy_gap(&connect, peer, request).await.is_ok() {
+                    self.driver.sync_store().await;
+                    missing.remove(peer);
+                } else {
+                    self.driver.sleep(RETRY_INTERVAL_US).await;
+                }
+            }
+        }
+    }
+}
