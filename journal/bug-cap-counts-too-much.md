@@ -10,6 +10,7 @@
 | In seed 27016993, one executor's presumed amounts spread to all five. | The counters included them, and a separate record said what to subtract. A gap took that record. | The counters no longer include them. | `gap_in_the_log_does_not_make_a_presumed_landing_one_that_peers_adopt` |
 | A landing that a node omits counted more than once, and the reports spread that. | An adoption subtracts only the reservation, which can be a rival's: smaller, or pinned after the report's slot. The outcome then added the whole charge. | The outcome adds at most what the adoption subtracted. | `landing_that_a_report_includes_counts_once_beside_the_reservation_of_a_rival` |
 | One executor with an earlier, longer `period_s` made all five refuse. | Its sum carried over into the short period, and peers adopted it from reports and in recoveries. | The log and the recovery name the period's length. A sum that began before the present period is not passed on. | `no_peer_adopts_the_sum_of_a_period_that_began_before_its_own` |
+| After a wrong clock, a cap stayed spent until the time that it had shown (`wrong_clock_at_start_freezes_cap`). | A counter's time never fell. | Each checkpoint moves a counter that is over 60 s ahead into the present period, as a sum that no peer adopts. | `counter_that_a_wrong_clock_has_dated_ahead_ends_with_the_present_period` |
 
 The first refund compared a peer's confirmed sum with the own total. In seed 32008351 an unconfirmed landing at every executor hid a presumed one, which was then refunded
 although it had landed. Reports now carry their unconfirmed part too (`presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount`).

@@ -11,5 +11,8 @@ are in the simulator's `collisions.rs`.
 | One disk stalls, and the window is long. | The peer's delay was compared with the window, but the bytes expire first. | With 600 ms left, every confirmed suspect is excluded: a later round makes up for a needless exclusion. | `stalled_disk_does_not_keep_a_tie_open_until_the_bytes_expire` |
 | One executor is dead, and all others are 60 ms slower. | An exclusion needed a quorum without any slow executor. | A slow peer counts if two rounds at its measured delay fit, and with 600 ms left every active one does. | `dead_executor_does_not_keep_a_tie_open_while_all_others_are_slow` |
 | One executor is dead, and a link between two others is cut. | Both ends of the link counted as impaired, so no healthy quorum seemed left, and no vote excluded the dead one. | A silence that only a peer reports no longer prevents an exclusion. | `dead_executor_does_not_keep_a_tie_open_while_a_link_between_two_others_is_cut` |
+| A link between two regions is cut, and three requests collide (`collision_across_cut_link`). | Neither side got the other's ballots, so a rival stayed viable. The third region forwarded them only to peers that had not entered its round. | In a collision, every new ballot is passed on to the peers that do not hear its author. | `cut_link_between_two_regions_does_not_keep_a_tie_of_three_requests_open` |
+| One executor is stopped, and another is stopped or dead (`collision_with_stopped_executor`). | No vote excluded a stopped peer. Its close also counted toward the quorum that starts the next round, so two executors used up all rounds ahead of a distant third. | A stopped peer is excluded, and a round starts only after a quorum of ballots. | `stopped_executor_does_not_keep_a_tie_open` |
+| Only a quorum is left, and one request reaches an executor from a client and then from a peer (`collision_with_equal_request`). | The executor still took the request for one that its peers lack, and ranked it last, while they preferred it. | A peer's copy or vote marks it as shared. | `request_that_a_client_and_a_peer_have_both_sent_ranks_equally_at_all_voters` |
 
 **Cost.** An executor builds up to 28 requests of one id instead of four. Safety is unaffected, because any exclusion and any skip is safe.

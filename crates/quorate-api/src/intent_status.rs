@@ -64,13 +64,15 @@ impl IntentStatus {
                     OutcomeStatus::Submitted { signature, slot } => {
                         let Execution { error, fee_lamports, solana_slot } = details.execution;
                         let execution_error = error.map(|error| error.to_string());
+                        // Release 0.1.0 stored no time, and a hash that includes the compute-unit price and limit.
+                        let is_comparable = !is_conflict || details.time_ms.is_some();
                         Self::Submitted {
                             signature,
                             // A block names neither the pin nor the action.
                             pinned_slot: action_hash.and(pinned_slot),
                             slot,
                             voters,
-                            is_conflict: action_hash.and(pinned_slot).map(|_| is_conflict),
+                            is_conflict: action_hash.and(pinned_slot).and(is_comparable.then_some(is_conflict)),
                             execution_error,
                             fee_lamports,
                             solana_slot,

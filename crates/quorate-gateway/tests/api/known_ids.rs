@@ -11,7 +11,8 @@ use crate::scripted_engine::{READY, Script, create_outcome};
 
 fn add_landing(fixture: &Fixture, intent: &Intent) {
     let action_hash = Some(ActionHash::from_body(&[&encode_body(&intent.action, &intent.options).unwrap()]));
-    let outcome = create_outcome(IntentKey::from_intent_id(&intent.intent_id));
+    let mut outcome = create_outcome(IntentKey::from_intent_id(&intent.intent_id));
+    outcome.details.time_ms = std::num::NonZeroU64::new(1);
     fixture.engine.add_outcomes([Outcome { action_hash, ..outcome }]);
 }
 
@@ -53,6 +54,7 @@ async fn naming_the_fee_payer_that_ran_is_no_conflict() {
         let first = create_request(named);
         let mut outcome = create_outcome(IntentKey::from_intent_id("a"));
         outcome.action_hash = Some(ActionHash::from_body(&[&encode_body(&first.action, &first.options).unwrap()]));
+        outcome.details.time_ms = std::num::NonZeroU64::new(1);
         outcome.details.fee_payer = Some(FeePayerId::from_address(ran.as_array()));
         *fixture.engine.script.lock() = Script::Reply(Reply::Answer(Answer::Final { outcome, is_conflict: true }));
         let resend = create_request(resent);

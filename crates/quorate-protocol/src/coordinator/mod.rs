@@ -513,6 +513,7 @@ impl Coordinator {
             missing_slot: Some(self.find_held_slot(all_peers - inactive, self.cluster.get_quorum_size()))
                 .filter(|&slot| slot > newest_slot),
             unable_to_submit: inactive | all_peers.filter(|peer| !peers[peer].heartbeat.can_submit),
+            stopped: self.stopped_peers,
             silent_at: peers.each_ref().map(|peer| peer.heartbeat.silent),
             suspected_at: peers.each_ref().map(|peer| peer.heartbeat.suspected),
             quorum_excess_us: compute_quorum_excess_us(|clock| clock.round_trip_us.unwrap_or(0)),

@@ -34,6 +34,8 @@ pub struct View {
     pub missing_slot: Option<Slot>,
     /// `inactive`, and the peers that are stopped, or lack a ledger connection or a bounded clock.
     pub unable_to_submit: ExecutorSet,
+    /// Peers with an emergency stop.
+    pub stopped: ExecutorSet,
     /// The executors that each peer does not hear.
     pub silent_at: [ExecutorSet; MAX_EXECUTOR_COUNT],
     /// The executors that each peer suspects.

@@ -51,6 +51,7 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
             | LogRecord::UnconfirmedSpending(_)
             | LogRecord::PresumedSpending(..)
             | LogRecord::SpendingPeriod(_)
+            | LogRecord::ReservationTime(..)
             | LogRecord::Charge(..) => {}
         }
     }

@@ -3,9 +3,9 @@
 //! A record holds a counter's total, which includes the amounts of all shards. The meter therefore queues each record
 //! under the lock that raises the counter, and the log gets them in that order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Counters, PresumedSpending, SpendingMeter};
+use super::{Counters, PresumedSpending, SpendingMeter, compute_window_start_s};
 use crate::IntentKey;
 use crate::wire::LogRecord;
 
@@ -27,6 +27,8 @@ pub struct LoggedSpending {
     pub(super) counted_period_s: Option<u64>,
     /// The intents that are counted, but whose outcomes are not in the log.
     pub(super) counted_keys: BTreeSet<IntentKey>,
+    /// See [`LogRecord::ReservationTime`].
+    pub(super) reserved_times_s: BTreeMap<IntentKey, u64>,
 }
 
 impl LoggedSpending {
@@ -43,7 +45,11 @@ impl LoggedSpending {
                 raise_counters(&mut self.counters, counters);
                 self.counted_keys.insert(*key);
             }
-            LogRecord::Outcome(outcome) => _ = self.counted_keys.remove(&outcome.key),
+            LogRecord::ReservationTime(key, reserved_s) => _ = self.reserved_times_s.insert(*key, *reserved_s),
+            LogRecord::Outcome(outcome) => {
+                self.counted_keys.remove(&outcome.key);
+                self.reserved_times_s.remove(&outcome.key);
+            }
             _ => {}
         }
     }
@@ -63,6 +69,14 @@ fn raise_counters(known_counters: &mut Counters, counters: &Counters) {
 }
 
 impl SpendingMeter {
+    /// Returns the record that must precede a vote's, so that a restart knows the period of its reservation.
+    pub fn create_reservation_record(&self, key: IntentKey, deadline_ms: u64) -> Option<LogRecord> {
+        let state = self.state.lock();
+        let reserved_s = state.reservations.get(&key)?.reserved_s?;
+        let is_ambiguous = compute_window_start_s(deadline_ms) < state.get_period_start_s(reserved_s);
+        is_ambiguous.then_some(LogRecord::ReservationTime(key, reserved_s))
+    }
+
     /// Passes the queued records to `append`. When this returns, every record from before the call is appended.
     pub fn drain_records(&self, append: impl FnOnce(&[LogRecord])) {
         let _append_guard = self.append_lock.lock();
@@ -76,6 +90,7 @@ impl SpendingMeter {
     /// record.
     pub fn queue_checkpoint(&self) {
         let state = &mut *self.state.lock();
+        state.redate_future_counters();
         let start_s = state.get_period_start_s(state.now_s);
         for counters in [&mut state.counters, &mut state.unconfirmed] {
             counters.retain(|budget, counter| counter.updated_s >= start_s || state.capped_budgets.contains(budget));

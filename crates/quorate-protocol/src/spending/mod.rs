@@ -81,6 +81,8 @@ struct State {
     counted_period_s: Option<u64>,
     /// See [`LoggedSpending::is_counted`].
     counted_keys: BTreeSet<IntentKey>,
+    /// The times of the reservations in the log.
+    reserved_times_s: BTreeMap<IntentKey, u64>,
     /// The charges of this executor's votes.
     reservations: BTreeMap<IntentKey, Reservation>,
     /// The charges that peers have announced for the intents without such a vote. They are not logged.
@@ -101,7 +103,7 @@ struct Reservation {
     amounts: BTreeMap<Budget, u64>,
     /// The oldest pin of those versions.
     pinned_slot: Slot,
-    /// Unix time of the first reservation. The log does not hold it.
+    /// Unix time of the first reservation. The log holds it only near the start of a period.
     reserved_s: Option<u64>,
     /// [`State::adopted_slot`] at each increase of `amounts`, and their values before it. An adoption through that slot
     /// has subtracted no more than these.
@@ -141,11 +143,12 @@ fn compute_window_start_s(deadline_ms: u64) -> u64 {
 
 impl SpendingMeter {
     pub fn new(logged: LoggedSpending) -> Self {
-        let LoggedSpending { counters, unconfirmed, presumed, counted_period_s, counted_keys } = logged;
+        let LoggedSpending { counters, unconfirmed, presumed, counted_period_s, counted_keys, reserved_times_s } =
+            logged;
         let now_s = counters.values().map(|counter| counter.updated_s).max().unwrap_or(0);
         let state =
             State { now_s, counters, unconfirmed, presumed, counted_period_s, counted_keys, ..State::default() };
-        Self { state: Mutex::new(state), append_lock: Mutex::default() }
+        Self { state: Mutex::new(State { reserved_times_s, ..state }), append_lock: Mutex::default() }
     }
 
     /// Replaces the caps. The counters and the reservations continue.
@@ -180,7 +183,9 @@ impl SpendingMeter {
     /// Reserves the charge of a request in the log, whatever the caps are now.
     pub fn restore_charge(&self, key: IntentKey, request: &RequestSummary) {
         if !request.charge.is_empty() {
-            self.state.lock().reserve_charge(key, request, None);
+            let mut state = self.state.lock();
+            let reserved_s = state.reserved_times_s.remove(&key);
+            state.reserve_charge(key, request, reserved_s);
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{
     Record, RequestSummary, Slot, StopIds, TokenId,
 };
 
-pub const LOG_FORMAT_VERSION: u8 = 5;
+pub const LOG_FORMAT_VERSION: u8 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogRecord {
@@ -38,6 +38,8 @@ pub enum LogRecord {
     SpendingPeriod(u64),
     /// The token of a call that has closed an intent without a request. It precedes the close.
     CloseToken(IntentKey, TokenId),
+    /// The Unix time at which a vote has reserved its charge, if the deadline leaves its period open. It precedes the vote.
+    ReservationTime(IntentKey, u64),
 }
 
 impl LogRecord {
@@ -55,6 +57,8 @@ impl LogRecord {
             [2, rest @ ..] => Self::decode_version_2(rest),
             [3, rest @ ..] => Self::decode_version_3(rest),
             [4, rest @ ..] => Self::decode_version_4(rest),
+            // Version 6 only adds a kind of record.
+            [5, rest @ ..] => decode_value(&mut &rest[..]),
             _ => {
                 check_version(&mut input, LOG_FORMAT_VERSION)?;
                 decode_value(&mut input)

@@ -134,7 +134,7 @@ pub fn list_frames() -> Vec<Frame> {
         .collect()
 }
 
-fn list_log_records() -> [LogRecord; 10] {
+fn list_log_records() -> [LogRecord; 11] {
     let progress = Progress {
         incarnations: INCARNATIONS,
         log_position: LOG_POSITION,
@@ -156,6 +156,7 @@ fn list_log_records() -> [LogRecord; 10] {
         LogRecord::PresumedSpending(300, [(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
         LogRecord::SpendingPeriod(60),
         LogRecord::CloseToken(KEY, TokenId::from_name("bot")),
+        LogRecord::ReservationTime(KEY, 21),
     ]
 }
 
@@ -264,4 +265,9 @@ fn log_records_of_format_version_4_decode() {
     let progress = LogRecord::Progress(Box::new(Progress { checkpoint: Some(checkpoint), ..Progress::default() }));
     let expected = Vec::from_iter(list_log_records().into_iter().take(7).chain([progress]));
     assert_eq!(decode_log_records(include_str!("version_4_log_records.txt")), expected);
+}
+
+#[test]
+fn log_records_of_format_version_5_decode() {
+    assert_eq!(decode_log_records(include_str!("version_5_log_records.txt")), list_log_records()[..10]);
 }

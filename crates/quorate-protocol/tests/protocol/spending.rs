@@ -503,3 +503,16 @@ fn landing_that_is_counted_before_the_clocks_agree_belongs_to_the_period_of_its_
     meter.set_time(Some(DEADLINE_MS / 1000));
     assert_eq!(list_amounts(&meter)[1], (10, 0));
 }
+
+#[test]
+fn counter_that_a_wrong_clock_has_dated_ahead_ends_with_the_present_period() {
+    let meter = create_meter(86_400);
+    check_reservations(&meter, &[("a", "small", 100, true)]);
+    land_transfer(&meter, "a", 100);
+    for (now_s, expected) in [(61, false), (119, false), (120, true)] {
+        meter.set_time(Some(now_s));
+        meter.queue_checkpoint();
+        check_reservations(&meter, &[("b", "small", 100, expected)]);
+        assert!(meter.get_counters().values().all(|counter| counter.spent == 0), "now_s={now_s}");
+    }
+}

@@ -105,3 +105,58 @@ fn dead_executor_does_not_keep_a_tie_open_while_a_link_between_two_others_is_cut
         assert_tie_is_broken(&mut world, ingresses, interval_us, 400);
     }
 }
+
+/// Gives each of `ingresses` another request for each of ten ids at once.
+fn assert_collisions_land(world: &mut World, ingresses: &[ExecutorIndex], window_ms: u64) {
+    world.run_for(2 * SECOND);
+    let mut calls = Vec::new();
+    for intent_number in 0..10 {
+        for (&ingress, price) in ingresses.iter().zip(1..) {
+            calls.push(world.fire_trigger(&Trigger { window_ms, ..create_rival(intent_number, ingress, price) }));
+        }
+        world.run_for(25 * MS);
+    }
+    world.run_for(window_ms * MS);
+    assert_landed(world, &calls);
+}
+
+#[test]
+fn cut_link_between_two_regions_does_not_keep_a_tie_of_three_requests_open() {
+    for (first, second) in [(&[A, B][..], &[C, D][..]), (&[A, B], &[E]), (&[C, D], &[E])] {
+        let mut world = start_global_world();
+        world.apply_fault(FaultKind::LinkPartition { peers: to_set(second) }.with_targets(first.iter().copied()));
+        assert_collisions_land(&mut world, &[A, C, E], 2_500);
+    }
+}
+
+#[test]
+fn stopped_executor_does_not_keep_a_tie_open() {
+    for (stopped, dead, ingresses) in
+        [(&[A][..], &[C][..], [B, D, E]), (&[A, C], &[], [B, D, E]), (&[A], &[], [B, C, E])]
+    {
+        let mut world = start_global_world();
+        world.apply_fault(FaultKind::Kill.with_targets(dead.iter().copied()));
+        world.apply_fault(FaultKind::EmergencyStop.with_targets(stopped.iter().copied()));
+        assert_collisions_land(&mut world, &ingresses, 2_500);
+    }
+}
+
+/// The second ingress's request reaches the first from a client, and only later from the peer.
+#[test]
+fn request_that_a_client_and_a_peer_have_both_sent_ranks_equally_at_all_voters() {
+    let mut world = start_global_world();
+    world.apply_fault(FaultKind::Kill.with_targets([B, D]));
+    world.run_for(2 * SECOND);
+    let mut calls = Vec::new();
+    for intent_number in (0..40).step_by(2) {
+        let create_request =
+            |ingress, price| Trigger { window_ms: 2_500, ..create_rival(intent_number, ingress, price) };
+        calls.extend([(A, 1), (E, 2)].map(|(ingress, price)| world.fire_trigger(&create_request(ingress, price))));
+        world.run_for(20 * MS);
+        calls.push(world.fire_trigger(&Trigger { pin: Pin::First { is_unchanged: true }, ..create_request(A, 2) }));
+    }
+    assert_landed(&mut world, &calls);
+    for (key, intent) in &world.get_history().intents {
+        assert!(intent.certified_us.unwrap() < intent.calls[0].started_us + 250 * MS, "key={key}");
+    }
+}

@@ -1,6 +1,7 @@
 //! An executor counts the landings that it has missed, before the peers' sums can supply them.
 
-use quorate_simulator::{ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, World};
+use quorate_protocol::TokenId;
+use quorate_simulator::{CapSettings, ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, World};
 
 use crate::fixture::*;
 use crate::sequencer::{create_capped_trigger, start_capped_world, sum_transfers};
@@ -110,4 +111,27 @@ fn restart_of_all_counts_the_last_landings_at_executors_that_had_not_voted() {
     assert_eq!(world.get_history().ledger.landings.len(), 5);
     assert_eq!(list_counts(&world), [sum_transfers(&world); 5]);
     finish_run(&mut world);
+}
+
+#[test]
+fn landing_early_in_a_period_reaches_every_count_although_its_voters_have_crashed() {
+    for waits_for_checkpoints in [false, true] {
+        // No period of 60 s contains the longest window. A run starts with a period.
+        let cap = Some(CapSettings { token: TokenId::from_name("capped"), maximum: 100, period_s: 60 });
+        let mut world = start_world(Settings { cap, ..create_settings() });
+        let is_period_new = |world: &World| world.get_time_us() / SECOND % 60 == 1;
+        assert!(world.wait_until(61 * SECOND, is_period_new));
+        world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+        world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+        world.apply_fault(FaultKind::BlockLag { delay_us: 10 * SECOND }.with_targets(ALL));
+        world.fire_trigger(&create_capped_trigger(&world, 0, A));
+        world.run_for(if waits_for_checkpoints { 4 * SECOND } else { 50 * MS });
+        world.apply_fault(FaultKind::Kill.with_targets([A, B, C]));
+        finish_run(&mut world);
+        world.run_for(10 * SECOND);
+        restart_executor(&mut world, A, FaultKind::Wipe);
+        await_activation(&mut world, A);
+        assert!(sum_transfers(&world) > 0);
+        assert_eq!(list_counts(&world), [sum_transfers(&world); 5], "waits_for_checkpoints={waits_for_checkpoints}");
+    }
 }

@@ -246,7 +246,7 @@ fn ingress_without_the_ledger_uses_up_no_id_with_its_frozen_pin() {
     }
 }
 
-/// The outcome has the hash of a whole body, as before format version 3. See `bug-conflict-with-old-outcomes.md`.
+/// The outcome has the hash of a whole body, as in format version 2. See `bug-conflict-with-old-outcomes.md`.
 #[test]
 #[should_panic(expected = "equal actions conflict")]
 fn known_issue_equal_action_conflicts_with_an_old_outcome_at_another_price() {
@@ -254,7 +254,8 @@ fn known_issue_equal_action_conflicts_with_an_old_outcome_at_another_price() {
         let (pinned_slot, deadline_ms, flags, token) = Default::default();
         Request { key: get_key(), pinned_slot, deadline_ms, flags, token, body: vec![0, price].into() }
     };
-    let outcome = create_landing(Some(create_request(1).compute_hashes().1));
+    let mut outcome = create_landing(Some(create_request(1).compute_hashes().1));
+    outcome.details.time_ms = std::num::NonZeroU64::new(1);
     let node =
         StubNode { lookup: Some(Lookup::Found(outcome)), action_hash: Some(ActionHash(1)), ..StubNode::default() };
     let mut shard = Shard::new(Arc::new(create_settings().create_cluster(A)), Arc::new(node));

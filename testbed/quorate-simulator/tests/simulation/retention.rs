@@ -1,7 +1,7 @@
 //! A retention that only some executors have.
 
 use quorate_protocol::{Answer, RequestFlags, TokenId};
-use quorate_simulator::{ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology};
+use quorate_simulator::{ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology};
 
 use crate::fixture::*;
 
@@ -119,4 +119,62 @@ fn known_issue_landing_is_kept_after_a_partition_that_outlasts_the_retention() {
     world.run_for(TIMEOUT_US);
     world.undo_all_faults();
     assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E).is_empty()), "the outcome is kept");
+}
+
+const SLOT_BOUND: RequestFlags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+
+fn start_world_with_grace(retention_slots: u64) -> World {
+    let mut world = start_world(Settings {
+        retention_slots: Some(retention_slots),
+        has_retention_grace: true,
+        ..create_settings()
+    });
+    world.run_for(15 * SECOND);
+    world
+}
+
+#[test]
+fn refusal_is_recorded_under_the_shortest_retention_although_its_ingress_has_crashed() {
+    let mut world = start_world_with_grace(9);
+    world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));
+    let triggers =
+        [0, 1, 2, 3, 4, 5].map(|intent_number| Trigger { intent_number, flags: SLOT_BOUND, ..create_trigger(A) });
+    for trigger in &triggers {
+        world.fire_trigger(&Trigger { is_abandoned: true, ..*trigger });
+    }
+    world.run_for(100 * MS);
+    world.apply_fault(FaultKind::Kill.with_targets([A, B]));
+    world.run_for(TIMEOUT_US);
+    for trigger in triggers {
+        let holders = world.get_history().intents[&trigger.get_key()].refusal_holders;
+        assert_eq!(holders, to_set(&[C, D, E]), "intent_number={}", trigger.intent_number);
+    }
+}
+
+#[test]
+fn intent_that_is_accepted_at_the_edge_of_the_retention_is_refused_and_not_dropped() {
+    let mut world = start_world_with_grace(20);
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 300 * MS }.with_targets(ALL));
+    let mut calls = Vec::new();
+    for intent_number in 0..20 {
+        let state = world.find_node_state(A).unwrap();
+        let pin = Pin::Default(state.retention_floor as i64 - state.pin_slot as i64);
+        calls.push(world.fire_trigger(&Trigger { intent_number, pin, flags: SLOT_BOUND, ..create_trigger(A) }));
+        world.run_for(100 * MS);
+    }
+    for call in calls {
+        assert!(await_outcome(&mut world, call).get_signature().is_none());
+    }
+    finish_run(&mut world);
+}
+
+#[test]
+fn unknown_id_is_outside_the_retention_during_the_grace() {
+    let mut world = start_world_with_grace(20);
+    for (intent_number, (age_slots, expected)) in (0..).zip([(15, Answer::Unknown), (28, Answer::OutsideRetention)]) {
+        let (pin, flags) = (Pin::Default(-age_slots), SLOT_BOUND);
+        let call = world.fire_trigger(&Trigger { intent_number, pin, flags, is_query: true, ..create_trigger(A) });
+        world.run_for(100 * MS);
+        assert_eq!(world.get_result(call), Some(expected));
+    }
 }

@@ -119,9 +119,11 @@ impl<W> Intent<W> {
             }
         }
         let quorums = &context.shared.cluster.quorums;
+        let is_too_old = context.header.kind.get_bound_slot().is_some_and(|slot| slot < context.shared.client_floor);
+        let answer = if is_too_old { Answer::OutsideRetention } else { Answer::Unknown };
         for index in (0..self.clients.len()).rev() {
             if is_intent_unknown(self.clients[index].denying_peers, quorums) {
-                answers.push((self.clients.swap_remove(index).waiter, Answer::Unknown));
+                answers.push((self.clients.swap_remove(index).waiter, answer));
             }
         }
     }

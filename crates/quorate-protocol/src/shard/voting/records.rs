@@ -164,6 +164,11 @@ impl Records {
                 context.append_log(LogRecord::CloseToken(context.header.key, token));
             }
         }
+        if candidates.has_charge() {
+            let terms = context.header.get_terms();
+            let record = context.queries.get_spending().create_reservation_record(terms.key, terms.deadline_ms);
+            context.effects.log_records.extend(record);
+        }
         self.leave_log_epoch(context);
         self.log_epoch = Some(context.shared.log_epoch);
         context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;

@@ -46,7 +46,7 @@ impl Policy {
                 !has_won(version),
                 Reverse(tally.find_voters(round, version).len()),
                 // The peers cannot prefer a request that they lack.
-                !candidate.is_shared,
+                !candidate.is_shared && !tally.get_versions().iter().any(|voted| voted.has_same_bytes(version)),
                 candidate.request.pinned_slot,
                 version.request_hash,
             )
@@ -115,7 +115,8 @@ impl Policy {
             return Some(round);
         }
         let entered = tally.get_authors().filter(|author| tally.get_round_count(author) >= round);
-        if round >= MAX_ROUND_COUNT || (entered | tally.get_closed()).len() < cluster.get_quorum_size() {
+        // A closed executor does not count: two others would use up the rounds before a distant third has their ballots.
+        if round >= MAX_ROUND_COUNT || entered.len() < cluster.get_quorum_size() {
             return None;
         }
         // Only exclusions can have kept a quorum of equal votes from a certificate, and the next round has none.
