@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::RemoteHandle;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use quorate_transaction::Hash;
 use quorate_types::{SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use tokio::sync::{broadcast, mpsc};
@@ -16,11 +17,11 @@ use tokio::sync::{broadcast, mpsc};
 use super::MAX_BLOCKHASH_AGE;
 use super::address_index::IndexReader;
 use super::block_json::{BlockJson, ParsedBlock, create_block_call};
-use super::pool::{NodePool, ROUND_COUNT};
+use super::pool::{NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
-use super::rpc::{CallError, ClusterCheck, Reply, create_error};
+use super::rpc::{BULK_TIMEOUT, CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
-use super::tip::{Bank, Position, TipPoller};
+use super::tip::{Bank, Position, Tip, TipPoller};
 use crate::{Block, FeePayerFilter, KeyLister, LedgerError};
 
 /// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
@@ -41,6 +42,8 @@ const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
 const BLOCK_PENDING_CODE: i64 = -32014;
 /// A fetch fails if its nodes confirm the slot this much later than another node.
 const MAX_TRAIL_DURATION: Duration = Duration::from_secs(5);
+/// An own node that does not call a block final yet is asked again after this long.
+const FINALITY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The bytes that were in flight when the cluster stopped have expired after this many blocks, so those are always read.
 const MIN_READ_COUNT: Slot = MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS;
 /// The address index is tried while a recovery has more blocks left than this. After a failure it is tried again this
@@ -86,6 +89,8 @@ pub(super) struct BlockSource {
     pub fee_payer_filter: Arc<OnceLock<FeePayerFilter>>,
     /// Unset: every block is read.
     pub key_lister: Arc<OnceLock<KeyLister>>,
+    /// When one of `nodes` last supplied a block.
+    pub supplied_at: Arc<Mutex<Option<Instant>>>,
 }
 
 pub(super) struct BlockReader {
@@ -127,6 +132,10 @@ impl BlockReader {
                 "the block of height {height} has another height in the confirmed chain; correct the node and restart the executor"
             )));
         }
+        let is_own = pool.get_role(node_index) == NodeRole::Own;
+        if !is_own {
+            tips.wait_for_finalized(|position| position.height >= height).await;
+        }
         if !is_final {
             let (finalized, finalized_hash) = tips.wait_for_finalized(|position| position.height >= height).await;
             let bank = tips.wait_for_bank(|position| position.height >= finalized.height).await;
@@ -134,6 +143,9 @@ impl BlockReader {
                 != [Some(block.blockhash), Some(finalized_hash)]
             {
                 return Err(create_error(format!("the confirmed block of height {height} is not known to be final")));
+            }
+            if is_own {
+                self.source.wait_for_own_finality(&block).await?;
             }
         }
         let is_watched = |fee_payer| fee_payer_filter.get().is_none_or(|is_watched| is_watched(fee_payer));
@@ -148,6 +160,45 @@ impl BlockReader {
 }
 
 impl BlockSource {
+    /// Waits until an own node calls `block` final. A block that only a shared node calls final could be abandoned after a
+    /// quorum has followed it, and its replacement could hold a refused intent.
+    async fn wait_for_own_finality(&self, block: &ParsedBlock) -> Result<(), LedgerError> {
+        let Position { solana_slot, height } = block.position;
+        let is_final_ancestor = |tip: &Tip| {
+            let ((finalized, hash), bank) = tip.own_finalized.zip(tip.confirmed.as_ref())?;
+            let hashes = [height, finalized.height].map(|height| bank.find_blockhash(height));
+            (finalized.height >= height && hashes == [Some(block.blockhash), Some(hash)]).then_some(())
+        };
+        // The polls may go to a shared node, and an own node may report a finalized block that no longer advances.
+        let poll_header = async {
+            let calls = [create_block_call(solana_slot, "none", true)];
+            loop {
+                for node_index in self.list_nodes() {
+                    let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, solana_slot, Purpose::Search);
+                    let options = (Priority::Bulk, ClusterCheck::Blockhash);
+                    let reply = self.pool.call_node(node_index, &calls, options, parse_replies).await;
+                    if matches!(reply, Ok(BlockReply::Found(header)) if header.blockhash == block.blockhash) {
+                        return;
+                    }
+                }
+                tokio::time::sleep(FINALITY_RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.tips.wait_for_tip(is_final_ancestor) => Ok(()),
+            () = poll_header => Ok(()),
+            () = tokio::time::sleep(MAX_TRAIL_DURATION) => {
+                Err(create_error(format!("no own node calls the block of height {height} final, as a fallback does")))
+            }
+        }
+    }
+
+    /// Returns the indexes of the usable nodes, the best first.
+    fn list_nodes(&self) -> impl Iterator<Item = usize> {
+        self.pool.list_nodes().into_iter().filter(|index| self.nodes.contains(index))
+    }
+
     /// Sends the confirmed blocks from `first_height` on to `output`, until that is closed.
     async fn fetch_chain(
         self: Arc<Self>,
@@ -207,7 +258,7 @@ impl BlockSource {
         let Some(addresses) = self.key_lister.get().filter(|_| is_needed).map(|list_keys| list_keys()) else {
             return Vec::new();
         };
-        for node_index in self.pool.list_nodes().into_iter().filter(|index| self.nodes.contains(index)) {
+        for node_index in self.list_nodes() {
             let reader = IndexReader { pool: &self.pool, node_index, addresses: &addresses };
             match reader.read_named_blocks(parent).await {
                 Ok(blocks) => {
@@ -326,10 +377,11 @@ impl BlockSource {
             Purpose::NextSlot | Purpose::Parent => ("accounts", ClusterCheck::Blockhash),
         };
         let mut last_error = create_error(format!("no usable node has stored the block of slot {slot}"));
+        let started_at = Instant::now();
         for round in 0..ROUND_COUNT {
             self.pool.check_cluster()?;
             let (mut is_absent, mut trailing_nodes) = (false, Vec::new());
-            for node_index in self.pool.list_nodes().into_iter().filter(|index| self.nodes.contains(index)) {
+            for node_index in self.list_nodes() {
                 // A node that hangs must not delay every skipped slot.
                 if is_absent && purpose == Purpose::NextSlot && self.pool.is_demoted(node_index) {
                     break;
@@ -341,7 +393,10 @@ impl BlockSource {
                 let calls = [create_block_call(slot, details, is_final)];
                 let parse_replies = |[reply]: [Reply; 1], _| parse_reply(&reply, slot, purpose);
                 match self.pool.call_node(node_index, &calls, (Priority::Bulk, check), parse_replies).await {
-                    Ok(BlockReply::Found(block)) => return Ok(Some(FetchedBlock { block, node_index, is_final })),
+                    Ok(BlockReply::Found(block)) => {
+                        *self.supplied_at.lock() = Some(Instant::now());
+                        return Ok(Some(FetchedBlock { block, node_index, is_final }));
+                    }
                     Ok(BlockReply::Pending) => {}
                     Ok(BlockReply::NoBlock) if node_slots.confirmed < slot => trailing_nodes.push(node_index),
                     Ok(BlockReply::NoBlock) => is_absent = true,
@@ -354,6 +409,10 @@ impl BlockSource {
             }
             if is_absent {
                 return Ok(None);
+            }
+            // Further timeouts of nodes that hang would only delay the gap fill.
+            if started_at.elapsed() >= BULK_TIMEOUT && *self.supplied_at.lock() < Some(started_at) {
+                break;
             }
             if trailing_nodes.is_empty() {
                 tokio::time::sleep(compute_backoff(round)).await;

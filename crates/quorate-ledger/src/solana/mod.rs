@@ -177,6 +177,7 @@ impl SolanaConnection {
             confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
             fee_payer_filter: Arc::default(),
             key_lister: Arc::default(),
+            supplied_at: Arc::default(),
         };
         Ok(Self {
             runtime,
@@ -209,7 +210,8 @@ impl SolanaConnection {
 
     fn follow_blocks(&self, nodes: Range<usize>, first_height: Slot) -> Subscription<Block> {
         let _context = self.block_runtime.enter();
-        let mut reader = BlockReader::start(Arc::new(BlockSource { nodes, ..self.blocks.clone() }), first_height);
+        let source = BlockSource { nodes, supplied_at: Arc::default(), ..self.blocks.clone() };
+        let mut reader = BlockReader::start(Arc::new(source), first_height);
         self.create_subscription(move |runtime| runtime.block_on(reader.read_block()))
     }
 }

@@ -31,6 +31,10 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 const MAX_LAG_SLOTS: Slot = 8;
 /// A node whose confirmed block is further behind another node's would cost its executor's votes.
 const MAX_CONFIRMED_LAG_BLOCKS: Slot = 2;
+/// Tower finalizes a block 32 to 41 blocks after confirming it. A node whose finalized block is older than this is stuck.
+const MAX_FINALITY_DELAY_BLOCKS: Slot = 64;
+/// A shared node's finalized blocks are ignored for this long after an own node last contradicted them.
+const CONTRADICTION_DURATION: Duration = Duration::from_secs(30);
 /// A node is failing after this many consecutive failures, and this long without a success.
 const FAILING_THRESHOLD: (u32, Duration) = (3, Duration::from_secs(1));
 /// `getHealth` succeeds only within this many slots of the cluster.
@@ -74,11 +78,24 @@ struct Probe {
 }
 
 impl Probe {
-    /// Returns whether this node trails `other` by more than the slots that passed between the two replies. A slow node
-    /// reads its bank later, and would otherwise seem ahead.
+    /// Returns the slots that can have passed between this reply and `other`. A slow node reads its bank later, and would
+    /// otherwise seem ahead.
+    fn count_passed_slots(&self, other: &Self, slot_duration: Duration) -> Slot {
+        other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot
+    }
+
+    /// Returns whether `other` calls blocks final that this node has only confirmed, or `None` if this node trails and
+    /// cannot tell.
+    fn contradicts_finality(&self, other: &Self, slot_duration: Duration) -> Option<bool> {
+        let (confirmed, finalized, claimed) = (self.confirmed?.0, self.finalized?.0, other.finalized?.0);
+        let is_stuck = confirmed.height.saturating_sub(finalized.height) > MAX_FINALITY_DELAY_BLOCKS;
+        let max_height = finalized.height + MAX_LAG_SLOTS + self.count_passed_slots(other, slot_duration);
+        (!self.is_behind(other, slot_duration)).then_some(!is_stuck && claimed.height > max_height)
+    }
+
+    /// Returns whether this node trails `other` by more than the slots that passed between the two replies.
     fn is_behind(&self, other: &Self, slot_duration: Duration) -> bool {
-        let passed_count =
-            other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot;
+        let passed_count = self.count_passed_slots(other, slot_duration);
         let has_lag = |own: Slot, other: Slot, max_lag: Slot| other.saturating_sub(own) > max_lag + passed_count;
         // Skipped slots widen the first difference, and a wrong height the second.
         let is_trailing = |own: Position, other: Position, max_lag| {
@@ -99,6 +116,8 @@ struct NodeStatus {
     demoted_until: Option<Instant>,
     /// The end of the last demotion for being behind another node.
     trailing_until: Option<Instant>,
+    /// Until this time, the node's finalized blocks are ignored.
+    contradicted_until: Option<Instant>,
     succeeded_at: Option<Instant>,
     /// The failed calls since then.
     failure_count: u32,
@@ -249,9 +268,15 @@ impl NodePool {
         probes.flat_map(list_blocks).collect()
     }
 
-    /// Returns the finalized block of each node's last probe, which has checked the genesis hash.
-    pub fn list_finalized_blocks(&self) -> Vec<(Position, Hash)> {
-        self.status.lock().nodes.iter().filter_map(|node| node.probe?.finalized).collect()
+    /// Returns the finalized block of each node's last probe, which has checked the genesis hash, and the node's index.
+    pub fn list_finalized_blocks(&self) -> Vec<((Position, Hash), usize)> {
+        let status = self.status.lock();
+        status.nodes.iter().enumerate().filter_map(|(index, node)| Some((node.probe?.finalized?, index))).collect()
+    }
+
+    /// Returns whether the shared node `index` has recently called blocks final that the own nodes had only confirmed.
+    pub fn is_finality_contradicted(&self, index: usize) -> bool {
+        self.status.lock().nodes[index].contradicted_until.is_some_and(|until| until > Instant::now())
     }
 
     pub fn get_node_slots(&self, index: usize) -> NodeSlots {
@@ -422,8 +447,13 @@ impl NodePool {
         let find_newest_slot = |probes: &[Option<Probe>]| probes.iter().flatten().map(get_slot).max();
         let Some(newest_slot) = find_newest_slot(own_probes).or(find_newest_slot(probes)) else { return };
         let status = &mut *self.status.lock();
-        for (node, probe) in status.nodes.iter_mut().zip(probes) {
+        for (index, (node, probe)) in status.nodes.iter_mut().zip(probes).enumerate() {
             let Some(mut probe) = *probe else { continue };
+            let verdicts =
+                own_probes.iter().filter_map(|own| own.as_ref()?.contradicts_finality(&probe, self.slot_duration));
+            if let Some(is_contradicted) = verdicts.min().filter(|_| self.get_role(index) == NodeRole::Shared) {
+                node.contradicted_until = is_contradicted.then(|| probed_at + CONTRADICTION_DURATION);
+            }
             // A leader can send a shred of a distant slot, which then stays the maximum.
             if node.probe.is_some_and(|previous| probe.shred_slot > previous.shred_slot) {
                 probe.lag_slots = probe.lag_slots.max(probe.shred_slot.saturating_sub(probe.processed.solana_slot));

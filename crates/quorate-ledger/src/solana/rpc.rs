@@ -22,7 +22,7 @@ use crate::LedgerError;
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
-const BULK_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const BULK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A value in base58.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

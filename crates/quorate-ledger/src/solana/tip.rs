@@ -79,6 +79,8 @@ pub(super) struct Tip {
     pub confirmed: Option<Arc<Bank>>,
     /// It is on the chain of `confirmed`, and never goes back.
     pub finalized: Option<(Position, Hash)>,
+    /// Like `finalized`, from the own nodes only.
+    pub own_finalized: Option<(Position, Hash)>,
 }
 
 #[derive(Deserialize)]
@@ -238,7 +240,7 @@ impl TipPoller {
         loop {
             let reply = self.read_latest_block("finalized", check).await.ok();
             let publish_reply = |(block, node_index): ((Position, Hash), usize)| {
-                let is_on_chain = self.publish_finalized(block, check);
+                let is_on_chain = self.publish_finalized(block, node_index, check);
                 if is_on_chain {
                     self.pool.update_node_slots(node_index, |slots| slots.finalized = block.0.solana_slot);
                 }
@@ -246,8 +248,8 @@ impl TipPoller {
             };
             let is_published = reply.is_some_and(publish_reply);
             // The node that gets the polls may report a wrong block, or one that no longer advances.
-            for block in self.pool.list_finalized_blocks() {
-                self.publish_finalized(block, ClusterCheck::Genesis);
+            for (block, node_index) in self.pool.list_finalized_blocks() {
+                self.publish_finalized(block, node_index, ClusterCheck::Genesis);
             }
             let next_bank = tokio::time::timeout(MAX_INTERVAL, self.wait_for_bank(|next| next != position)).await;
             position = next_bank.map_or(position, |bank| bank.position);
@@ -264,7 +266,15 @@ impl TipPoller {
 
     /// Accepts a block only if the confirmed chain contains it. One that is older than the retained blockhashes needs a
     /// check of the genesis hash instead. Returns whether it has accepted the block.
-    fn publish_finalized(&self, (mut position, hash): (Position, Hash), check: ClusterCheck) -> bool {
+    fn publish_finalized(
+        &self,
+        (mut position, hash): (Position, Hash),
+        node_index: usize,
+        check: ClusterCheck,
+    ) -> bool {
+        if self.pool.is_finality_contradicted(node_index) {
+            return false;
+        }
         let is_on_chain = self.get_tip().confirmed.is_some_and(|bank| {
             position.height =
                 bank.find_age(hash).map_or(position.height, |age| bank.position.height.saturating_sub(age));
@@ -273,9 +283,14 @@ impl TipPoller {
                 && bank.find_blockhash(position.height).map_or(check == ClusterCheck::Genesis, |known| known == hash)
         });
         if is_on_chain {
+            let choose_later = |known: Option<(Position, Hash)>| {
+                known.filter(|(known, _)| known.height > position.height).or(Some((position, hash)))
+            };
             self.tip.send_modify(|tip| {
-                let later = tip.finalized.filter(|(known, _)| known.height > position.height);
-                tip.finalized = later.or(Some((position, hash)));
+                tip.finalized = choose_later(tip.finalized);
+                if self.pool.get_role(node_index) == NodeRole::Own {
+                    tip.own_finalized = choose_later(tip.own_finalized);
+                }
             });
         }
         is_on_chain

@@ -235,3 +235,52 @@ fn node_that_has_throttled_once_precedes_a_fallback_that_is_dead_or_frozen() {
         assert!(!fixture.fallback_chain.lock().first_methods.contains(&"getMultipleAccounts".into()));
     }
 }
+
+#[test]
+fn confirmed_block_that_only_a_shared_fallback_calls_final_is_not_followed() {
+    let fixture = Fixture::start_with_shared_fallback();
+    let mut confirmed = fixture.connection.subscribe_confirmed_blocks().unwrap().messages;
+    let mut blocks = fixture.connection.subscribe_blocks(301).unwrap().messages;
+    assert_eq!(confirmed.next().unwrap().unwrap().slot, 301);
+    // The claim is too close to the own node's to be contradicted.
+    fixture.fallback_chain.lock().finalized_height = 305;
+    wait_until(|| fixture.poll_link().unwrap().final_slot == 305);
+    assert!(blocks.next().unwrap().unwrap_err().to_string().contains("no own node"));
+
+    // The cluster abandons the block, and its replacement holds a landing.
+    for chain in [&fixture.chain, &fixture.fallback_chain] {
+        let mut chain = chain.lock();
+        chain.transactions.insert(301, vec![create_entry(WATCHED, IntentKey([5; 16]), [3; 64])]);
+        (chain.fork, chain.confirmed_height, chain.finalized_height) = (1, 340, 308);
+    }
+    wait_until(|| fixture.poll_link().unwrap().final_slot == 308);
+    let block = fixture.connection.subscribe_blocks(301).unwrap().messages.next().unwrap().unwrap();
+    assert_eq!(block.transactions.len(), 1);
+}
+
+#[test]
+fn own_node_that_reports_an_old_finalized_block_proves_finality_with_the_block_itself() {
+    let fixture = Fixture::start_with_two_chains(|own| own.reported_final_height = Some(200), |_| {});
+    assert_eq!(fixture.read_heights(298, 3).0, [298, 299, 300]);
+}
+
+#[test]
+fn shared_fallback_that_calls_confirmed_blocks_final_answers_no_landing_early() {
+    let fixture = Fixture::start_with_two_chains(|_| {}, |shared| shared.finalized_height = 332);
+    wait_for_probes(&fixture);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let blocks = fixture.connection.subscribe_fallback_blocks(None, 301).unwrap().messages;
+    std::thread::spawn(move || blocks.take(1).for_each(|block| _ = sender.send(block.unwrap().slot)));
+    wait_until(|| fixture.fallback_chain.lock().list_fetched_slots().contains(&convert_to_slot(301)));
+    wait_for_probes(&fixture);
+    assert_eq!((fixture.poll_link().unwrap().final_slot, receiver.try_recv().ok()), (300, None));
+    fixture.chain.lock().finalized_height = 301;
+    assert_eq!(receiver.recv_timeout(TIMEOUT).unwrap(), 301);
+}
+
+#[test]
+fn own_node_that_hangs_ends_the_block_subscription_after_one_timeout() {
+    let fixture = Fixture::start_with_two_chains(|own| own.hanging_method = Some("getBlock"), |_| {});
+    assert!(fixture.read_heights(100, 1).1.unwrap().to_string().contains("no reply"));
+    assert_eq!(fixture.chain.lock().first_methods.iter().filter(|&method| method == "getBlock").count(), 1);
+}

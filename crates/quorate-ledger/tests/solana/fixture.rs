@@ -50,6 +50,8 @@ pub struct Chain {
     pub genesis_hash: Hash,
     pub confirmed_height: Slot,
     pub finalized_height: Slot,
+    /// `getLatestBlockhash` reports this finalized block instead.
+    pub reported_final_height: Option<Slot>,
     /// The node calls these blocks skipped, as after a restart from a snapshot.
     pub missing_heights: Vec<Slot>,
     /// Changes every blockhash.
@@ -116,7 +118,9 @@ impl Chain {
 
     fn answer_call(&self, method: &str, parameters: &Value) -> Result<Value, Value> {
         let options = parameters.as_array().unwrap().last().unwrap_or_default();
-        let tip = if options["commitment"] == "finalized" { self.finalized_height } else { self.confirmed_height };
+        let reported_final_height = self.reported_final_height.filter(|_| method == "getLatestBlockhash");
+        let final_height = reported_final_height.unwrap_or(self.finalized_height);
+        let tip = if options["commitment"] == "finalized" { final_height } else { self.confirmed_height };
         let reported_height = tip.saturating_add_signed(self.height_error);
         let context_slot = convert_to_slot(tip) + self.context_error;
         let add_context = |value: Value| json!({"context": {"slot": context_slot}, "value": value});
