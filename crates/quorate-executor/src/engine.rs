@@ -9,7 +9,7 @@ use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
 use quorate_protocol::node::{Backup, NodeState};
-use quorate_protocol::{HealthStatus, IntentKey, Outcome, RefusalReason, Request, Slot, TokenId};
+use quorate_protocol::{HealthStatus, IntentKey, MAX_FEED_LAG_SLOTS, Outcome, RefusalReason, Request, Slot, TokenId};
 use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::{ActionValidator, list_instruction_keys};
 use tokio::sync::watch;
@@ -18,11 +18,14 @@ use crate::clock::get_monotonic_us;
 use crate::driver::ProcessNode;
 use crate::dry_run_pool::DryRunPool;
 use crate::explain::explain_intent;
+use crate::held_calls::HeldCalls;
 use crate::pinning::pin_request;
 use crate::published_health::PublishedHealth;
 
 /// A caller holds one of the gateway's blocking permits for at most twice this long.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// Peers that return from a pause report their old slots first.
+const RELEASE_DELAY_US: u64 = 100_000;
 
 pub struct ExecutorEngine {
     pub node: Arc<ProcessNode>,
@@ -32,9 +35,39 @@ pub struct ExecutorEngine {
     pub state_sender: watch::Sender<NodeState>,
     pub health: Arc<PublishedHealth>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
+    pub held_calls: HeldCalls,
 }
 
 impl ExecutorEngine {
+    pub fn release_calls_continuously(&self) -> ! {
+        let mut unready_us = 0;
+        loop {
+            self.held_calls.wait_for_check();
+            let (is_ready, state) = (self.get_health().is_ready, *self.state_sender.borrow());
+            let (now_us, ledger_slot) = (get_monotonic_us(), self.node.get_driver().ledger.get_ledger_slot());
+            if !is_ready || !state.has_quorum || state.pin_slot + MAX_FEED_LAG_SLOTS < ledger_slot {
+                unready_us = now_us;
+            }
+            let is_outage_over = now_us >= unready_us + RELEASE_DELAY_US || state.is_stopped;
+            self.start_calls(self.held_calls.release_calls(now_us, is_outage_over, state.pin_slot));
+        }
+    }
+
+    /// Returns whether a new intent would be accepted, and then wait for a quorum.
+    fn lacks_only_quorum(&self) -> bool {
+        let NodeState { has_quorum, is_slow, is_stopped, .. } = *self.state_sender.borrow();
+        !(has_quorum || is_slow || is_stopped)
+            && self.health.find_status(get_monotonic_us()).is_some_and(|health| !health.is_ledger_unavailable)
+    }
+
+    fn start_calls(&self, calls: impl IntoIterator<Item = (Request, Waiter)>) {
+        if self.node.get_driver().ledger.lacks_receipts() {
+            self.node.submit(calls.into_iter().filter_map(|call| self.prepare_solana_call(call)));
+        } else {
+            self.node.submit(calls.into_iter().map(add_timeout));
+        }
+    }
+
     fn get_store(&self) -> &OutcomeStore {
         &self.node.get_driver().disk.store
     }
@@ -101,11 +134,14 @@ fn get_timeout_us(waiter: &Waiter) -> u64 {
 
 impl Engine for ExecutorEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
-        if self.node.get_driver().ledger.lacks_receipts() {
-            self.node.submit(batch.drain(..).filter_map(|call| self.prepare_solana_call(call)));
-        } else {
-            self.node.submit(batch.drain(..).map(add_timeout));
+        if !self.lacks_only_quorum() {
+            return self.start_calls(batch.drain(..));
         }
+        let (now_us, cluster_time_us) = (get_monotonic_us(), self.node.get_cluster_time_us());
+        self.start_calls(batch.drain(..).filter_map(|call| match self.get_store().probe(call.0.key) {
+            Probe::Absent => self.held_calls.hold_call(call, now_us, cluster_time_us),
+            _ => Some(call),
+        }));
     }
 
     fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {

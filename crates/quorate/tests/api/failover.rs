@@ -1,8 +1,9 @@
-//! The Rust SDK while its nearest executor fails.
+//! Intents while executors fail.
 
 use std::time::Duration;
 
 use futures::future::join_all;
+use quorate_api::Intent;
 use quorate_client::{Client, FireOptions, IntentStatus};
 use quorate_cluster::FaultKind;
 
@@ -63,4 +64,27 @@ async fn every_intent_lands_once_when_the_nearest_executor_is_paused_or_killed()
             cluster.cluster.undo_fault(fault_id.unwrap()).unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outlasts_that_pin() {
+    let cluster = TestCluster::start().await;
+    let fault_ids = ["eu-central", "ap-northeast"].map(|region| cluster.apply_fault(FaultKind::Pause, region));
+    let get_status = async || cluster.get(0, "/v1/status").await.1;
+    let get_newest_slot = async || get_status().await["newest_slot"].as_u64().unwrap();
+    wait_until(async || get_status().await["has_quorum"] == false).await;
+    let pinned_slot = get_newest_slot().await;
+    let default_intent = Intent { window_ms: 60_000, ..create_intent("default", 0) };
+    let pinned_intent = Intent { window_ms: 60_000, pinned_slot: Some(pinned_slot), ..create_intent("pinned", 1) };
+    let end_outage = async {
+        wait_until(async || get_newest_slot().await > pinned_slot + 12).await;
+        fault_ids.into_iter().for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
+    };
+    let ((_, default_answer), (_, pinned_answer), ()) = tokio::join!(
+        cluster.post_intent(0, &default_intent, 60_000),
+        cluster.post_intent(0, &pinned_intent, 60_000),
+        end_outage
+    );
+    assert_eq!(default_answer["status"], "submitted", "{default_answer}");
+    assert_eq!(pinned_answer["status"], "refused", "{pinned_answer}");
 }
