@@ -15,7 +15,7 @@ use quorate_types::{IntentKey, Signature};
 use super::endpoints::{EndpointSender, SendError};
 use super::leaders::LeaderSender;
 use super::rate_limiter::Priority;
-use super::send_gate::SendGate;
+use super::send_gate::{SendDeadline, SendGate};
 use super::tables::TableCache;
 use crate::{Block, Route, SendFailure, SendReport, Submission};
 
@@ -42,6 +42,7 @@ enum Target {
 struct Delivery {
     signature: Signature,
     first_offered_at: Instant,
+    deadline: SendDeadline,
     is_confirmed: bool,
     /// The targets that have a copy, and when it was sent.
     copies: Vec<(Target, Instant)>,
@@ -51,7 +52,7 @@ struct Delivery {
 type SharedDelivery = Arc<Mutex<Delivery>>;
 
 pub(super) struct TransactionSender {
-    pub gate: SendGate,
+    gate: SendGate,
     leaders: Option<LeaderSender>,
     endpoints: Vec<Arc<EndpointSender>>,
     tables: Arc<TableCache>,
@@ -69,6 +70,12 @@ impl TransactionSender {
             deliveries: Mutex::default(),
             saturated_until: Mutex::new(Instant::now()),
         }
+    }
+
+    /// See [`crate::LedgerConnection::set_stopped`].
+    pub fn set_stopped(&self, is_stopped: bool) {
+        self.endpoints.iter().for_each(|endpoint| endpoint.set_stopped(is_stopped));
+        self.gate.set_stopped(is_stopped);
     }
 
     /// Returns whether a transaction without a tip has a target that is up. If the configuration has no such target at
@@ -128,7 +135,14 @@ impl TransactionSender {
         for entry in &block.transactions {
             if let Some(delivery) = entry.intent_key.and_then(|key| self.find_delivery(key)) {
                 let mut delivery = delivery.lock();
-                delivery.is_confirmed |= delivery.signature == entry.signature;
+                if delivery.signature != entry.signature || std::mem::replace(&mut delivery.is_confirmed, true) {
+                    continue;
+                }
+                for &(target, _) in &delivery.copies {
+                    if let Target::Endpoint(index) = target {
+                        self.endpoints[index].record_landing();
+                    }
+                }
             }
         }
     }
@@ -162,6 +176,7 @@ impl TransactionSender {
             let delivery = Delivery {
                 signature,
                 first_offered_at: Instant::now(),
+                deadline: SendDeadline::new(),
                 is_confirmed: false,
                 copies: Vec::new(),
                 rejection: None,
@@ -171,6 +186,9 @@ impl TransactionSender {
             shared
         });
         let (mut delivery, now) = (shared.lock(), Instant::now());
+        let deadline = delivery.deadline.clone();
+        // Only a copy that is due fails on its deadline.
+        let _ = deadline.update_time(submission, clock);
         if delivery.is_confirmed {
             return Ok(());
         }
@@ -180,7 +198,7 @@ impl TransactionSender {
         let priority = if delivery.copies.is_empty() { Priority::Live } else { Priority::Bulk };
         let is_late = now > delivery.first_offered_at + WIDENING_DELAY;
         let connections = if is_late { connections } else { &connections[..near_count] };
-        let issue_permit = || self.gate.issue_permit(submission, clock);
+        let issue_permit = || self.gate.issue_permit(submission, &deadline, clock);
         let mut result = Err(SendFailure::NoConnection);
         let mut offer_copy = |target, interval, send_copy: &dyn Fn() -> Result<(), SendFailure>| {
             let has_copy =
