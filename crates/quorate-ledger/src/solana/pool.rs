@@ -23,8 +23,10 @@ use crate::{HeightAnchor, LedgerError};
 
 pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// During a replay, one probe in this many is made.
-const REPLAY_PROBE_PERIOD: u64 = 4;
+/// During a replay, or while lookup tables have precedence, one probe in this many is made.
+const REDUCED_PROBE_PERIOD: u64 = 4;
+/// Lookup tables keep their precedence for this long after a read.
+const TABLE_PRECEDENCE_DURATION: Duration = Duration::from_millis(200);
 /// A node that hangs, keeps failing, throttles, trails or gives invalid data is the last choice for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// Two absent leaders in a row put the newest shred this many slots after the newest block.
@@ -192,6 +194,7 @@ pub(super) struct NodePool {
     status: Mutex<PoolStatus>,
     slots: watch::Sender<Vec<NodeSlots>>,
     is_recovering: AtomicBool,
+    table_precedence_until: Mutex<Instant>,
 }
 
 impl NodePool {
@@ -206,6 +209,7 @@ impl NodePool {
             status: Mutex::new(status),
             slots,
             is_recovering: AtomicBool::new(false),
+            table_precedence_until: Mutex::new(Instant::now()),
         });
         tokio::spawn(Arc::clone(&pool).probe_continuously());
         pool
@@ -237,6 +241,15 @@ impl NodePool {
     /// then.
     pub fn is_replaying(&self) -> bool {
         self.is_recovering() && self.is_backlogged()
+    }
+
+    /// Lets reads of lookup tables take the requests of the polls and probes for a moment.
+    pub fn give_tables_precedence(&self) {
+        *self.table_precedence_until.lock() = Instant::now() + TABLE_PRECEDENCE_DURATION;
+    }
+
+    pub fn have_tables_precedence(&self) -> bool {
+        Instant::now() < *self.table_precedence_until.lock()
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -384,7 +397,8 @@ impl NodePool {
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         for tick_count in 0_u64.. {
             interval.tick().await;
-            if self.is_replaying() && !tick_count.is_multiple_of(REPLAY_PROBE_PERIOD) {
+            let is_yielding = self.is_replaying() || self.have_tables_precedence();
+            if is_yielding && !tick_count.is_multiple_of(REDUCED_PROBE_PERIOD) {
                 continue;
             }
             let probed_at = Instant::now();

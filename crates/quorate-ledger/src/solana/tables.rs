@@ -32,6 +32,9 @@ const REFRESH_AGE: Duration = Duration::from_secs(10);
 const MAX_PINNED_AGE: Duration = Duration::from_secs(60);
 /// A table is not read again in the background within this time.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(150);
+/// With a smaller share of the rate, reads wait for most of the default window. They then also take the requests of the
+/// polls and probes, which leaves them this many.
+const MIN_CALLS_PER_S: u32 = 13;
 /// A request that waited longer for its tables would have a stale pin.
 const LOAD_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -61,6 +64,7 @@ pub struct TableCache {
     pending_addresses: Mutex<HashSet<Address>>,
     /// Changes after each read.
     updates: watch::Sender<()>,
+    needs_precedence: bool,
 }
 
 impl TableCache {
@@ -76,8 +80,9 @@ impl TableCache {
             reads,
             pending_addresses: Mutex::default(),
             updates,
+            needs_precedence: max_calls_per_s < MIN_CALLS_PER_S,
         });
-        tokio::spawn(Arc::clone(&cache).serve_reads(receiver, RateLimiter::new(max_calls_per_s)));
+        tokio::spawn(Arc::clone(&cache).serve_reads(receiver, RateLimiter::new(max_calls_per_s.max(MIN_CALLS_PER_S))));
         cache
     }
 
@@ -151,6 +156,9 @@ impl TableCache {
                 self.pending_addresses.lock().remove(&first_read.addresses[0]);
                 continue;
             }
+            if self.needs_precedence {
+                self.pool.give_tables_precedence();
+            }
             let permit = Arc::clone(&permits).acquire_owned().await;
             // This limiter is never paused.
             let _ = limiter.acquire(1, Priority::Live).await;
@@ -194,11 +202,16 @@ impl TableCache {
             let sysvar = accounts.value.pop().expect("the sysvar is the last address");
             let blockhashes = parse_blockhashes(&sysvar.data);
             match blockhashes.iter().rev().any(|hash| bank.blockhashes.contains(hash)) {
-                true => Ok(accounts),
+                true => Ok((accounts, *blockhashes.last().expect("a blockhash has matched"))),
                 false => Err(CallError::Failed("the reply has no recent blockhash of the confirmed chain".into())),
             }
         };
-        Ok(self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?.0)
+        let ((accounts, blockhash), node_index) =
+            self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
+        if self.needs_precedence {
+            self.tips.record_table_block(accounts.context.slot, blockhash, node_index);
+        }
+        Ok(accounts)
     }
 
     /// `solana_slot` is that of the bank with the `accounts`.

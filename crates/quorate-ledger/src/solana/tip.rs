@@ -102,6 +102,8 @@ pub(super) struct TipPoller {
     pool: Arc<NodePool>,
     tip: watch::Sender<Tip>,
     last_poll: Mutex<LastPoll>,
+    /// The finalized block of the last read of lookup tables, and the index of its node.
+    table_block: Mutex<Option<((Position, Hash), usize)>>,
     pub peer_anchors: Mutex<PeerAnchors>,
     /// The last bank came from a shared node, and nothing has verified its height.
     pub is_unverified: AtomicBool,
@@ -121,6 +123,7 @@ impl TipPoller {
             pool,
             tip: watch::Sender::default(),
             last_poll: Mutex::default(),
+            table_block: Mutex::default(),
             peer_anchors: Mutex::default(),
             is_unverified: false.into(),
         });
@@ -157,8 +160,8 @@ impl TipPoller {
         let mut known = None;
         loop {
             let polled_at = tokio::time::Instant::now();
-            let mut next_poll_at =
-                polled_at + if self.pool.is_backlogged() { intervals.backlogged } else { intervals.idle };
+            let is_yielding = self.pool.is_backlogged() || self.pool.have_tables_precedence();
+            let mut next_poll_at = polled_at + if is_yielding { intervals.backlogged } else { intervals.idle };
             let result = self.poll_bank(&addresses, &mut known).await;
             if result.is_err() {
                 next_poll_at = tokio::time::Instant::now() + compute_backoff(ROUND_COUNT - 1);
@@ -238,14 +241,12 @@ impl TipPoller {
         let mut position = self.wait_for_bank(|_| true).await.position;
         let mut check = ClusterCheck::Genesis;
         loop {
-            let reply = self.read_latest_block("finalized", check).await.ok();
-            let publish_reply = |(block, node_index): ((Position, Hash), usize)| {
-                let is_on_chain = self.publish_finalized(block, node_index, check);
-                if is_on_chain {
-                    self.pool.update_node_slots(node_index, |slots| slots.finalized = block.0.solana_slot);
-                }
-                is_on_chain
+            let table_block = self.table_block.lock().take().filter(|_| self.pool.have_tables_precedence());
+            let reply = match table_block {
+                Some(_) => table_block,
+                None => self.read_latest_block("finalized", check).await.ok(),
             };
+            let publish_reply = |(block, node_index)| self.publish_finalized_reply(block, node_index, check);
             let is_published = reply.is_some_and(publish_reply);
             // The node that gets the polls may report a wrong block, or one that no longer advances.
             for (block, node_index) in self.pool.list_finalized_blocks() {
@@ -258,6 +259,25 @@ impl TipPoller {
                 && reply.is_some_and(|((position, _), _)| self.find_confirmed_hash(position.height).is_some());
             check = if is_linked { ClusterCheck::Blockhash } else { ClusterCheck::Genesis };
         }
+    }
+
+    /// Takes the finalized block of a reply with lookup tables, which can replace the next poll for one.
+    pub fn record_table_block(&self, solana_slot: Slot, hash: Hash, node_index: usize) {
+        let find_height = |bank: Arc<Bank>| bank.position.height.checked_sub(bank.find_age(hash)?);
+        let Some(height) = self.get_tip().confirmed.and_then(find_height) else { return };
+        let block = (Position { solana_slot, height }, hash);
+        if self.publish_finalized_reply(block, node_index, ClusterCheck::Blockhash) {
+            *self.table_block.lock() = Some((block, node_index));
+        }
+    }
+
+    /// Like [`Self::publish_finalized`] for a reply that has just arrived, which also shows what its node serves.
+    fn publish_finalized_reply(&self, block: (Position, Hash), node_index: usize, check: ClusterCheck) -> bool {
+        let is_on_chain = self.publish_finalized(block, node_index, check);
+        if is_on_chain {
+            self.pool.update_node_slots(node_index, |slots| slots.finalized = block.0.solana_slot);
+        }
+        is_on_chain
     }
 
     fn find_confirmed_hash(&self, height: Slot) -> Option<Hash> {
