@@ -84,8 +84,15 @@ impl Alarms {
     /// Raises an alarm for each of `signatures`: the transactions of block `slot` that are no intents, and that one
     /// of the cluster's keys has signed. A block that is scanned again after a restart raises none.
     pub fn raise_for_block(&self, slot: Slot, signatures: &[Signature]) {
+        if slot > self.get_record().highest_slot {
+            self.raise_for_skipped_block(slot, signatures);
+        }
+    }
+
+    /// Like [`Self::raise_for_block`] for a block that the scanner has skipped, and that may precede an earlier alarm's.
+    pub fn raise_for_skipped_block(&self, slot: Slot, signatures: &[Signature]) {
         let mut record = self.record.lock();
-        let Some(signature) = signatures.last().filter(|_| slot > record.highest_slot) else { return };
+        let Some(signature) = signatures.last() else { return };
         let (count, cause) = (record.count + signatures.len() as u64, AlarmCause::NoIntentKey as u64);
         *record = AlarmRecord { count, highest_slot: slot, cause, subject: signature.0 };
     }

@@ -253,6 +253,11 @@ pub trait LedgerConnection: Send + Sync {
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
 
+    /// Like [`Self::subscribe_blocks`], without a gap and slowly enough to delay no other call.
+    fn subscribe_skipped_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        self.subscribe_blocks(from_slot)
+    }
+
     /// Returns the number of nodes that a quorum may share.
     fn count_shared_fallbacks(&self) -> usize {
         0

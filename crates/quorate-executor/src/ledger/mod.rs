@@ -69,13 +69,14 @@ impl LedgerState {
 
     /// Passes every final block after `followed_slot` to `handle_block`, until either fails for good. `store` holds the
     /// outcomes through `followed_slot`. `skip_blocks` gets the slot of a missing block, and returns the last slot that
-    /// needs no block any more.
+    /// needs no block any more. `handle_block` also gets the first slot that it lacks, which is the block's unless the
+    /// connection has left blocks out.
     pub fn follow_blocks(
         &self,
         followed_slot: Slot,
         store: &OutcomeStore,
         skip_blocks: impl Fn(Slot) -> Option<Slot>,
-        mut handle_block: impl FnMut(Block) -> anyhow::Result<()>,
+        mut handle_block: impl FnMut(Slot, Block) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.adopt_identity(followed_slot, store)?;
         let next_slot = &self.next_block_slot;
@@ -87,9 +88,13 @@ impl LedgerState {
             self.connection.subscribe_blocks(next_slot.load(Ordering::Relaxed))
         };
         self.run_subscription("block", subscribe, |block| {
-            next_slot.store(block.slot + 1, Ordering::Relaxed);
-            handle_block(block).map(|()| None)
+            handle_block(next_slot.swap(block.slot + 1, Ordering::Relaxed), block).map(|()| None)
         })
+    }
+
+    /// Returns whether the scanner has finished with `slot`.
+    pub fn has_scanned(&self, slot: Slot) -> bool {
+        self.next_block_slot.load(Ordering::Relaxed) > slot + 1
     }
 
     /// Passes each confirmed block to `handle_block`, and may repeat or omit some. Returns at once on a ledger whose

@@ -1,6 +1,7 @@
 //! The threads that run the node core's tasks, and those that pass it the ledger's input.
 
 mod annotations;
+mod block_audit;
 mod catch_up;
 mod height_anchors;
 mod landing_audit;
@@ -18,6 +19,7 @@ use quorate_scheduling::Placement;
 use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
 
+use self::block_audit::SkippedBlocks;
 use self::catch_up::{EarlyConnections, start_early_connections};
 pub use self::landing_audit::FollowedSlotQueue;
 use self::landing_audit::UnknownLandings;
@@ -31,6 +33,7 @@ pub struct Tasks {
     streams: StreamEndpoint,
     early_connections: Mutex<EarlyConnections>,
     pub unknown_landings: UnknownLandings,
+    skipped_blocks: SkippedBlocks,
 }
 
 impl Tasks {
@@ -42,8 +45,9 @@ impl Tasks {
     ) -> anyhow::Result<Arc<Self>> {
         let listener = streams.listen()?;
         let unknown_landings = UnknownLandings::open(node.get_driver().disk.directory.clone())?;
+        let skipped_blocks = SkippedBlocks::open(node.get_driver().disk.directory.clone())?;
         let early_connections = Mutex::new(start_early_connections(&streams, node.get_cluster().peers));
-        let tasks = Arc::new(Self { node, config, streams, early_connections, unknown_landings });
+        let tasks = Arc::new(Self { node, config, streams, early_connections, unknown_landings, skipped_blocks });
         tasks.spawn("receipts", Placement::LastCpu, |tasks| tasks.pass_receipts());
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
@@ -98,6 +102,7 @@ impl Tasks {
         });
         tasks.spawn("landing-store", Placement::Any, |tasks| tasks.unknown_landings.store_continuously());
         tasks.spawn("landing-audit", Placement::Any, |tasks| tasks.run_landing_audit());
+        tasks.spawn("block-audit", Placement::Any, |tasks| tasks.run_block_audit());
         tasks.spawn("catch-up", Placement::Any, move |tasks| tasks.accept_catch_up_streams(&listener));
         Ok(tasks)
     }
@@ -178,16 +183,17 @@ impl Tasks {
             addresses.into_iter().collect()
         }));
         let skip_blocks = |next_slot| self.skip_blocks(next_slot);
-        driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |block| {
-            let builder = driver.builder.load();
-            // The audit of landings checks the votes for the intents of watched fee payers. A retired key is watched but no
-            // longer in `builder`, so the operator may move its funds.
-            let watched = &self.node.get_fee_payers().watched;
-            let foreign = block
-                .find_signed(|signer| builder.has_key(signer))
-                .filter(|entry| entry.intent_key.is_none() || !watched.contains(entry.fee_payer.as_array()));
-            driver.alarms.raise_for_block(block.slot, &foreign.map(|entry| entry.signature).collect::<Vec<_>>());
+        driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |next_slot, block| {
+            // A new cluster skips the blocks before its first.
+            if next_slot > 1 && next_slot < block.slot {
+                self.skipped_blocks.add_range(next_slot..=block.slot - 1, driver.ledger.get_ledger_slot());
+            }
+            let signatures = self.list_foreign_signatures(&block);
+            driver.alarms.raise_for_block(block.slot, &signatures);
             driver.alarms.try_sync();
+            if !signatures.is_empty() {
+                self.skipped_blocks.remove_range(block.slot..=block.slot);
+            }
             if !self.node.is_ready() {
                 self.queue_stored_landings(&block);
             }

@@ -2,10 +2,12 @@
 //!
 //! A node's address index silently lacks what the node lacks, so three checks must pass. The node must list as many
 //! blocks as the range has heights, which rules out a gap. The index must list a transaction from before the range. And
-//! each key's balance must continue from one listed transaction to the next, and end at the present one. Without an earlier
+//! each fee payer's balance must continue from one listed transaction to the next, and end at the present one. Without an earlier
 //! transaction it starts at zero. A landing costs its fee payer a fee, so an omitted one breaks that sequence.
+//! Nothing shows an omitted transaction that a key has only cosigned, so the executor reads the other blocks later.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
 use quorate_transaction::Address;
@@ -17,15 +19,17 @@ use super::block_json::{BalanceChange, BlockJson, ParsedBlock, create_block_call
 use super::blocks::MAX_CONCURRENT_FETCH_COUNT;
 use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
-use super::rpc::{Call, CallError, ClusterCheck, Reply, create_accounts_call, create_error, parse_accounts};
+use super::rpc::{
+    BULK_TIMEOUT, Call, CallError, ClusterCheck, Reply, create_accounts_call, create_error, parse_accounts,
+};
 use super::tip::Position;
 use crate::LedgerError;
 
 const PAGE_ENTRY_COUNT: usize = 1000;
 /// With more entries than this for one address, the range is read block by block.
-const MAX_PAGE_COUNT: usize = 16;
+const MAX_PAGE_COUNT: usize = 256;
 /// All are in memory until the last has been checked.
-const MAX_BLOCK_COUNT: usize = 4096;
+const MAX_BLOCK_COUNT: usize = 256_000;
 /// A node lists at most 500,000 slots per call.
 const MAX_LISTED_SLOT_COUNT: Slot = 100_000;
 
@@ -40,6 +44,8 @@ pub(super) struct IndexReader<'a> {
     pub pool: &'a NodePool,
     pub node_index: usize,
     pub addresses: &'a [Address],
+    /// Those of `addresses` that can pay for a landing.
+    pub fee_payers: &'a [Address],
 }
 
 impl IndexReader<'_> {
@@ -50,7 +56,9 @@ impl IndexReader<'_> {
         let slots = self.list_block_slots(start, end_slot).await?;
         let mut named_slots = BTreeSet::from([end_slot]);
         for address in self.addresses {
-            named_slots.extend(self.list_named_slots(address, start.solana_slot, end_slot).await?);
+            let listed_slots = self.list_named_slots(address, start.solana_slot, end_slot).await?;
+            let is_needed = |slot: &Slot| *slot > start.solana_slot || self.fee_payers.contains(address);
+            named_slots.extend(listed_slots.into_iter().filter(is_needed));
         }
         if named_slots.len() > MAX_BLOCK_COUNT.min(slots.len() / 2) {
             return Err(create_error(format!("{} blocks name the cluster's keys", named_slots.len())));
@@ -85,12 +93,13 @@ impl IndexReader<'_> {
 
     /// Returns the finalized slot, and the balances after its block.
     async fn read_balances(&self) -> Result<(Slot, HashMap<Address, u64>), LedgerError> {
-        if self.addresses.len() > MAX_ACCOUNTS_PER_CALL {
-            return Err(create_error(format!("one call cannot read {} balances", self.addresses.len())));
+        if self.fee_payers.len() > MAX_ACCOUNTS_PER_CALL {
+            return Err(create_error(format!("one call cannot read {} balances", self.fee_payers.len())));
         }
-        let call = create_accounts_call(self.addresses, "finalized", 0);
-        let accounts = self.call_method(call, |reply| parse_accounts(reply, self.addresses.len())).await?;
-        let balances = self.addresses.iter().zip(accounts.value).map(|(&address, account)| (address, account.lamports));
+        let call = create_accounts_call(self.fee_payers, "finalized", 0);
+        let accounts = self.call_method(call, |reply| parse_accounts(reply, self.fee_payers.len())).await?;
+        let balances =
+            self.fee_payers.iter().zip(accounts.value).map(|(&address, account)| (address, account.lamports));
         Ok((accounts.context.slot, balances.collect()))
     }
 
@@ -142,7 +151,7 @@ impl IndexReader<'_> {
     async fn read_block(&self, slot: Slot) -> Result<(ParsedBlock, Vec<BalanceChange>), LedgerError> {
         let parse_reply = |reply: &Reply| {
             let json: BlockJson<'_> = reply.parse_result()?;
-            let changes = json.list_balance_changes(self.addresses);
+            let changes = json.list_balance_changes(self.fee_payers);
             let mut block = json.parse_block(slot, true)?;
             block.retain_signed(self.addresses);
             Ok((block, changes))
@@ -155,11 +164,11 @@ impl IndexReader<'_> {
         call: Call,
         parse_reply: impl Fn(&Reply) -> Result<T, CallError>,
     ) -> Result<T, LedgerError> {
-        let (calls, mut failure_count) = ([call], 0);
+        let (calls, started_at, mut failure_count) = ([call], Instant::now(), 0);
         loop {
             let options = (Priority::Bulk, ClusterCheck::Genesis);
             let result = self.pool.call_node(self.node_index, &calls, options, |[reply], _| parse_reply(&reply)).await;
-            if result.is_ok() || failure_count + 1 == ROUND_COUNT {
+            if result.is_ok() || failure_count + 1 == ROUND_COUNT || started_at.elapsed() >= 2 * BULK_TIMEOUT {
                 return result;
             }
             tokio::time::sleep(compute_backoff(failure_count)).await;

@@ -18,7 +18,7 @@ use super::MAX_BLOCKHASH_AGE;
 use super::address_index::IndexReader;
 use super::block_json::{BlockJson, ParsedBlock, create_block_call};
 use super::pool::{NodePool, NodeRole, ROUND_COUNT};
-use super::rate_limiter::{Priority, compute_backoff};
+use super::rate_limiter::{Priority, RateLimiter, compute_backoff};
 use super::rpc::{BULK_TIMEOUT, CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
 use super::tip::{Bank, Position, Tip, TipPoller};
@@ -50,6 +50,8 @@ const MIN_READ_COUNT: Slot = MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS;
 /// many blocks later, and each further failure doubles that up to the maximum.
 const INDEX_INTERVAL_BLOCKS: Slot = 128;
 const MAX_INDEX_INTERVAL_BLOCKS: Slot = 4096;
+/// The next attempt also waits this many times the duration of one that has failed.
+const INDEX_BACKOFF_FACTOR: u32 = 4;
 
 struct FetchedBlock {
     block: ParsedBlock,
@@ -91,6 +93,8 @@ pub(super) struct BlockSource {
     pub key_lister: Arc<OnceLock<KeyLister>>,
     /// When one of `nodes` last supplied a block.
     pub supplied_at: Arc<Mutex<Option<Instant>>>,
+    /// Limits the fetches further than the nodes' limits do.
+    pub limiter: Option<Arc<RateLimiter>>,
 }
 
 pub(super) struct BlockReader {
@@ -217,6 +221,7 @@ impl BlockSource {
         };
         let mut fetches = start_fetches(first.position.solana_slot);
         let (mut index_height, mut index_interval) = (first_height + MIN_READ_COUNT, INDEX_INTERVAL_BLOCKS);
+        let mut next_index_at = Instant::now();
         while let Some((slot, result)) = fetches.next().await {
             let Some(fetched) = result? else {
                 if slot > parent.solana_slot.max(first.position.solana_slot) + MAX_EMPTY_SLOT_COUNT {
@@ -235,8 +240,13 @@ impl BlockSource {
                     return Ok(());
                 }
             }
-            if parent.height >= index_height {
-                for fetched in self.fetch_named_blocks(parent).await {
+            if parent.height >= index_height && Instant::now() >= next_index_at {
+                let started_at = Instant::now();
+                let named_blocks = self.fetch_named_blocks(parent).await;
+                if named_blocks.is_empty() {
+                    next_index_at = Instant::now() + started_at.elapsed() * INDEX_BACKOFF_FACTOR;
+                }
+                for fetched in named_blocks {
                     (parent, parent_hash) = (fetched.block.position, fetched.block.blockhash);
                     fetches = start_fetches(parent.solana_slot + 1);
                     if output.send(fetched).await.is_err() {
@@ -258,8 +268,10 @@ impl BlockSource {
         let Some(addresses) = self.key_lister.get().filter(|_| is_needed).map(|list_keys| list_keys()) else {
             return Vec::new();
         };
+        let is_watched = |address: &&_| self.fee_payer_filter.get().is_none_or(|is_watched| is_watched(address));
+        let fee_payers = Vec::from_iter(addresses.iter().filter(is_watched).copied());
         for node_index in self.list_nodes() {
-            let reader = IndexReader { pool: &self.pool, node_index, addresses: &addresses };
+            let reader = IndexReader { pool: &self.pool, node_index, addresses: &addresses, fee_payers: &fee_payers };
             match reader.read_named_blocks(parent).await {
                 Ok(blocks) => {
                     tracing::info!(
@@ -370,6 +382,10 @@ impl BlockSource {
     /// other has one.
     async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
         self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
+        if let Some(limiter) = &self.limiter {
+            // This limiter is never paused.
+            let _ = limiter.acquire(1, Priority::Live).await;
+        }
         // An old block must be fetched as final, because the confirmed bank no longer has its hash.
         let (finalized, _) = self.tips.wait_for_finalized(|_| true).await;
         let (details, check) = match purpose {

@@ -46,6 +46,7 @@ use self::heights::PeerAnchors;
 use self::leaders::LeaderSender;
 use self::market_price::follow_market_price;
 use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole};
+use self::rate_limiter::RateLimiter;
 use self::redaction::describe_url;
 use self::rpc::{Node, create_error};
 use self::sender::TransactionSender;
@@ -109,6 +110,11 @@ impl SolanaSettings {
         // A poll that comes less often than the blocks misses the state of some.
         let idle = compute_interval(2.0 / 3.0);
         PollIntervals { idle, backlogged: compute_interval(1.0 / 3.0).min(self.slot_duration * 3 / 4).max(idle) }
+    }
+
+    /// The blocks that a cold start has skipped get half of what the polls leave.
+    fn compute_audit_rate(&self) -> u32 {
+        (self.compute_spare_rate() / 6.0).max(1.0) as u32
     }
 
     fn compute_table_rate(&self) -> u32 {
@@ -178,6 +184,7 @@ impl SolanaConnection {
             fee_payer_filter: Arc::default(),
             key_lister: Arc::default(),
             supplied_at: Arc::default(),
+            limiter: None,
         };
         Ok(Self {
             runtime,
@@ -209,8 +216,12 @@ impl SolanaConnection {
     }
 
     fn follow_blocks(&self, nodes: Range<usize>, first_height: Slot) -> Subscription<Block> {
+        self.follow_source(BlockSource { nodes, ..self.blocks.clone() }, first_height)
+    }
+
+    fn follow_source(&self, source: BlockSource, first_height: Slot) -> Subscription<Block> {
         let _context = self.block_runtime.enter();
-        let source = BlockSource { nodes, supplied_at: Arc::default(), ..self.blocks.clone() };
+        let source = BlockSource { supplied_at: Arc::default(), ..source };
         let mut reader = BlockReader::start(Arc::new(source), first_height);
         self.create_subscription(move |runtime| runtime.block_on(reader.read_block()))
     }
@@ -322,6 +333,11 @@ impl LedgerConnection for SolanaConnection {
         let Subscription { identity, messages } = self.follow_blocks(own_nodes, first_height);
         let skipped = Block::new(first_height - 1, Vec::new());
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
+    }
+
+    fn subscribe_skipped_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        let limiter = Some(Arc::new(RateLimiter::new(self.settings.compute_audit_rate())));
+        Ok(self.follow_source(BlockSource { key_lister: Arc::default(), limiter, ..self.blocks.clone() }, from_slot))
     }
 
     fn count_shared_fallbacks(&self) -> usize {

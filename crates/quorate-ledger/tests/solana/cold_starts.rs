@@ -115,3 +115,56 @@ fn active_executor_reads_every_block() {
     fixture.connection.set_recovering(false);
     assert_eq!(scan_blocks(&fixture).1, TIP_HEIGHT - FIRST_HEIGHT + 1);
 }
+
+#[test]
+fn theft_that_the_index_omits_is_in_the_skipped_blocks() {
+    let fixture = start_recovery(|chain| chain.unindexed_heights = vec![THEFT_HEIGHT]);
+    assert_eq!(scan_blocks(&fixture).0, EXPECTED_HEIGHTS[..4]);
+    let blocks = fixture.connection.subscribe_skipped_blocks(THEFT_HEIGHT - 300).unwrap().messages;
+    let blocks = Vec::from_iter(blocks.take(301).map(Result::unwrap));
+    assert!(blocks.iter().map(|block| block.slot).eq(THEFT_HEIGHT - 300..=THEFT_HEIGHT));
+    assert_eq!(blocks[300].find_signed(|signer| *signer == AUTHORITY).count(), 1);
+}
+
+/// Returns the number of blocks that a recovery reads if `AUTHORITY` is funded, and has no transaction that the node keeps.
+fn count_blocks_with_an_idle_key(is_fee_payer: bool) -> Slot {
+    let fixture = start_recovery(|chain| {
+        chain.transactions.remove(&THEFT_HEIGHT);
+        chain.accounts.insert(AUTHORITY.to_string(), Account { lamports: 1_000_000, ..Account::default() });
+    });
+    fixture.connection.set_fee_payer_filter(Box::new(move |address| *address == WATCHED || is_fee_payer));
+    scan_blocks(&fixture).1
+}
+
+#[test]
+fn funded_authority_without_a_listed_transaction_forces_no_full_scan() {
+    assert_eq!(count_blocks_with_an_idle_key(false), 160 + 4);
+}
+
+/// An index that omits all landings of that fee payer gives the same replies.
+#[test]
+#[should_panic(expected = "the recovery has read every block")]
+fn known_issue_funded_fee_payer_without_a_listed_transaction_forces_no_full_scan() {
+    assert!(count_blocks_with_an_idle_key(true) < TIP_HEIGHT - FIRST_HEIGHT, "the recovery has read every block");
+}
+
+#[test]
+fn recovery_skips_the_blocks_between_thousands_with_landings() {
+    const LAST_HEIGHT: Slot = 9_900;
+    let fixture = start_recovery(|chain| {
+        (chain.confirmed_height, chain.finalized_height, chain.page_length) = (LAST_HEIGHT, LAST_HEIGHT, Some(1000));
+        let mut entry = chain.transactions[&700][0].clone();
+        entry["meta"]["preBalances"] = entry["meta"]["postBalances"].clone();
+        chain.transactions.extend((5_700..LAST_HEIGHT).map(|height| (height, vec![entry.clone()])));
+    });
+    let heights = fixture.connection.subscribe_blocks(FIRST_HEIGHT).unwrap().messages.map(|block| block.unwrap().slot);
+    assert_eq!(heights.take(160 + 5).last(), Some(5_700));
+}
+
+#[test]
+fn named_blocks_are_read_concurrently() {
+    let fixture = start_recovery(|chain| chain.hanging_slot = Some(convert_to_slot(500)));
+    let mut blocks = fixture.connection.subscribe_blocks(FIRST_HEIGHT).unwrap().messages;
+    assert_eq!(blocks.by_ref().take(160).count(), 160);
+    wait_until(|| fixture.chain.lock().list_fetched_slots().contains(&convert_to_slot(700)));
+}

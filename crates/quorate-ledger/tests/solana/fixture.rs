@@ -58,6 +58,8 @@ pub struct Chain {
     pub fork: u8,
     /// The address index lacks the transactions of these blocks.
     pub unindexed_heights: Vec<Slot>,
+    /// The entries of a page of the address index. `None`: two.
+    pub page_length: Option<usize>,
     pub transactions: BTreeMap<Slot, Vec<Value>>,
     pub accounts: BTreeMap<String, Account>,
     /// The QUIC address of the only leader.
@@ -76,6 +78,8 @@ pub struct Chain {
     pub delay: Duration,
     /// A request that starts with this method gets no response.
     pub hanging_method: Option<&'static str>,
+    /// A call for the block of this slot gets no response.
+    pub hanging_slot: Option<Slot>,
     /// Every request with this period fails.
     pub failure_period: Option<usize>,
     /// The request that raises `request_count` to this value fails.
@@ -159,15 +163,17 @@ impl Chain {
                         && !self.missing_heights.contains(height)
                         && json!(entries).to_string().contains(parameters[0].as_str().unwrap())
                 };
-                // Each page has two entries, and a height stands for a signature.
+                // A height stands for a signature.
                 let end_height = options["before"].as_str().map_or(tip + 1, |text| text.parse().unwrap());
-                let heights = self.transactions.range(..end_height).rev().filter(is_listed).take(2);
+                let heights =
+                    self.transactions.range(..end_height).rev().filter(is_listed).take(self.page_length.unwrap_or(2));
                 heights
                     .map(|(height, _)| json!({"signature": height.to_string(), "slot": convert_to_slot(*height)}))
                     .collect()
             }
             "getBlock" => {
-                let height = (1..=tip).find(|&height| parameters[0] == convert_to_slot(height));
+                let slot = parameters[0].as_u64().unwrap();
+                let height = (1..=tip).find(|&height| convert_to_slot(height) == slot);
                 let height = height.filter(|height| !self.missing_heights.contains(height));
                 let height = height.ok_or(json!({"code": -32007, "message": "skipped or missing"}))?;
                 json!({
@@ -190,7 +196,8 @@ async fn answer_batch(
     Json(calls): Json<Vec<Value>>,
 ) -> Result<Json<Value>, StatusCode> {
     chain.lock().first_methods.push(calls[0]["method"].clone());
-    if chain.lock().hanging_method.is_some_and(|method| calls[0]["method"] == method) {
+    let is_hanging_slot = chain.lock().hanging_slot.is_some_and(|slot| calls[0]["params"][0] == slot);
+    if is_hanging_slot || chain.lock().hanging_method.is_some_and(|method| calls[0]["method"] == method) {
         std::future::pending::<()>().await;
     }
     let delay = chain.lock().delay;
