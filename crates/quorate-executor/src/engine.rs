@@ -43,9 +43,9 @@ impl ExecutorEngine {
         let mut unready_us = 0;
         loop {
             self.held_calls.wait_for_check();
-            let (is_ready, state) = (self.get_health().is_ready, *self.state_sender.borrow());
+            let (health, state) = (self.get_health(), *self.state_sender.borrow());
             let (now_us, ledger_slot) = (get_monotonic_us(), self.node.get_driver().ledger.get_ledger_slot());
-            if !is_ready || !state.has_quorum || state.pin_slot + MAX_FEED_LAG_SLOTS < ledger_slot {
+            if health.is_ledger_unavailable || !state.has_quorum || state.pin_slot + MAX_FEED_LAG_SLOTS < ledger_slot {
                 unready_us = now_us;
             }
             let is_outage_over = now_us >= unready_us + RELEASE_DELAY_US || state.is_stopped;

@@ -13,7 +13,7 @@ use quorate_protocol::{Request, Slot};
 /// Further calls keep their pins. All that are held start at once, ahead of new triggers.
 const MAX_HELD_COUNT: usize = 4096;
 /// A pin from this long before the deadline lasts until then.
-const LAST_PIN_LEAD_US: u64 = 1_000_000;
+const LAST_PIN_LEAD_US: u64 = 1_500_000;
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 type Call = (Request, Waiter);
@@ -92,9 +92,9 @@ mod tests {
     #[test]
     fn call_is_held_until_its_wait_ends_its_deadline_nears_or_the_outage_is_over() {
         let held = HeldCalls::default();
-        let calls = [create_call(300, 5000, true), create_call(9000, 0, true), create_call(9000, 5000, false)];
+        let calls = [create_call(1500, 5000, true), create_call(9000, 0, true), create_call(9000, 5000, false)];
         assert!(calls.into_iter().all(|call| held.hold_call(call, 0, 0).is_some()));
-        let calls = [create_call(9000, 2000, true), create_call(4000, 5000, true), create_call(9000, 5000, true)];
+        let calls = [create_call(9000, 2000, true), create_call(4500, 5000, true), create_call(9000, 5000, true)];
         assert!(calls.into_iter().all(|call| held.hold_call(call, 0, 0).is_none()));
         let release_calls = |now_ms: u64, is_outage_over| {
             let calls = held.release_calls(now_ms * 1000, is_outage_over, 20).into_iter();
