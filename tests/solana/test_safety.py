@@ -36,7 +36,7 @@ def held_transactions(cluster: Cluster) -> Iterator[dict[Pubkey, str]]:
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            text, options = call["params"] if call["method"] == "sendTransaction" else ("", {})
+            text, options = call["params"] or ("", {})
             if options == {"encoding": "base64", "skipPreflight": True, "maxRetries": 0}:
                 held[Transaction.from_bytes(base64.b64decode(text)).message.account_keys[-1]] = text
             self.send_response(200)

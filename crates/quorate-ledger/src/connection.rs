@@ -293,6 +293,7 @@ pub trait LedgerConnection: Send + Sync {
     }
 
     /// Returns the price that the ingress pins for a request without one, in micro-lamports, or zero for none.
+    /// The build lowers it to fit the limit on fees.
     fn get_market_price(&self) -> u64 {
         0
     }

@@ -1,10 +1,12 @@
 //! Follows the priority fees that recent blocks have required.
 
-use std::collections::VecDeque;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use quorate_transaction::ParsedTransaction;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -13,8 +15,8 @@ use super::pool::NodePool;
 use super::rate_limiter::Priority;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// These polls span the 150 blocks of a reply, also with 400 ms slots.
-const OWN_PRICE_COUNT: usize = 40;
+/// This spans a transaction's lifetime and the 150 blocks of a reply, also with 400 ms slots.
+const OWN_PRICE_DURATION: Duration = Duration::from_secs(90);
 /// Nodes see slightly different fees. After rounding, two ingresses usually pin the same price and so do not collide.
 const SIGNIFICANT_BIT_COUNT: u32 = 3;
 
@@ -25,37 +27,54 @@ struct FeeJson {
     prioritization_fee: u64,
 }
 
-/// Starts polling on the current runtime. The result is in micro-lamports, and zero while the market's price is not
-/// above `settings.compute_unit_price`.
-pub(super) fn follow_market_price(pool: Arc<NodePool>, settings: &SolanaSettings) -> Arc<AtomicU64> {
-    let (price, percentile, min_price) =
-        (Arc::<AtomicU64>::default(), settings.price_percentile, settings.compute_unit_price);
-    let addresses: Vec<_> = settings.price_accounts.iter().map(ToString::to_string).collect();
-    let (call, published) = (("getRecentPrioritizationFees", json!([addresses])), Arc::clone(&price));
-    if percentile > 0 {
+pub(super) struct MarketPrice {
+    /// In micro-lamports.
+    price: AtomicU64,
+    /// When this executor last sent a transaction for which a node reports each price. `None`: there is no market price.
+    own_prices: Option<Mutex<HashMap<u64, Instant>>>,
+}
+
+impl MarketPrice {
+    /// Starts polling on the current runtime.
+    pub fn start(pool: Arc<NodePool>, settings: &SolanaSettings) -> Arc<Self> {
+        let (percentile, min_price) = (settings.price_percentile, settings.compute_unit_price);
+        let market = Arc::new(Self { price: min_price.into(), own_prices: (percentile > 0).then(Mutex::default) });
+        let addresses: Vec<_> = settings.price_accounts.iter().map(ToString::to_string).collect();
+        let (call, published) = (("getRecentPrioritizationFees", json!([addresses])), Arc::clone(&market));
         tokio::spawn(async move {
-            let mut own_prices = VecDeque::new();
-            loop {
+            while let Some(own_prices) = &published.own_prices {
                 if let Ok(fees) = pool.call_method::<Vec<FeeJson>>(call.clone(), Priority::Bulk).await {
-                    let prices = fees.iter().map(|fee| fee.prioritization_fee).collect();
-                    let price = compute_price(remove_own_prices(prices, &own_prices), percentile);
-                    let price = if price > min_price { price } else { 0 };
-                    published.store(price, Ordering::Relaxed);
-                    own_prices.truncate(OWN_PRICE_COUNT - 1);
-                    own_prices.push_front(price);
+                    let prices = remove_own_prices(fees.iter().map(|fee| fee.prioritization_fee), &own_prices.lock());
+                    let price = compute_price(prices, percentile);
+                    published.price.store(price.max(min_price), Ordering::Relaxed);
                 }
+                own_prices.lock().retain(|_, sent_at| sent_at.elapsed() < OWN_PRICE_DURATION);
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });
+        market
     }
-    price
+
+    /// Returns at least the configured price.
+    pub fn get_price(&self) -> u64 {
+        self.price.load(Ordering::Relaxed)
+    }
+
+    /// Records a transaction that this executor sends. A node reports its price, or else the one that follows from its fee
+    /// in whole lamports.
+    pub fn record_transaction(&self, transaction: &ParsedTransaction<'_>) {
+        let (Some(own_prices), Ok(budget)) = (&self.own_prices, transaction.parse_compute_budget()) else { return };
+        let (price, limit) = (budget.compute_unit_price, u128::from(budget.compute_unit_limit.max(1)));
+        let paid_micro_lamports = (u128::from(price) * limit).next_multiple_of(1_000_000);
+        let paid_price = u64::try_from(paid_micro_lamports / limit).unwrap_or(u64::MAX);
+        own_prices.lock().extend([price, paid_price].map(|price| (price, Instant::now())));
+    }
 }
 
 /// A block whose lowest price is one that the cluster paid shows only that no higher one was needed. Counting it would
 /// sustain any price for as long as the bot trades. If every block is such, the result is one lower price.
-fn remove_own_prices(prices: Vec<u64>, own_prices: &VecDeque<u64>) -> Vec<u64> {
-    let (own, others): (Vec<_>, Vec<_>) =
-        prices.into_iter().partition(|price| *price > 0 && own_prices.contains(price));
+fn remove_own_prices(prices: impl Iterator<Item = u64>, own_prices: &HashMap<u64, Instant>) -> Vec<u64> {
+    let (own, others): (Vec<_>, Vec<_>) = prices.partition(|price| *price > 0 && own_prices.contains_key(price));
     if others.is_empty() { Vec::from_iter(own.into_iter().min().map(|price| price / 4 * 3)) } else { others }
 }
 

@@ -44,7 +44,7 @@ use self::endpoints::EndpointSender;
 pub use self::endpoints::EndpointSettings;
 use self::heights::PeerAnchors;
 use self::leaders::LeaderSender;
-use self::market_price::follow_market_price;
+use self::market_price::MarketPrice;
 use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole};
 use self::rate_limiter::RateLimiter;
 use self::redaction::describe_url;
@@ -134,7 +134,7 @@ pub struct SolanaConnection {
     tips: Arc<TipPoller>,
     blocks: BlockSource,
     tables: Arc<TableCache>,
-    market_price: Arc<AtomicU64>,
+    market_price: Arc<MarketPrice>,
     sender: Arc<TransactionSender>,
     lost_count: Arc<AtomicU64>,
     simulation_permits: Arc<Semaphore>,
@@ -173,8 +173,10 @@ impl SolanaConnection {
             |seed| LeaderSender::start((&pool, &tips), settings.slot_duration, seed, Arc::clone(&lost_count));
         let leaders = settings.tpu_identity_seed.as_ref().map(start_leaders).transpose()?;
         let endpoints = settings.send_endpoints.iter().map(|each| EndpointSender::start(each, Arc::clone(&lost_count)));
+        let (endpoints, market_price) =
+            (endpoints.collect::<io::Result<_>>()?, MarketPrice::start(Arc::clone(&pool), &settings));
         let sender =
-            Arc::new(TransactionSender::new(leaders, endpoints.collect::<io::Result<_>>()?, Arc::clone(&tables)));
+            Arc::new(TransactionSender::new(leaders, endpoints, Arc::clone(&tables), Arc::clone(&market_price)));
         let blocks = BlockSource {
             nodes: pool.list_indexes(NodeRole::Own),
             pool: Arc::clone(&pool),
@@ -191,7 +193,7 @@ impl SolanaConnection {
             block_runtime: create_runtime("solana-blocks")?,
             name,
             identity: LedgerIdentity { genesis_hash: settings.genesis_hash, max_blockhash_age: MAX_BLOCKHASH_AGE },
-            market_price: follow_market_price(Arc::clone(&pool), &settings),
+            market_price,
             settings,
             pool,
             tips,
@@ -373,7 +375,7 @@ impl LedgerConnection for SolanaConnection {
     }
 
     fn get_market_price(&self) -> u64 {
-        self.market_price.load(Ordering::Relaxed)
+        self.market_price.get_price()
     }
 
     fn get_table_cache(&self) -> Option<&Arc<TableCache>> {

@@ -14,6 +14,7 @@ use quorate_types::{IntentKey, Signature};
 
 use super::endpoints::{EndpointSender, SendError};
 use super::leaders::LeaderSender;
+use super::market_price::MarketPrice;
 use super::rate_limiter::Priority;
 use super::send_gate::{SendDeadline, SendGate};
 use super::tables::TableCache;
@@ -56,17 +57,24 @@ pub(super) struct TransactionSender {
     leaders: Option<LeaderSender>,
     endpoints: Vec<Arc<EndpointSender>>,
     tables: Arc<TableCache>,
+    market_price: Arc<MarketPrice>,
     deliveries: Mutex<RecentMap<SharedDelivery>>,
     saturated_until: Mutex<Instant>,
 }
 
 impl TransactionSender {
-    pub fn new(leaders: Option<LeaderSender>, endpoints: Vec<Arc<EndpointSender>>, tables: Arc<TableCache>) -> Self {
+    pub fn new(
+        leaders: Option<LeaderSender>,
+        endpoints: Vec<Arc<EndpointSender>>,
+        tables: Arc<TableCache>,
+        market_price: Arc<MarketPrice>,
+    ) -> Self {
         Self {
             gate: SendGate::new(),
             leaders,
             endpoints,
             tables,
+            market_price,
             deliveries: Mutex::default(),
             saturated_until: Mutex::new(Instant::now()),
         }
@@ -173,6 +181,7 @@ impl TransactionSender {
         let transaction = parse_transaction(submission.bytes).map_err(|_| SendFailure::TransportError)?;
         let (signature, known) = (transaction.signature, self.find_delivery(submission.tag));
         let shared = known.filter(|delivery| delivery.lock().signature == signature).unwrap_or_else(|| {
+            self.market_price.record_transaction(&transaction);
             let delivery = Delivery {
                 signature,
                 first_offered_at: Instant::now(),
@@ -245,7 +254,7 @@ impl TransactionSender {
         }
         let mut addresses: Vec<Address> = transaction.account_keys.to_vec();
         for lookup in transaction.iter_lookups() {
-            for &index in lookup.writable_indexes {
+            for &index in lookup.writable_indexes.iter().chain(lookup.readonly_indexes) {
                 let index = usize::from(index);
                 addresses.push(self.tables.find_entries(&lookup.table_address, index + 1)?[index]);
             }

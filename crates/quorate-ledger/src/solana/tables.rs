@@ -11,6 +11,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use quorate_transaction::{Account, Address, TableSource, parse_stored_table};
 use quorate_types::Slot;
+use serde_json::json;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -20,6 +21,8 @@ use super::rpc::{CallError, ClusterCheck, Contextual, Reply, create_accounts_cal
 use super::tip::{RECENT_BLOCKHASHES_SYSVAR, TipPoller, parse_blockhashes};
 use crate::LedgerError;
 
+/// One more than a full table has. A bot may name any account, and one can have 10 MiB.
+const MAX_READ_BYTES: usize = 8249;
 /// A full table takes 8 KiB.
 const MAX_TABLE_COUNT: usize = 4096;
 const MAX_QUEUE_LENGTH: usize = 1024;
@@ -196,7 +199,8 @@ impl TableCache {
     /// Takes one request, where a check of the genesis hash would take a second.
     async fn read_accounts(&self, addresses: &[Address]) -> Result<Contextual<Vec<Account>>, LedgerError> {
         let bank = self.tips.wait_for_bank(|_| true).await;
-        let call = create_accounts_call(&[addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat(), "finalized", 0);
+        let mut call = create_accounts_call(&[addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat(), "finalized", 0);
+        call.1[1]["dataSlice"] = json!({"offset": 0, "length": MAX_READ_BYTES});
         let parse_replies = |[reply]: [Reply; 1], _| {
             let mut accounts = parse_accounts(&reply, addresses.len() + 1)?;
             let sysvar = accounts.value.pop().expect("the sysvar is the last address");

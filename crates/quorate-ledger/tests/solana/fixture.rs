@@ -109,14 +109,15 @@ impl Chain {
         calls.map(|call| call["params"][0].as_u64().unwrap()).collect()
     }
 
-    fn describe_account(&self, address: &str, height: Slot) -> Value {
+    fn describe_account(&self, address: &str, height: Slot, options: &Value) -> Value {
         let account = if address.starts_with("Sysvar") {
             let entries = (0..150).flat_map(|age| [self.get_hash(height - age).as_ref(), &[0; 8]].concat());
             Account::from_data(WATCHED, 150_u64.to_le_bytes().into_iter().chain(entries).collect())
         } else {
             self.accounts.get(address).cloned().unwrap_or(Account { lamports: height, ..Account::default() })
         };
-        let data = [BASE64_STANDARD.encode(account.data), "base64".into()];
+        let length = options["dataSlice"]["length"].as_u64().map_or(usize::MAX, |length| length as usize);
+        let data = [BASE64_STANDARD.encode(&account.data[..length.min(account.data.len())]), "base64".into()];
         json!({"lamports": account.lamports, "owner": account.owner.to_string(), "data": data})
     }
 
@@ -151,7 +152,9 @@ impl Chain {
             "getRecentPrioritizationFees" => self.fees.iter().map(|fee| json!({"prioritizationFee": fee})).collect(),
             "getMultipleAccounts" => {
                 let addresses = parameters[0].as_array().unwrap().iter();
-                add_context(addresses.map(|address| self.describe_account(address.as_str().unwrap(), tip)).collect())
+                add_context(
+                    addresses.map(|address| self.describe_account(address.as_str().unwrap(), tip, options)).collect(),
+                )
             }
             "getBlocks" => {
                 let slots = (1..=tip).filter(|height| !self.missing_heights.contains(height)).map(convert_to_slot);

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use quorate_ledger::LedgerConnection;
-use quorate_transaction::programs::LOOKUP_TABLE_PROGRAM;
+use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, LOOKUP_TABLE_PROGRAM};
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
-use quorate_types::Slot;
+use quorate_types::{IntentKey, Slot};
 
 use crate::fixture::*;
+use crate::sending::{create_transaction, offer_copy};
 
 pub const TABLE: Address = Address::new_from_array([8; 32]);
 
@@ -112,10 +113,71 @@ fn simulation_ends_at_its_deadline_also_behind_others_that_hang() {
 
 #[test]
 fn market_price_is_not_sustained_by_the_clusters_own_transactions() {
-    let fixture = Fixture::start_with_chain(|chain| chain.fees = vec![1_100; 4]);
-    wait_until(|| fixture.connection.get_market_price() == 1_280);
-    fixture.chain.lock().fees = vec![1_280, 1_280, 1_280, 64];
-    wait_until(|| fixture.connection.get_market_price() < 1_280);
+    let fixture = Fixture::start_with_chain(|chain| chain.fees = vec![16_000; 4]);
+    wait_until(|| fixture.connection.get_market_price() == 16_384);
+    // The pinned price, one that the fee in whole lamports raises, and one that `max_fee_lamports` has lowered.
+    for (index, (limit, price, reported_price)) in
+        (1..).zip([(1_000_000, 16_384, 16_384), (3_300, 16_384, 16_666), (1_000_000, 995_000, 995_000)])
+    {
+        offer_copy(&fixture, IntentKey([index; 16]), &create_priced_transaction(index, limit, price), 0);
+        let other_price = 64 << index;
+        fixture.chain.lock().fees = vec![reported_price, reported_price, reported_price, other_price];
+        wait_until(|| fixture.connection.get_market_price() == other_price);
+    }
+}
+
+fn create_priced_transaction(signature_byte: u8, limit: u32, price: u64) -> Vec<u8> {
+    let mut bytes = create_transaction(signature_byte, COMPUTE_BUDGET_PROGRAM, &[]);
+    let instructions = [&[2, 1, 0, 5, 2][..], &limit.to_le_bytes(), &[1, 0, 9, 3], &price.to_le_bytes(), &[0]].concat();
+    bytes.splice(bytes.len() - 2.., instructions);
+    bytes
+}
+
+#[test]
+fn price_of_strangers_counts_although_it_equals_the_market_price() {
+    let fixture = Fixture::start_with_chain(|chain| chain.fees = vec![81_920; 4]);
+    let count_polls =
+        || fixture.chain.lock().calls.iter().filter(|call| call["method"] == "getRecentPrioritizationFees").count();
+    wait_until(|| fixture.connection.get_market_price() == 81_920);
+    wait_until(|| {
+        assert_eq!(fixture.connection.get_market_price(), 81_920);
+        count_polls() >= 3
+    });
+}
+
+#[test]
+fn read_of_a_table_takes_only_the_bytes_of_a_full_one() {
+    let fixture = Fixture::start();
+    store_table(&fixture, &[WATCHED; 256], 0, 100);
+    wait_until(|| load_table(&fixture, 0) == Some(256));
+    let calls = &fixture.chain.lock().calls;
+    let mut reads = calls.iter().filter(|call| call["params"][0][0] == TABLE.to_string());
+    assert!(reads.all(|call| call["params"][1]["dataSlice"]["length"] == 8249));
+}
+
+#[test]
+fn tables_take_the_requests_of_the_polls_at_the_lowest_rate_limit() {
+    let fixture = Fixture::start_with(|settings| settings.max_requests_per_s = 30);
+    store_table(&fixture, &[WATCHED], 0, 100);
+    wait_until(|| load_table(&fixture, 1).is_some());
+    let count_calls = |is_table_read: bool| {
+        let calls = &fixture.chain.lock().calls;
+        calls.iter().filter(|call| (call["params"][0][0] == TABLE.to_string()) == is_table_read).count()
+    };
+    // Without the precedence, each read comes with over three other calls.
+    wait_until(|| {
+        fixture.chain.lock().calls.clear();
+        wait_until(|| {
+            fixture.connection.get_table_cache().unwrap().load_tables(vec![TABLE], |_| true, |_| {});
+            let mut chain = fixture.chain.lock();
+            chain.confirmed_height +=
+                Slot::from(chain.calls.last().is_some_and(|call| call["params"][0][0] == WATCHED.to_string()));
+            chain.finalized_height = chain.confirmed_height - 32;
+            drop(chain);
+            count_calls(true) >= 50
+        });
+        count_calls(false) < 75
+    });
 }
 
 #[test]
@@ -131,9 +193,9 @@ fn build_that_lacks_a_table_starts_a_read_and_is_notified() {
 }
 
 #[test]
-fn market_price_is_the_rounded_percentile_while_that_exceeds_the_configured_price() {
+fn market_price_is_the_rounded_percentile_and_at_least_the_configured_price() {
     let fixture = Fixture::start();
-    for (fees, expected) in [(vec![1_000_000, 0, 1_100, 10], 1_280), (vec![7, 7, 7, 900], 0)] {
+    for (fees, expected) in [(vec![1_000_000, 0, 1_100, 10], 1_280), (vec![5, 5, 5, 900], 7)] {
         fixture.chain.lock().fees = fees;
         wait_until(|| fixture.connection.get_market_price() == expected);
     }

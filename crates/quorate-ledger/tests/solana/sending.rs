@@ -159,6 +159,17 @@ fn tipped_transaction_goes_only_to_its_service_also_through_a_table() {
 }
 
 #[test]
+fn tip_account_counts_also_as_a_read_only_entry_of_a_table() {
+    let runtime = create_runtime();
+    let service = EndpointSettings { tip_accounts: vec![TIP_ACCOUNT], ..start_endpoint(&runtime).0 };
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![start_endpoint(&runtime).0, service]);
+    store_table(&fixture, &[Address::default(), TIP_ACCOUNT], 0, 100);
+    let mut bytes = create_transaction(1, TABLE, &[0]);
+    bytes.splice(bytes.len() - 1.., [1, 1]);
+    wait_until(|| fixture.connection.find_transaction_route(&bytes) == Some(Route::Tipped));
+}
+
+#[test]
 fn endpoint_is_a_route_only_for_the_transactions_that_it_gets() {
     let runtime = create_runtime();
     let url = start_server(&runtime, Router::new().fallback(async || StatusCode::SERVICE_UNAVAILABLE));

@@ -86,9 +86,14 @@ impl<'a> ParsedTransaction<'a> {
 
     /// Returns the ledger's fee. Fails if no leader accepts the instructions, although they are well-formed.
     pub fn compute_fee_lamports(&self) -> Result<u64, ValidationError> {
+        Ok(self.parse_compute_budget()?.compute_fee_lamports(self.signatures.len()))
+    }
+
+    /// Fails like [`Self::compute_fee_lamports`].
+    pub fn parse_compute_budget(&self) -> Result<ComputeBudget, ValidationError> {
         let instructions =
             self.iter_instructions().map(|entry| (self.get_program(&entry), entry.account_indexes.len(), entry.data));
-        Ok(ComputeBudget::from_instructions(instructions)?.compute_fee_lamports(self.signatures.len()))
+        ComputeBudget::from_instructions(instructions)
     }
 
     pub fn iter_instructions(&self) -> impl Iterator<Item = ParsedInstruction<'a>> + use<'a> {
