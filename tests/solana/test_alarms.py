@@ -111,7 +111,9 @@ def test_theft_in_a_downtime_raises_an_alarm_although_every_address_index_omits_
         setting = f'rpc_url = "http://127.0.0.1:{server.server_port}"'
         with cluster.override_config(lambda text: re.sub('^rpc_url = "http:.*', setting, text, flags=re.MULTILINE)):
             # An executor that recovers from three active peers reads no block.
-            wait_until("an alarm is raised", lambda: any(cluster.get_status(index)["alarm_count"] for index in range(5)))
+            wait_until(
+                "an alarm is raised", lambda: any(cluster.get_status(index)["alarm_count"] for index in range(5))
+            )
             assert max(omitted_counts) > 0
             logs = [next(cluster.data_dir.rglob(f"{name}.log")) for name in cluster.list_names()]
 
