@@ -88,3 +88,13 @@ def test_request_without_a_price_pays_the_market_up_to_the_fee_limit(cluster: Cl
         assert price <= read_price(answer) <= price * 1.25
         assert submit_transfer(compute_unit_limit=1_000_000)["fee_lamports"] == 1_000_000
         assert read_price(submit_transfer(compute_unit_price=3)) == 3
+
+        # An ingress whose node has failed follows a later rise through its peers.
+        cluster.run_command("fault", "node_errors", cluster.list_names()[0], "--loss-percent=100")
+        try:
+            price *= 3
+            wait_until(
+                "the ingress has a peer's price", lambda: read_price(pay_and_find_priced_answer() or answer) >= price
+            )
+        finally:
+            cluster.run_command("heal")

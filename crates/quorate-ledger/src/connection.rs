@@ -298,6 +298,14 @@ pub trait LedgerConnection: Send + Sync {
         0
     }
 
+    /// Returns whether there is a market price, and no node has supplied it recently.
+    fn needs_peer_price(&self) -> bool {
+        false
+    }
+
+    /// Replaces the market price until a node supplies it again.
+    fn set_peer_price(&self, _price: u64) {}
+
     /// Returns `None` if the state of a slot holds every lookup table.
     fn get_table_cache(&self) -> Option<&Arc<TableCache>> {
         None

@@ -141,6 +141,7 @@ impl Tasks {
         match block_on(stream.receive_frame())? {
             CatchUpFrame::AnnotationRequest => self.serve_annotations(&mut stream)?,
             CatchUpFrame::HeightAnchorRequest => self.serve_height_anchor(&mut stream)?,
+            CatchUpFrame::MarketPriceRequest => self.serve_market_price(&mut stream)?,
             frame => {
                 stream.peeked_frame = Some(frame);
                 match block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream)) {

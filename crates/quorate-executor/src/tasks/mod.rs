@@ -5,6 +5,7 @@ mod block_audit;
 mod catch_up;
 mod height_anchors;
 mod landing_audit;
+mod peer_prices;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -70,6 +71,7 @@ impl Tasks {
                 })
             });
         }
+        tasks.spawn("peer-prices", Placement::Any, |tasks| tasks.copy_peer_prices());
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -17,6 +16,10 @@ use super::rate_limiter::Priority;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// This spans a transaction's lifetime and the 150 blocks of a reply, also with 400 ms slots.
 const OWN_PRICE_DURATION: Duration = Duration::from_secs(90);
+/// A peer supplies the price after this long without a node's reply.
+const MAX_POLL_AGE: Duration = Duration::from_secs(5);
+/// A price that nobody has renewed for this long describes none of the last 150 blocks.
+const MAX_PRICE_AGE: Duration = Duration::from_secs(60);
 /// Nodes see slightly different fees. After rounding, two ingresses usually pin the same price and so do not collide.
 const SIGNIFICANT_BIT_COUNT: u32 = 3;
 
@@ -29,7 +32,10 @@ struct FeeJson {
 
 pub(super) struct MarketPrice {
     /// In micro-lamports.
-    price: AtomicU64,
+    min_price: u64,
+    /// The last price from a node or a peer, and when it arrived.
+    price: Mutex<Option<(u64, Instant)>>,
+    polled_at: Mutex<Option<Instant>>,
     /// When this executor last sent a transaction for which a node reports each price. `None`: there is no market price.
     own_prices: Option<Mutex<HashMap<u64, Instant>>>,
 }
@@ -38,15 +44,20 @@ impl MarketPrice {
     /// Starts polling on the current runtime.
     pub fn start(pool: Arc<NodePool>, settings: &SolanaSettings) -> Arc<Self> {
         let (percentile, min_price) = (settings.price_percentile, settings.compute_unit_price);
-        let market = Arc::new(Self { price: min_price.into(), own_prices: (percentile > 0).then(Mutex::default) });
+        let market = Arc::new(Self {
+            min_price,
+            price: Mutex::default(),
+            polled_at: Mutex::default(),
+            own_prices: (percentile > 0).then(Mutex::default),
+        });
         let addresses: Vec<_> = settings.price_accounts.iter().map(ToString::to_string).collect();
         let (call, published) = (("getRecentPrioritizationFees", json!([addresses])), Arc::clone(&market));
         tokio::spawn(async move {
             while let Some(own_prices) = &published.own_prices {
                 if let Ok(fees) = pool.call_method::<Vec<FeeJson>>(call.clone(), Priority::Bulk).await {
                     let prices = remove_own_prices(fees.iter().map(|fee| fee.prioritization_fee), &own_prices.lock());
-                    let price = compute_price(prices, percentile);
-                    published.price.store(price.max(min_price), Ordering::Relaxed);
+                    published.store_price(compute_price(prices, percentile));
+                    *published.polled_at.lock() = Some(Instant::now());
                 }
                 own_prices.lock().retain(|_, sent_at| sent_at.elapsed() < OWN_PRICE_DURATION);
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -57,7 +68,16 @@ impl MarketPrice {
 
     /// Returns at least the configured price.
     pub fn get_price(&self) -> u64 {
-        self.price.load(Ordering::Relaxed)
+        let recent = self.price.lock().filter(|(_, stored_at)| stored_at.elapsed() < MAX_PRICE_AGE);
+        recent.map_or(0, |(price, _)| price).max(self.min_price)
+    }
+
+    pub fn store_price(&self, price: u64) {
+        *self.price.lock() = Some((price, Instant::now()));
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.own_prices.is_some() && self.polled_at.lock().is_none_or(|polled_at| polled_at.elapsed() > MAX_POLL_AGE)
     }
 
     /// Records a transaction that this executor sends. A node reports its price, or else the one that follows from its fee

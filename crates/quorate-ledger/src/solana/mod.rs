@@ -378,6 +378,14 @@ impl LedgerConnection for SolanaConnection {
         self.market_price.get_price()
     }
 
+    fn needs_peer_price(&self) -> bool {
+        self.market_price.is_stale()
+    }
+
+    fn set_peer_price(&self, price: u64) {
+        self.market_price.store_price(price);
+    }
+
     fn get_table_cache(&self) -> Option<&Arc<TableCache>> {
         Some(&self.tables)
     }

@@ -200,3 +200,16 @@ fn market_price_is_the_rounded_percentile_and_at_least_the_configured_price() {
         wait_until(|| fixture.connection.get_market_price() == expected);
     }
 }
+
+#[test]
+fn peer_supplies_the_market_price_while_the_node_fails() {
+    let fixture = Fixture::start_with_chain(|chain| chain.fees = vec![1_024; 4]);
+    let get_state = || (fixture.connection.needs_peer_price(), fixture.connection.get_market_price());
+    wait_until(|| get_state() == (false, 1_024));
+    fixture.chain.lock().failure_period = Some(1);
+    wait_until(|| get_state() == (true, 1_024));
+    fixture.connection.set_peer_price(64);
+    assert_eq!(get_state(), (true, 64));
+    fixture.chain.lock().failure_period = None;
+    wait_until(|| get_state() == (false, 1_024));
+}

@@ -65,6 +65,10 @@ pub enum CatchUpFrame {
     HeightAnchorRequest,
     /// The height and the hash of a recent block, if the peer has verified the heights of its ledger node.
     HeightAnchor(Option<(Slot, [u8; 32])>),
+    /// Instead of `Request`. The driver serves it.
+    MarketPriceRequest,
+    /// In micro-lamports, if a node of the peer has supplied it recently.
+    MarketPrice(Option<u64>),
 }
 
 impl CatchUpFrame {
