@@ -1,10 +1,10 @@
-# wrong_clock_at_start_sends_late, slow_links_leave_clocks_unbounded
+# wrong_clock_at_start_sends_late, wrong_clock_at_start_freezes_cap, slow_links_leave_clocks_unbounded
 
 **Found by** an independent tester (a model).
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| An executor that started with its clock an hour ahead gave a request a deadline in an hour, and its peers sent the transaction late. It refused fresh triggers as `window_passed`. | Until its clock had a bound, it computed deadlines from its own wall clock. | Until then a new id gets 503 `recovering`, `/readyz` fails, and the SDKs prefer other executors. A stored id is answered. |
+| An executor that started with its clock an hour ahead gave a request a deadline in an hour, and its peers sent the transaction late. It refused fresh triggers as `window_passed`, and its deadline kept a cap from resetting. | Until its clock had a bound, it computed deadlines from its own wall clock. | Until then a new id gets 503 `recovering`, `/readyz` fails, and the SDKs prefer other executors. A stored id is answered. |
 | After a rolling restart on links that were slower than the topology, nobody sent, although all clocks were equal. | The test of agreement compared upper bounds, which differ by the links' delays. | Clocks agree if one offset is within 50 ms of the bounds of most. The deadline still uses the median of the upper bounds. |
 | By reading, a round trip above 1 s ended the sends, although a lease permits 1.7 s. | Wider bounds were discarded. | The limit is 2 s. |
 

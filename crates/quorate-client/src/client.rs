@@ -25,6 +25,8 @@ const READ_MARGIN: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// The longest encoding of `triggered_at_ms`.
 const MAX_TIME_FIELD_BYTES: usize = 11;
+/// A trigger time further ahead may be rejected, and a delayed backup could then still be accepted.
+const MAX_BACKUP_LEAD_MS: u64 = 500;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FireOptions {
@@ -195,6 +197,7 @@ impl Client {
             let call = NewCall {
                 default_pin_slot: named_slot.is_none().then_some(pinned_slot),
                 pinned_slot: Some(pinned_slot).filter(|&slot| bound_slot.is_none_or(|bound_slot| bound_slot == slot)),
+                allows_backups: local_time_ms <= unix_time_us / 1_000 + MAX_BACKUP_LEAD_MS,
                 endpoint_index: options.first_endpoint,
                 context: self.driver.observer.is_some().then_some(options.context),
                 completion,

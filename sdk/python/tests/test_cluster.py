@@ -188,6 +188,13 @@ async def test_empty_window_is_rejected_without_a_backup(client: Client) -> None
     assert statistics.datagram_backup_count + statistics.stream_backup_count == 0
 
 
+async def test_future_trigger_time_is_rejected_without_a_backup(client: Client) -> None:
+    with pytest.raises(RejectedError, match="invalid_timestamp"):
+        await client.submit(create_intent(triggered_at_ms=int(time.time() * 1000) + 600_000))
+    statistics = client.get_statistics()
+    assert statistics.datagram_backup_count + statistics.stream_backup_count == 0
+
+
 async def test_wrong_token_fails_without_waiting_for_the_timeout(options: ClientOptions) -> None:
     with pytest.raises(RejectedError, match="unauthenticated"):
         await asyncio.wait_for(Client.connect(replace(options, token="wrong", timeout_ms=600_000)), 30)

@@ -20,6 +20,8 @@ const CONNECT_GRACE_PERIOD_MS = 1_000;
 const DEFAULT_WINDOW_MS = 300;
 const DEFAULT_WAIT_MS = 5_000;
 const MAX_WAIT_MS = 60_000;
+/** A trigger time further ahead may be rejected, and a delayed backup could then still be accepted. */
+const MAX_BACKUP_LEAD_MS = 500;
 /** A read fails if its reply takes this much longer than its wait. */
 const READ_MARGIN_MS = 2_000;
 
@@ -91,6 +93,7 @@ export class Client {
       const onFinish = (result: Answer | Error) =>
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);
       const call = new Call(tag, encoded, "submit", deadline, now + this.#options.timeoutMs, onFinish);
+      call.allowsBackups = localTimeMs <= unixTimeMs + MAX_BACKUP_LEAD_MS;
       const { onProvisional } = checkKeys("options", options, ["onProvisional"]);
       call.onProvisional =
         onProvisional &&

@@ -39,7 +39,7 @@ impl<C> Router<C> {
     /// Adds backups of a live intent until [`COPY_COUNT`] healthy executors and the nearest region have a copy.
     pub(super) fn send_backups(&mut self, tag: u64, now_us: u64) {
         let call = &self.calls[&tag];
-        if !call.is_live || !call.is_intent() || call.tried.is_empty() {
+        if !call.is_live || !call.is_intent() || !call.call.allows_backups || call.tried.is_empty() {
             return;
         }
         let healthy_count = self.choose_copy_count(call);

@@ -1,10 +1,10 @@
 //! Intents while executors fail.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
 use quorate_api::Intent;
-use quorate_client::{Client, FireOptions, IntentStatus};
+use quorate_client::{Client, ClientError, FireOptions, IntentStatus};
 use quorate_cluster::FaultKind;
 
 use crate::cluster::{TestCluster, create_intent, wait_until};
@@ -87,4 +87,15 @@ async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outl
     );
     assert_eq!(default_answer["status"], "submitted", "{default_answer}");
     assert_eq!(pinned_answer["status"], "refused", "{pinned_answer}");
+}
+
+#[tokio::test]
+async fn future_trigger_time_is_rejected_without_a_backup() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect(0).await;
+    let triggered_at_ms = Some(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 600_000);
+    let result = client.submit(&Intent { triggered_at_ms, ..create_intent("future", 0) }).await;
+    assert!(matches!(&result, Err(ClientError::Rejected(error)) if error.code == "invalid_timestamp"), "{result:?}");
+    let statistics = client.get_statistics();
+    assert_eq!(statistics.datagram_backup_count + statistics.stream_backup_count, 0);
 }

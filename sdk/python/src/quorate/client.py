@@ -25,6 +25,8 @@ from .v1.preview_pb2 import Provisional
 CONNECT_GRACE_PERIOD_MS = 1_000
 DEFAULT_WINDOW_MS = 300
 MAX_WAIT_MS = 60_000
+# A trigger time further ahead may be rejected, and a delayed backup could then still be accepted.
+MAX_BACKUP_LEAD_MS = 500
 # A read fails if its reply takes this much longer than its wait.
 READ_MARGIN_MS = 2_000
 
@@ -138,6 +140,7 @@ class Client:
         deadline = now + window_ms - age_ms
         on_finish = partial(resolve_future, future)
         call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
+        call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS
         if bound_slot in (None, named_slot):
             call.pinned_slot = default_pin_slot if named_slot is None else named_slot
         return call, now

@@ -33,6 +33,7 @@ export class Call {
   pinnedSlot: number | undefined;
   /** The only endpoint that a read may go to. */
   fixedIndex: number | undefined;
+  allowsBackups = true;
   overdueAt = Infinity;
   reviewAt = Infinity;
   /** The call is not sent again before this time. Without one, a call past its deadline first draws one. */

@@ -77,7 +77,7 @@ export class Dispatcher {
 
   /** Adds backups of a live intent until `COPY_COUNT` healthy executors and the nearest region have a copy. */
   sendBackups(call: Call, now: number): void {
-    if (!call.isLive || call.kind !== "submit" || call.tried === 0) return;
+    if (!call.isLive || call.kind !== "submit" || !call.allowsBackups || call.tried === 0) return;
     const { table } = this;
     this.#addBackups(call, Health.Healthy, this.#chooseCopyCount(call));
     // Slow executors take the copies for which healthy ones are lacking.

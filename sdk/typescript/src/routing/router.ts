@@ -170,8 +170,10 @@ export class Router {
     const mayHaveEffect = error.code === "unreachable" || call.indeterminateReason !== undefined;
     if (call.kind !== "read" && mayHaveEffect) call.indeterminateReason = error.message;
     call.lastError = error;
-    // The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance.
-    if ([400, 403, 413].includes(error.httpStatus) && error.code !== "missing_scope") call.expiredBackups &= ~link.mask;
+    // The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance,
+    // and a trigger time in the future becomes valid.
+    const isVariable = ["missing_scope", "invalid_timestamp"].includes(error.code);
+    if ([400, 403, 413].includes(error.httpStatus) && !isVariable) call.expiredBackups &= ~link.mask;
     if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
     if (mayResend && this.#tryResend(call, error, now)) return;

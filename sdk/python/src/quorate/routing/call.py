@@ -32,6 +32,7 @@ class Call:
     """The intent's pin, named or not. It tells an invalid pin from an executor that lags."""
     fixed_index: int | None = None
     """The only endpoint that a read may go to."""
+    allows_backups: bool = True
     waiting: int = 0
     """The endpoints that owe a reply."""
     backups: int = 0

@@ -67,7 +67,7 @@ class Dispatcher:
 
     def send_backups(self, call: Call, now: float) -> None:
         """Adds backups of a live intent until `COPY_COUNT` healthy executors and the nearest region have a copy."""
-        if not call.is_live or call.kind != "submit" or not call.tried:
+        if not call.is_live or call.kind != "submit" or not call.allows_backups or not call.tried:
             return
         table = self._table
         healthy_count = self._choose_copy_count(call)

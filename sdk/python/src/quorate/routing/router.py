@@ -211,8 +211,9 @@ class Router:
         if call.kind != "read" and (error.code == "unreachable" or call.indeterminate_reason):
             call.indeterminate_reason = str(error)
         call.last_error = error
-        # The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance.
-        if error.http_status in (400, 403, 413) and error.code != "missing_scope":
+        # The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance,
+        # and a trigger time in the future becomes valid.
+        if error.http_status in (400, 403, 413) and error.code not in ("missing_scope", "invalid_timestamp"):
             call.expired_backups &= ~link.mask
         may_resend = error.is_transient and call.fixed_index is None
         if call.list_holders() or (may_resend and self._try_resend(call, error, now)):
