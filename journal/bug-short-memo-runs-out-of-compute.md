@@ -12,3 +12,8 @@ including the program's fixed 1,532: 1,078 for one byte (975 in a memo of 900), 
 **Limit.** A transaction has at most 1,400,000 units. 90 Korean characters took 1,192,169, and 110 failed with that limit. A dry run shows it.
 
 **Test.** The Korean memo in `tests/transaction/layout.rs` of `quorate-transaction`.
+
+## signed_memo_runs_out_of_compute
+
+Another tester (a model) showed that 11 Korean characters with four signers failed too. The program takes about 13,400 units to log each signer, so the default now adds 15,000 for each.
+That changes the bytes of signed memos above 200,000 units, so it came with peer protocol 6. The same test covers it. The limit also holds for 133 Japanese or Chinese characters, 100 emoji or 300 Thai ones.

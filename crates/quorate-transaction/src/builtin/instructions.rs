@@ -28,6 +28,8 @@ const KEY_INDEX_MASK: u8 = 0x3f;
 const MEMO_COMPUTE_UNITS_PER_BYTE: u32 = 1_000;
 /// The formatter searches a table for each character from U+0800 on, which took up to 5,242 units per byte on a validator.
 const MEMO_COMPUTE_UNITS_PER_WIDE_BYTE: u32 = 6_000;
+/// It also logs each signer, which took about 13,400 units.
+const MEMO_COMPUTE_UNITS_PER_SIGNER: u32 = 15_000;
 
 /// Passes the bot's own instructions through.
 #[derive(Clone, Copy, Debug)]
@@ -127,11 +129,12 @@ pub fn iter_signers(input: StrategyInput<'_>) -> impl Iterator<Item = &Address> 
     })
 }
 
-fn estimate_memo_units(data: &[u8]) -> u32 {
+fn estimate_memo_units(signer_count: usize, data: &[u8]) -> u32 {
     let characters = data.utf8_chunks().flat_map(|chunk| chunk.valid().chars());
     let wide_bytes: usize = characters.map(char::len_utf8).filter(|&length| length > 2).sum();
     (data.len() - wide_bytes) as u32 * MEMO_COMPUTE_UNITS_PER_BYTE
         + wide_bytes as u32 * MEMO_COMPUTE_UNITS_PER_WIDE_BYTE
+        + signer_count as u32 * MEMO_COMPUTE_UNITS_PER_SIGNER
 }
 
 impl Strategy for InstructionsStrategy {
@@ -144,8 +147,8 @@ impl Strategy for InstructionsStrategy {
     }
 
     fn get_compute_unit_limit(&self, input: StrategyInput<'_>) -> u32 {
-        let get_units = |EncodedInstruction { program_id, data, .. }| {
-            let memo_units = if *program_id == MEMO_PROGRAM { estimate_memo_units(data) } else { 0 };
+        let get_units = |EncodedInstruction { program_id, accounts, data }| {
+            let memo_units = if *program_id == MEMO_PROGRAM { estimate_memo_units(accounts.len(), data) } else { 0 };
             get_default_compute_units(program_id).max(memo_units)
         };
         let instruction_units = InputReader::new(input).into_iter().flatten().map(get_units);

@@ -90,6 +90,13 @@ fn written_limit_covers_the_added_instructions() {
     // It needs 265,000 for 20 Korean characters.
     let korean_memo = wrap_instructions(vec![create_instruction(MEMO_PROGRAM, "한 ".repeat(20).as_bytes())]);
     assert_eq!(list_data(&korean_memo, &Default::default())[0][1..], u32::to_le_bytes(380_300));
+    // Each signer adds about 13,400.
+    let accounts = vec![AccountMeta::new_readonly(get_fee_payer_address(0), true); 4];
+    let signed_memo = Instruction { accounts, ..create_instruction(MEMO_PROGRAM, "한".repeat(11).as_bytes()) };
+    assert_eq!(
+        list_data(&wrap_instructions(vec![signed_memo]), &Default::default())[0][1..],
+        u32::to_le_bytes(258_300)
+    );
 }
 
 #[test]
