@@ -18,3 +18,9 @@ and `rejection_does_not_end_an_intent_whose_backup_is_at_a_silent_executor`.
 
 An independent tester (a model) showed the same for a 413, in 89 of 90 calls from a distant bot. An executor judges a size by the bytes alone, so its 413 now counts like a 400.
 The scenario is `oversized_intent_with_a_lost_backup_is_rejected_after_its_window`. A 410 does not count, because the backup may have come before the slot left the retention.
+
+## missing_table_in_doubt
+
+The same tester showed it for 503 `lookup_table_unavailable`, which an executor gives only after another finalized block. The cause of both was that the SDKs discarded a backup's rejection after the deadline.
+They now count it. The scenario is `rejection_of_a_backup_counts_after_the_deadline`.
+The script's 8 of 8 calls in doubt became 1 of 8, so it still fails. A backup that is lost, or expires while it is held, has no reply, and a 503 for another copy does not show that it had no effect.

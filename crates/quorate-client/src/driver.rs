@@ -119,9 +119,8 @@ impl Driver {
         let State { router, wall_clock, timer, timer_at_us } = &mut *guard;
         let reading = read_clocks();
         let now_us = reading.monotonic_us;
-        if wall_clock.record_reading(reading) {
-            router.handle_clock_step(now_us);
-        }
+        let has_stepped = wall_clock.record_reading(reading);
+        router.handle_clock_reading(wall_clock.find_offset_us(None), has_stepped, now_us);
         let result = operation(router, wall_clock, now_us);
         self.pin_slot.store(router.get_pin_slot(), Relaxed);
         let (endpoints, events) = (router.take_endpoints_with_output(), std::mem::take(&mut router.events));

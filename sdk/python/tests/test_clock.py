@@ -51,6 +51,22 @@ def test_stamp_from_before_an_uncounted_pause_is_not_corrected_by_it() -> None:
     assert [clock.get_correction_ms(TIME_MS + time_ms, time_ms) for time_ms in (1_000, 3_000)] == [0, 9_960]
 
 
+@pytest.mark.parametrize("direction", [1, -1])
+def test_slew_extends_no_deadline_and_costs_little_of_a_window(direction) -> None:
+    def get_error_ms(time_ms):
+        return direction * (10_000 - time_ms // 12)
+
+    clock, ping_ms = ClockOffset(3), 0
+    for time_ms in range(80, 20_000, 10):
+        if time_ms >= ping_ms + 80:
+            record_round(clock, ping_ms, [get_error_ms(ping_ms + 40)] * 3)
+            clock.record_wall_offset(TIME_MS)
+            ping_ms = time_ms + clock.limit_ping_interval_ms(4_000)
+        excess_ms = clock.get_correction_ms(TIME_MS + time_ms, time_ms) - get_error_ms(time_ms)
+        # The slew shows once it has outgrown the round trip.
+        assert time_ms < 1_500 or -70 <= excess_ms <= 0, time_ms
+
+
 @pytest.mark.parametrize("is_ping_under_way", [False, True])
 def test_pings_restart_at_once_after_a_step(is_ping_under_way) -> None:
     link = Link(0, ServerState(), 1, has_datagrams=False)

@@ -52,8 +52,9 @@ export class Driver extends EventEmitter<{ change: [] }> {
   /** Returns the wall clock and the monotonic clock, and records any step between them. */
   readClocks(): { unixTimeMs: number; now: number } {
     const [unixTimeMs, now] = [Date.now(), monotonicClock.getTimeMs()];
-    if (this.wallClock.recordReading(unixTimeMs, now)) {
-      this.router.handleClockStep(now);
+    const hasStepped = this.wallClock.recordReading(unixTimeMs, now);
+    if (this.router.clockOffset.recordWallOffset(unixTimeMs - now) || hasStepped) {
+      this.router.restartPings(now);
       this.#updateTimer();
     }
     return { unixTimeMs, now };

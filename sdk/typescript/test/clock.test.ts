@@ -47,6 +47,23 @@ test("a stamp from before an uncounted pause is not corrected by it", () => {
   assert.deepEqual([1_000, 3_000].map(getCorrectionMs), [0, 9_960]);
 });
 
+test("a slew extends no deadline and costs little of a window", () => {
+  for (const direction of [1, -1]) {
+    const getErrorMs = (timeMs: number) => direction * (10_000 - Math.floor(timeMs / 12));
+    const clock = new ClockOffset(3);
+    for (let timeMs = 80, pingMs = 0; timeMs < 20_000; timeMs += 10) {
+      if (timeMs >= pingMs + 80) {
+        recordRound(clock, pingMs, Array<number>(3).fill(getErrorMs(pingMs + 40)));
+        clock.recordWallOffset(TIME_MS);
+        pingMs = timeMs + clock.limitPingIntervalMs(4_000);
+      }
+      const excessMs = clock.getCorrectionMs(TIME_MS + timeMs, timeMs) - getErrorMs(timeMs);
+      // The slew shows once it has outgrown the round trip.
+      assert.ok(timeMs < 1_500 || (excessMs >= -70 && excessMs <= 0), `timeMs=${timeMs}, excessMs=${excessMs}`);
+    }
+  }
+});
+
 test("pings restart at once after a step", () => {
   const link = new Link(0, 1, false);
   const exchangePing = (now: number) => link.takeBatch(now) && link.recordPong(0, 2_000, now);

@@ -7,6 +7,12 @@ const TOLERANCE_US: i64 = 10_000;
 /// Bounds widen by one microsecond per this many, because clocks drift and are slewed.
 const DRIFT_DIVISOR: u64 = 1_000;
 const MAX_EARLIER_BOUNDS_COUNT: usize = 64;
+/// A time daemon slews the monotonic clock together with a wrong wall clock, by up to one microsecond per this many.
+const SLEW_DIVISOR: i64 = 10;
+/// A slew counts as under way for this long after a sample has shown it.
+const SLEW_HOLD_US: i64 = 10_000_000;
+/// The interval between pings while the wall clock is wrong, which limits the error of a slew.
+const SLEW_PING_INTERVAL_US: u64 = 100_000;
 
 /// Bounds on a remote clock minus the monotonic clock. A step of the local wall clock does not affect them.
 #[derive(Clone, Copy)]
@@ -26,6 +32,11 @@ pub(super) struct ClockOffset {
     /// Values of `cluster` with the time at which its lower bound jumped ahead, the newest first. A pause of the bot's
     /// machine that its clocks do not count causes such a jump.
     earlier: VecDeque<(i64, Bounds)>,
+    /// For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the monotonic time 0.
+    slewed_lowers_us: Vec<i64>,
+    slewed_lower_us: i64,
+    slewed_until_us: i64,
+    is_wall_clock_wrong: bool,
 }
 
 impl ClockOffset {
@@ -35,7 +46,22 @@ impl ClockOffset {
             widened_at_us: 0,
             cluster: UNBOUNDED,
             earlier: VecDeque::new(),
+            slewed_lowers_us: vec![i64::MIN; endpoint_count],
+            slewed_lower_us: i64::MIN,
+            slewed_until_us: i64::MIN,
+            is_wall_clock_wrong: false,
         }
+    }
+
+    /// Takes the wall clock minus the monotonic clock. Returns whether it has just come to need a correction.
+    pub fn record_wall_offset(&mut self, wall_offset_us: i64) -> bool {
+        let was_wrong = self.is_wall_clock_wrong;
+        self.is_wall_clock_wrong = compute_correction_ms(wall_offset_us, self.cluster) != 0;
+        self.is_wall_clock_wrong && !was_wrong
+    }
+
+    pub fn limit_ping_interval_us(&self, interval_us: u64) -> u64 {
+        if self.is_wall_clock_wrong { SLEW_PING_INTERVAL_US } else { interval_us }
     }
 
     /// The executor at `index` read `time_ms` between `sent_at_us` and `now_us`. A sample that contradicts that
@@ -45,7 +71,11 @@ impl ClockOffset {
         let time_us = (time_ms as i64).saturating_mul(1_000);
         let sample =
             Bounds { lower_us: time_us - now_us as i64, upper_us: time_us.saturating_add(1_000) - sent_at_us as i64 };
-        let bounds = &mut self.executors[index];
+        let (bounds, slewed_lower_us) = (&mut self.executors[index], &mut self.slewed_lowers_us[index]);
+        if sample.upper_us < bounds.lower_us {
+            (self.slewed_until_us, *slewed_lower_us) = (now_us as i64 + SLEW_HOLD_US, i64::MIN);
+        }
+        *slewed_lower_us = sample.lower_us.saturating_add(now_us as i64 / SLEW_DIVISOR).max(*slewed_lower_us);
         bounds.lower_us = bounds.lower_us.max(sample.lower_us);
         bounds.upper_us = bounds.upper_us.min(sample.upper_us);
         if bounds.lower_us > bounds.upper_us {
@@ -56,6 +86,8 @@ impl ClockOffset {
         if majority_count > 1 {
             self.cluster.lower_us = self.sort_bounds(|bounds| bounds.lower_us)[endpoint_count - majority_count];
             self.cluster.upper_us = self.sort_bounds(|bounds| bounds.upper_us)[majority_count - 1];
+            self.slewed_lower_us =
+                *self.slewed_lowers_us.clone().select_nth_unstable(endpoint_count - majority_count).1;
         }
         // Widening leaves an unknown bound at `i64::MIN`.
         if previous.lower_us != i64::MIN && self.cluster.lower_us > previous.lower_us + TOLERANCE_US {
@@ -68,12 +100,14 @@ impl ClockOffset {
     /// lowest bound since then, which cannot extend a deadline.
     pub fn get_correction_ms(&self, stamp_us: u64, stamped_at_us: i64) -> i64 {
         let wall_offset_us = stamp_us as i64 - stamped_at_us;
-        let compute_correction_ms = |Bounds { lower_us, upper_us }| {
-            let is_wrong = wall_offset_us + TOLERANCE_US < lower_us || wall_offset_us - TOLERANCE_US > upper_us;
-            if is_wrong { (lower_us - wall_offset_us).div_euclid(1_000) } else { 0 }
-        };
+        let mut current = self.cluster;
+        // Only a clock that is behind is slewed forward, and so makes the lower bound too high.
+        if stamped_at_us < self.slewed_until_us && wall_offset_us < current.lower_us {
+            current.lower_us = current.lower_us.min(self.slewed_lower_us.saturating_sub(stamped_at_us / SLEW_DIVISOR));
+        }
         let earlier = self.earlier.iter().take_while(|(end_us, _)| stamped_at_us <= *end_us);
-        earlier.map(|(_, bounds)| compute_correction_ms(*bounds)).fold(compute_correction_ms(self.cluster), i64::min)
+        let corrections_ms = earlier.map(|(_, bounds)| compute_correction_ms(wall_offset_us, *bounds));
+        corrections_ms.fold(compute_correction_ms(wall_offset_us, current), i64::min)
     }
 
     fn widen_bounds(&mut self, now_us: u64) {
@@ -90,6 +124,11 @@ impl ClockOffset {
         bounds_us.sort_unstable();
         bounds_us
     }
+}
+
+fn compute_correction_ms(wall_offset_us: i64, Bounds { lower_us, upper_us }: Bounds) -> i64 {
+    let is_wrong = wall_offset_us + TOLERANCE_US < lower_us || wall_offset_us - TOLERANCE_US > upper_us;
+    if is_wrong { (lower_us - wall_offset_us).div_euclid(1_000) } else { 0 }
 }
 
 #[cfg(test)]
@@ -143,6 +182,25 @@ mod tests {
         let get_correction_ms =
             |time_ms: u64| clock.get_correction_ms((TIME_MS + time_ms) * 1_000, time_ms as i64 * 1_000);
         assert_eq!([1_000, 3_000].map(get_correction_ms), [0, 9_960]);
+    }
+
+    #[test]
+    fn slew_extends_no_deadline_and_costs_little_of_a_window() {
+        for direction in [1, -1] {
+            let get_error_ms = |time_ms: u64| direction * (10_000 - time_ms as i64 / 12);
+            let (mut clock, mut ping_ms) = (ClockOffset::new(3), 0);
+            for time_ms in (80..20_000).step_by(10) {
+                if time_ms >= ping_ms + 80 {
+                    record_round(&mut clock, ping_ms, &[get_error_ms(ping_ms + 40); 3]);
+                    clock.record_wall_offset(TIME_MS as i64 * 1_000);
+                    ping_ms = time_ms + clock.limit_ping_interval_us(4_000_000) / 1_000;
+                }
+                let correction_ms = clock.get_correction_ms((TIME_MS + time_ms) * 1_000, time_ms as i64 * 1_000);
+                let excess_ms = correction_ms - get_error_ms(time_ms);
+                // The slew shows once it has outgrown the round trip.
+                assert!(time_ms < 1_500 || (-70..=0).contains(&excess_ms), "time_ms={time_ms}, excess_ms={excess_ms}");
+            }
+        }
     }
 
     #[test]

@@ -65,8 +65,9 @@ class Driver:
     def read_clocks(self) -> tuple[float, float]:
         """Returns the wall clock and the monotonic clock, and records any step between them."""
         unix_time_ms, now = time.time() * 1000, get_time_ms()
-        if self.wall_clock.record_reading(unix_time_ms, now):
-            self.router.handle_clock_step(now)
+        has_stepped = self.wall_clock.record_reading(unix_time_ms, now)
+        if self.router.clock_offset.record_wall_offset(unix_time_ms - now) or has_stepped:
+            self.router.restart_pings(now)
             self._update_timer()
         return unix_time_ms, now
 

@@ -5,6 +5,12 @@ const TOLERANCE_MS = 10;
 /** Bounds widen by one millisecond per this many, because clocks drift and are slewed. */
 const DRIFT_DIVISOR = 1_000;
 const MAX_EARLIER_BOUNDS_COUNT = 64;
+/** A time daemon slews the monotonic clock together with a wrong wall clock, by up to one millisecond per this many. */
+const SLEW_DIVISOR = 10;
+/** A slew counts as under way for this long after a sample has shown it. */
+const SLEW_HOLD_MS = 10_000;
+/** The interval between pings while the wall clock is wrong, which limits the error of a slew. */
+const SLEW_PING_INTERVAL_MS = 100;
 
 /** Bounds on a remote clock minus the monotonic clock. A step of the local wall clock does not affect them. */
 interface Bounds {
@@ -28,9 +34,26 @@ export class ClockOffset {
    * bot's machine that its clocks do not count causes such a jump.
    */
   #earlier: (Bounds & { end: number })[] = [];
+  /** For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the time 0. */
+  readonly #slewedLowersMs: Float64Array;
+  #slewedLowerMs = -Infinity;
+  #slewedUntil = -Infinity;
+  #isWallClockWrong = false;
 
   constructor(endpointCount: number) {
     this.#executors = Array.from({ length: endpointCount }, () => ({ ...this.#cluster }));
+    this.#slewedLowersMs = new Float64Array(endpointCount).fill(-Infinity);
+  }
+
+  /** Takes the wall clock minus the monotonic clock. Returns whether it has just come to need a correction. */
+  recordWallOffset(wallOffsetMs: number): boolean {
+    const wasWrong = this.#isWallClockWrong;
+    this.#isWallClockWrong = computeCorrectionMs(wallOffsetMs, this.#cluster) !== 0;
+    return this.#isWallClockWrong && !wasWrong;
+  }
+
+  limitPingIntervalMs(intervalMs: number): number {
+    return this.#isWallClockWrong ? SLEW_PING_INTERVAL_MS : intervalMs;
   }
 
   /**
@@ -40,6 +63,11 @@ export class ClockOffset {
   recordSample(index: number, timeMs: number, sentAt: number, now: number): void {
     this.#widenBounds(now);
     const sample = { lowerMs: timeMs - now, upperMs: timeMs + 1 - sentAt };
+    if (sample.upperMs < this.#executors[index]!.lowerMs) {
+      this.#slewedUntil = now + SLEW_HOLD_MS;
+      this.#slewedLowersMs[index] = -Infinity;
+    }
+    this.#slewedLowersMs[index] = Math.max(this.#slewedLowersMs[index]!, sample.lowerMs + now / SLEW_DIVISOR);
     const lowerMs = Math.max(this.#executors[index]!.lowerMs, sample.lowerMs);
     const upperMs = Math.min(this.#executors[index]!.upperMs, sample.upperMs);
     this.#executors[index] = lowerMs <= upperMs ? { lowerMs, upperMs } : sample;
@@ -48,6 +76,7 @@ export class ClockOffset {
     if (majorityCount > 1) {
       this.#cluster.lowerMs = this.#sortBounds("lowerMs").at(-majorityCount)!;
       this.#cluster.upperMs = this.#sortBounds("upperMs")[majorityCount - 1]!;
+      this.#slewedLowerMs = this.#slewedLowersMs.slice().sort().at(-majorityCount)!;
     }
     if (previous.lowerMs !== -Infinity && this.#cluster.lowerMs > previous.lowerMs + TOLERANCE_MS) {
       this.#earlier = [previous, ...this.#earlier].slice(0, MAX_EARLIER_BOUNDS_COUNT);
@@ -60,7 +89,12 @@ export class ClockOffset {
    */
   getCorrectionMs(stampMs: number, stampedAt: number): number {
     const wallOffsetMs = stampMs - stampedAt;
-    let correctionMs = computeCorrectionMs(wallOffsetMs, this.#cluster);
+    const current = { ...this.#cluster };
+    // Only a clock that is behind is slewed forward, and so makes the lower bound too high.
+    if (stampedAt < this.#slewedUntil && wallOffsetMs < current.lowerMs) {
+      current.lowerMs = Math.min(current.lowerMs, this.#slewedLowerMs - stampedAt / SLEW_DIVISOR);
+    }
+    let correctionMs = computeCorrectionMs(wallOffsetMs, current);
     for (const bounds of this.#earlier) {
       if (bounds.end < stampedAt) break;
       correctionMs = Math.min(correctionMs, computeCorrectionMs(wallOffsetMs, bounds));

@@ -53,8 +53,8 @@ export class Router {
     this.scheduler.handleTimer(now);
   }
 
-  /** Measures the executors' clocks again: the step may make up for a pause that no local clock has counted. */
-  handleClockStep(now: number): void {
+  /** A step may make up for a pause that no local clock has counted, and a wrong clock may be slewed. */
+  restartPings(now: number): void {
     for (const link of this.table.links) link.restartPings(now);
   }
 
@@ -104,7 +104,7 @@ export class Router {
     for (const reply of batch.provisionalReplies ?? []) this.#handleProvisional(link, reply);
     for (const [tag, reply] of batch.replies) {
       const call = this.scheduler.calls.get(tag);
-      if (call && call.holders & link.mask) this.#handleReply(call, link, reply, now);
+      if (call && (call.holders | call.expiredBackups) & link.mask) this.#handleReply(call, link, reply, now);
     }
     if (link.health !== previousHealth) this.scheduler.handleHealthChange(now);
     else if (batch.state) this.table.updatePin();
@@ -116,7 +116,7 @@ export class Router {
   }
 
   #handlePong(link: Link, { timeMs, datagramSequence = 0 }: DecodedBatch, now: number): void {
-    const sentAt = link.recordPong(datagramSequence, this.#pingIntervalMs, now);
+    const sentAt = link.recordPong(datagramSequence, this.clockOffset.limitPingIntervalMs(this.#pingIntervalMs), now);
     this.table.updateRanking();
     if (sentAt !== undefined && timeMs !== undefined) this.clockOffset.recordSample(link.index, timeMs, sentAt, now);
   }
@@ -132,8 +132,12 @@ export class Router {
 
   #handleReply(call: Call, link: Link, reply: Answer | RejectedError, now: number): void {
     // An executor that has both the call and a backup has rejected the intent only after two rejections.
-    if (call.waiting & link.mask) call.waiting &= ~link.mask;
-    else call.backups &= ~link.mask;
+    if (call.waiting & link.mask) {
+      call.waiting &= ~link.mask;
+    } else {
+      call.backups &= ~link.mask;
+      call.expiredBackups &= ~link.mask;
+    }
     if (reply instanceof RejectedError) return this.#handleError(call, link, reply, now);
     if (reply.status === "pending" && call.kind !== "read") {
       call.indeterminateReason = reply.reason;

@@ -8,6 +8,12 @@ TOLERANCE_MS = 10
 # Bounds widen by one millisecond per this many, because clocks drift and are slewed.
 DRIFT_DIVISOR = 1_000
 MAX_EARLIER_BOUNDS_COUNT = 64
+# A time daemon slews the monotonic clock together with a wrong wall clock, by up to one millisecond per this many.
+SLEW_DIVISOR = 10
+# A slew counts as under way for this long after a sample has shown it.
+SLEW_HOLD_MS = 10_000
+# The interval between pings while the wall clock is wrong, which limits the error of a slew.
+SLEW_PING_INTERVAL_MS = 100
 
 
 class ClockOffset:
@@ -21,6 +27,19 @@ class ClockOffset:
         # Earlier bounds, each after the time at which the lower one jumped ahead, the newest first. A pause of the
         # bot's machine that its clocks do not count causes such a jump.
         self._earlier: deque[tuple[float, float, float]] = deque(maxlen=MAX_EARLIER_BOUNDS_COUNT)
+        # For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the time 0.
+        self._slewed_lowers_ms, self._slewed_lower_ms = [-inf] * endpoint_count, -inf
+        self._slewed_until = -inf
+        self._is_wall_clock_wrong = False
+
+    def record_wall_offset(self, wall_offset_ms: float) -> bool:
+        """Takes the wall clock minus the monotonic clock. Returns whether it has just come to need a correction."""
+        was_wrong = self._is_wall_clock_wrong
+        self._is_wall_clock_wrong = compute_correction_ms(wall_offset_ms, self._lower_ms, self._upper_ms) != 0
+        return self._is_wall_clock_wrong and not was_wrong
+
+    def limit_ping_interval_ms(self, interval_ms: float) -> float:
+        return SLEW_PING_INTERVAL_MS if self._is_wall_clock_wrong else interval_ms
 
     def record_sample(self, index: int, time_ms: int, sent_at: float, now: float) -> None:
         """The executor at `index` read `time_ms` between `sent_at` and `now`.
@@ -30,6 +49,9 @@ class ClockOffset:
         drift_ms = (now - self._widened_at) / DRIFT_DIVISOR
         bounds_ms = [(lower - drift_ms, upper + drift_ms) for lower, upper in self._executor_bounds_ms]
         sample_ms = time_ms - now, time_ms + 1 - sent_at
+        if sample_ms[1] < bounds_ms[index][0]:
+            self._slewed_until, self._slewed_lowers_ms[index] = now + SLEW_HOLD_MS, -inf
+        self._slewed_lowers_ms[index] = max(self._slewed_lowers_ms[index], sample_ms[0] + now / SLEW_DIVISOR)
         lower_ms, upper_ms = max(bounds_ms[index][0], sample_ms[0]), min(bounds_ms[index][1], sample_ms[1])
         bounds_ms[index] = (lower_ms, upper_ms) if lower_ms <= upper_ms else sample_ms
         self._executor_bounds_ms, self._widened_at = bounds_ms, now
@@ -38,6 +60,7 @@ class ClockOffset:
         if majority_count > 1:
             self._lower_ms = sorted(lower for lower, _ in bounds_ms)[-majority_count]
             self._upper_ms = sorted(upper for _, upper in bounds_ms)[majority_count - 1]
+            self._slewed_lower_ms = sorted(self._slewed_lowers_ms)[-majority_count]
         if -inf < previous_lower_ms < self._lower_ms - TOLERANCE_MS:
             self._earlier.appendleft((now, previous_lower_ms, previous_upper_ms))
 
@@ -47,7 +70,11 @@ class ClockOffset:
         It uses the lowest bound since then, which cannot extend a deadline.
         """
         wall_offset_ms = stamp_ms - stamped_at
-        correction_ms = compute_correction_ms(wall_offset_ms, self._lower_ms, self._upper_ms)
+        lower_ms = self._lower_ms
+        # Only a clock that is behind is slewed forward, and so makes the lower bound too high.
+        if stamped_at < self._slewed_until and wall_offset_ms < lower_ms:
+            lower_ms = min(lower_ms, self._slewed_lower_ms - stamped_at / SLEW_DIVISOR)
+        correction_ms = compute_correction_ms(wall_offset_ms, lower_ms, self._upper_ms)
         for end, lower_ms, upper_ms in self._earlier:
             if end < stamped_at:
                 break

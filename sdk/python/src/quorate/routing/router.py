@@ -96,8 +96,8 @@ class Router:
             self._handle_health_change(now)
         self.scheduler.handle_timer(now)
 
-    def handle_clock_step(self, now: float) -> None:
-        """Measures the executors' clocks again: the step may make up for a pause that no local clock has counted."""
+    def restart_pings(self, now: float) -> None:
+        """A step may make up for a pause that no local clock has counted, and a wrong clock may be slewed."""
         for link in self.table.links.values():
             link.restart_pings(now)
 
@@ -141,7 +141,8 @@ class Router:
             self.table.update_ranking()
         for tag in batch.acknowledged_tags:
             if tag == PING_TAG:
-                link.record_pong(batch.datagram_sequence, self._ping_interval_ms, now)
+                interval_ms = self.clock_offset.limit_ping_interval_ms(self._ping_interval_ms)
+                link.record_pong(batch.datagram_sequence, interval_ms, now)
                 self.table.update_ranking()
                 self._record_cluster_time(link, batch, link.ping_sent_at, now)
             elif (call := calls.get(tag)) is not None:
@@ -153,7 +154,7 @@ class Router:
             if (call := calls.get(entry.tag)) is not None and call.list_holders() & link.mask:
                 self._handle_provisional(call, link, entry.provisional)
         for tag, reply in replies:
-            if (call := calls.get(tag)) is not None and call.list_holders() & link.mask:
+            if (call := calls.get(tag)) is not None and (call.list_holders() | call.expired_backups) & link.mask:
                 self._handle_reply(call, link, reply, now)
         if link.health != previous_health:
             self._handle_health_change(now)
@@ -176,6 +177,7 @@ class Router:
             call.waiting &= ~link.mask
         else:
             call.backups &= ~link.mask
+            call.expired_backups &= ~link.mask
         if isinstance(reply, RejectedError):
             self._handle_error(call, link, reply, now)
         elif isinstance(reply, Pending) and call.kind != "read":

@@ -1,0 +1,14 @@
+# slewed_clock_shifts_deadline
+
+**Found by** an independent tester (a model). A bot's clock was 10 s off and slewed at chrony's 83,333 ppm. Up to 113 of 200 expired triggers landed if it was behind, and about 40% of fresh ones were refused if it was ahead.
+
+**Cause.** A slew also changes the monotonic clock, against which the SDKs keep their bounds. Pings came every 2 to 6 s, so the lower bound was wrong by up to 500 ms.
+
+**Fix.** In all three SDKs, pings follow each other after 100 ms while the wall clock needs a correction. For 10 s after a sample has fallen below an executor's bounds, the lower bound also falls by 10% of its age.
+Node has no clock that a slew leaves alone, so no SDK uses one.
+
+**Cost.** A bot with a wrong clock sends up to ten pings per second to each executor.
+
+**Limit.** A slew shows only once it has outgrown the round trip to the nearest executor. Until then a correction can be too high by half of that round trip and 10 ms.
+
+**Test.** `slew_extends_no_deadline_and_costs_little_of_a_window` in each SDK.
