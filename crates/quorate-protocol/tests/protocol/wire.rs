@@ -59,8 +59,8 @@ proptest! {
     #[test]
     fn other_format_version_is_rejected(version in 7..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version { actual: version, expected: 6 }));
-        let error = DecodeError::Version { actual: version, expected: 5 };
+        let error = DecodeError::Version { actual: version, expected: 6 };
+        prop_assert_eq!(LogRecord::decode(&bytes), Err(error.clone()));
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }
 }
