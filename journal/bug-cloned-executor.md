@@ -16,8 +16,7 @@ A rolled-back block device (row 1) has [its own entry](bug-rollback-without-a-tr
 
 ## An identical clone across a partition (row 7)
 
-A' has A's device and machine id. {A, B, C} cannot tell the run from one in which D and E are dead, nor {A', D, E} from one in which A restarted
-and B and C are dead. Both must serve until the ledger shows a difference.
+A' has A's device and machine id, and a partition separates {A, B, C} from {A', D, E}. Both sides serve until the ledger shows a difference.
 
 **The earlier claim that a busy cluster stops a clone was wrong.** D and E go on scanning while they are cut off. A' copied the other side's landings
 from them, so none was unknown to its own scan. An id whose landing a side has scanned never lands there again. But redundant bots give both sides an id
@@ -44,12 +43,28 @@ The first version also dropped the acknowledgements of stored outcomes, so known
 
 **Tests:** `simulation/second_quorum.rs`. On real processes, a copy without its `location` that missed one landing landed an id twice on 7eb1caa, and was suspended with the fix.
 
-**What remains impossible** for executors that only read the ledger: until the first landing that one side did not vote for is in its blocks, that side's
-messages, disks and blocks equal those of a run without a clone, in which it must land the id. An id that both sides get in that time lands twice, and one side can
-land what the other has refused.
-A' could instead announce its incarnation in a transaction, and every vote could wait for recent blocks. That sends bytes that no client asked for,
-makes three lagging scanners cost actions, and misses a clone of a running process, so it was not built.
+### The first window has no fix
+
+**Claim.** If A's whole state can be copied, promises 1 and 3 cannot both hold on a ledger that only rejects equal signatures.
+
+**Proof.** Let the copy and the partition happen at time t. Just after t, B gets the id x with one action, and D gets x with another.
+
+1. In run 1, there is no clone, and D and E fail at t. A, B and C are a healthy quorum, so they send the first action within 150 ms.
+2. In run 2, there is no clone, and B and C fail at t. A, D and E send the second action within 150 ms.
+3. In run 3, A acts as in run 1 and A' as in run 2. No packet crosses the partition, and the next block is up to 400 ms away, so each side sees exactly its own run. Both send, the signatures differ, and x lands twice. ∎
+
+The two quorums share only A, so this is the usual bound: three of five tolerate no voter that votes twice. Four of five would, but then two failures end the service.
+
+The proof needs no assumption about extra transactions, but it copies a running process. A clone that *starts* from a copied disk could announce its incarnation in a transaction, if every bare quorum sent only while its blocks were recent.
+That submits bytes that no client asked for, and makes a lagging scanner cost actions. Without it, the same three runs apply until a side has scanned the other's landing, with a restart of A in run 2. The peers' memory does not help, because D and E
+have heard nothing that the copy lacks. A clone on the same machine is [detected](bug-rollback-without-a-trace.md).
 **Expected failure:** `known_issue_identical_clone_across_a_partition_lands_an_id_twice`.
+
+### A theft suspends the only quorum
+
+In run 1, B and C are dead, and a thief lands a transaction T. In run 2, they are cut off with a clone of A, land the same bytes T, and refuse x. The thief has the key, so it can sign any bytes that executors can. A, D and E then see the same blocks
+and messages in both runs, and get a request for x. Serving it breaks promise 4 in run 2, and waiting breaks promise 1 in run 1. They wait, because that loses no money and an operator can end it.
+**Expected failure:** `known_issue_foreign_landing_suspends_the_only_quorum`.
 
 **When the partition heals,** a copy that is still waiting has announced the later incarnation, so the original exits when it hears of it. Whichever process
 the peers reach then recovers by the normal rule. `clone_and_original_never_both_complete_a_certificate` shows the exit in the simulator. It was
@@ -65,4 +80,4 @@ An independent tester (a model) showed both on real processes.
 - **`chown_blocks_cold_start`:** a `chown -R` made every directory look restored. It has [its own entry](bug-chown-counts-as-move.md).
 
 **Open.** A directory that was really moved waits for a dead machine, and never starts beside two lost disks, until its `location` is deleted. That is the price of demanding three replies
-for a copied disk. **Expected failure:** `known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine`.
+for a copied disk, and it [has no fix](bug-lost-disks-and-log-gaps.md). **Expected failure:** `known_issue_intact_disks_that_look_moved_wait_for_a_dead_machine`.

@@ -30,4 +30,6 @@ the next frames. It also protects no better: the marker is one more block that c
 
 **Tests.** `overwritten_sector_of_the_last_mirrored_frame_loses_nothing`, `cold_start_keeps_a_refusal_after_a_chmod_and_an_overwritten_sector_of_the_last_log_write`.
 
+That cluster test overwrote the second copy, which no replay needs, so it passed with a replay that ignores second copies. It now overwrites the first, and fails with that mutation.
+
 If sectors of both copies are overwritten, [`location` shows the loss](bug-refusal-precedes-renewal.md).

@@ -51,8 +51,13 @@ rewrites the affected segments. The retention postpones a segment with many such
 **Cost:** after a partition, 148 bytes from a peer per missed landing, at up to 20,000 per second, and one rewrite of each affected segment. The store's sync waits for a rewrite of the last segment,
 which takes up to 2 s and happens at most once a minute.
 
-**What remains:** a reader that passes the outcome before its completion gets it without a token. No executor can know the token while it is cut off. After a partition
-that outlasts the retention, no peer has the details any more.
+**What remains:** a reader that passes the outcome before its completion gets it under every token's filter. The transaction's bytes do not depend on the token, so a cut-off executor sees the same
+run whichever token sent the request. Its stream must have the outcome within 1 s, so it either gives it to a filter that it does not match, or withholds it from the one that it does. It does the first, and shows that the token is unknown.
+**Expected failure:** `known_issue_cut_off_executor_lists_a_landing_without_its_token`.
+
+After a partition that outlasts the retention, no peer has the details any more, and the landing is kept. That costs 146 bytes each, and changes no answer. Three active peers without it would prove it slot-bound, as in a repair.
+That was not built: the retention has then finished with those segments, the record has no pin to drop it by, and a wrong deletion would let an id land twice.
+**Expected failure:** `known_issue_landing_is_kept_after_a_partition_that_outlasts_the_retention`.
 
 **Tests:** `landing_from_a_block_alone_gets_its_token_and_leaves_with_the_retention`, and `tests/completion.rs` in `quorate-storage`.
 

@@ -11,8 +11,7 @@ makes an intact disk look restored. The file's name has the cluster, the executo
 
 **Cost:** one write to tmpfs per sync, and one page of memory per data directory until the next reboot. No format changes. A rolled-back disk that has lost nothing of importance now also waits for three active peers or every peer's reply.
 
-**Rejected:** a witness on another disk survives a reboot, but makes every vote wait for a second device, and a snapshot of a virtual machine includes it. Replacing `location` before each refusal counts
-would put two more syncs before the votes in the same frame, and help only against `restic`. The peers already remember each executor's log position and incarnations, but the two that remain in these cases have heard nothing since the snapshot.
+**Rejected:** a witness on another disk survives a reboot, but makes every vote wait for a second device, and a snapshot of a virtual machine includes it. The peers already remember each executor's log position and incarnations, but the two that remain in these cases have heard nothing since the snapshot.
 
 **Tests:** `tests/witness.rs` in `quorate-storage`, and `executor_whose_disk_is_rolled_back_without_a_trace_waits_for_the_holders_of_a_refusal` on real processes.
 
@@ -29,10 +28,9 @@ A stop is covered from the first sync of the log after it, which its confirmatio
 
 From u on, A, D and E have the same state, clocks and messages in both runs. They read the same blocks, because a refusal submits nothing. They therefore land x in run 2, after a client was told "refused". ∎
 
-The same holds for a stop, and for a last write whose copies are all erased: t is then the moment before that write. For `restic` the proof holds only within the 100 ms before `location` is renewed, and syncs before each refusal could close that window.
+The same holds for a stop. It does not hold for `restic` or an erased write, which leave the inode of `location` or its content: [that fix](bug-refusal-precedes-renewal.md) covers them across a reboot.
 
 The second assumption is a choice. Three executors could anchor each refusal in a transaction of their own before they answer. That spends fees on bytes that no client asked for, leaves every
 refusal `pending` during a ledger outage, and cannot cover a stop, which forbids sending.
 
-**Expected failures:** `known_issue_rolled_back_block_device_forgets_a_refusal`, `known_issue_snapshot_from_just_before_a_crash_is_a_restore_even_without_a_truncation`,
-`known_issue_overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write`.
+**Expected failure:** `known_issue_rolled_back_block_device_forgets_a_refusal`.

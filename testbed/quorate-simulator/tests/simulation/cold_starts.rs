@@ -172,6 +172,24 @@ fn known_issue_two_log_gaps_wait_for_a_dead_machine() {
     check_service(&mut world, &[A, B, C, D], outcome);
 }
 
+#[test]
+#[should_panic(expected = "has_started=[false, false]")]
+fn known_issue_one_gap_or_move_beside_two_lost_disks_ends_the_cluster() {
+    let has_started = [true, false].map(|has_gap| {
+        let (mut world, _) = start_world_with_landing();
+        let outage = kill_executors(&mut world, &ALL);
+        if has_gap {
+            world.damage_log_start(A, 2)
+        } else {
+            world.move_disk(A)
+        }
+        [B, C].into_iter().for_each(|index| _ = world.unmount_disk(index));
+        world.undo_fault(outage);
+        world.wait_until(TIMEOUT_US, World::is_ready)
+    });
+    assert!(has_started == [true; 2], "has_started={has_started:?}");
+}
+
 /// Neither side lands anything before both get the id, so the blocks show nothing. See `second_quorum.rs` for the other cases.
 #[test]
 #[should_panic(expected = "the id has landed twice")]

@@ -178,3 +178,15 @@ fn unknown_id_is_outside_the_retention_during_the_grace() {
         assert_eq!(world.get_result(call), Some(expected));
     }
 }
+
+/// An outcome without a token passes every filter of the outcome stream.
+#[test]
+#[should_panic(expected = "the token is unknown")]
+fn known_issue_cut_off_executor_lists_a_landing_without_its_token() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
+    let expected = Some(TokenId::from_name("bot"));
+    world.fire_trigger(&Trigger { token: expected, ..create_trigger(A) });
+    assert!(world.wait_until(TIMEOUT_US, |world| !world.list_outcomes(E).is_empty()));
+    assert_eq!(world.list_outcomes(E)[0].details.token, expected, "the token is unknown");
+}
