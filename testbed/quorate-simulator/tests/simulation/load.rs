@@ -173,3 +173,16 @@ fn overloaded_links_with_deep_buffers_reject_most_of_their_misses() {
     let figures = report.sum_figures();
     assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "{report}");
 }
+
+/// Without the bandwidth caps, these executors land every trigger of those seconds. See `bug-random-workload-misses.md`.
+#[test]
+#[should_panic(expected = "triggers miss after the outage")]
+fn known_issue_only_quorum_misses_while_it_finishes_the_intents_of_an_outage() {
+    let timeline = "[[phase]]\nrate = 40000\n\
+        [[fault]]\nat_s = 0.1\nduration_s = 10.8\nkind = 'kill'\ntargets = ['us-east']\n\
+        [[fault]]\nat_s = 1\nduration_s = 6\nkind = 'bandwidth'\nmbit_s = 21\ntargets = ['ap-northeast-1', 'eu-central-1']";
+    let report =
+        run_seeded_timeline(41, LoadSettings { scale: 0.05, cost_factor: 1.6, ..SETTINGS }, "global", 11, timeline);
+    let missed_count = Figures::sum(report.seconds[8..].iter().flatten()).get_missed_count();
+    assert_eq!(missed_count, 0, "triggers miss after the outage\n{report}");
+}
