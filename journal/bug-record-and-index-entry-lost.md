@@ -9,6 +9,17 @@ unfinished segment. A digest that matches without the unknown records shows that
 
 **Test:** `record_that_has_lost_its_index_entry_too_is_quarantined`.
 
-**Open.** One digest gives one hash. With several such records in one segment, as after a bad sector and a lost run, the disk cannot name what it has lost. Letting it start with every peer's reply is
+## Several records
+
+One digest gives one hash, and a bad sector takes about 31 records.
+
+**Fix.** The file `parity` has 127 partial digests per full segment, by the sequence number modulo 64 and modulo 63. Each group with one unknown record gives its hash, which can free another group. The segment's digest confirms the result,
+so the file needs no checksum, no sync and no new format version.
+
+**Cost.** 1 KiB per segment. A segment that 6ec0838 has filled gets its parity only when it is verified or rewritten.
+
+**Tests.** `records_of_bad_sectors_that_have_lost_their_index_entries_too_are_quarantined`, `records_of_a_sparse_segment_that_have_lost_their_index_entries_too_are_quarantined`.
+
+**Open.** With more lost hashes, as when a segment and its run are both deleted, the disk cannot name what it has lost. Letting it start with every peer's reply is
 unsafe: three disks with the same damage may have held a refusal's only copies. A third copy of every hash would add 8% to the store, and only require one more fault.
-**Expected failure:** `known_issue_two_records_of_a_segment_that_have_lost_their_index_entries_too_are_quarantined`.
+**Expected failure:** `known_issue_segment_that_is_lost_with_its_index_entries_is_quarantined`.

@@ -205,7 +205,7 @@ fn records_that_have_lost_their_hashes_too_are_dropped_only_on_request() {
     let (segment_paths, run_paths) = create_store(root.path());
     let epoch = open_store(root.path()).unwrap().get_epoch();
     modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)..get_record_offset(11)].fill(0));
-    fs::remove_file(&run_paths[0]).unwrap();
+    [&run_paths[0], &root.path().join("outcomes/parity")].into_iter().for_each(|path| fs::remove_file(path).unwrap());
     let error = open_store(root.path()).err().unwrap();
     assert!(matches!(&error, StorageError::Corrupt { path, .. } if *path == segment_paths[0]), "error={error}");
     let options = StoreOptions { drops_unknown_records: true, ..create_store_options() };
@@ -230,14 +230,52 @@ fn record_that_has_lost_its_index_entry_too_is_quarantined() {
     }
 }
 
-#[test]
-#[should_panic(expected = "UnknownKeys")]
-fn known_issue_two_records_of_a_segment_that_have_lost_their_index_entries_too_are_quarantined() {
+/// Erases the records of `indexes` in the first segment and the whole index, and expects their repair.
+fn check_repair_without_index(indexes: Range<usize>, is_verified: bool) {
     let root = tempfile::tempdir().unwrap();
     let (segment_paths, run_paths) = create_store(root.path());
-    modify_file(&segment_paths[0], |bytes| bytes[get_record_offset(9)..get_record_offset(11)].fill(0));
+    if is_verified {
+        ["parity", "manifest", "manifest-copy"]
+            .iter()
+            .for_each(|name| fs::remove_file(root.path().join("outcomes").join(name)).unwrap());
+        open_store(root.path()).unwrap();
+    }
+    modify_file(&segment_paths[0], |bytes| {
+        bytes[get_record_offset(indexes.start)..get_record_offset(indexes.end)].fill(0)
+    });
     fs::remove_file(&run_paths[0]).unwrap();
-    check_repair(root.path(), 9..11);
+    check_repair(root.path(), indexes.start as u64..indexes.end as u64);
+}
+
+#[test]
+fn records_of_bad_sectors_that_have_lost_their_index_entries_too_are_quarantined() {
+    // The last range needs several passes.
+    for (indexes, is_verified) in [(9..11, false), (30..62, true), (100..220, false)] {
+        check_repair_without_index(indexes, is_verified);
+    }
+}
+
+#[test]
+#[should_panic(expected = "UnknownKeys")]
+fn known_issue_segment_that_is_lost_with_its_index_entries_is_quarantined() {
+    check_repair_without_index(0..SEGMENT_CAPACITY as usize, false);
+}
+
+#[test]
+fn records_of_a_sparse_segment_that_have_lost_their_index_entries_too_are_quarantined() {
+    let root = tempfile::tempdir().unwrap();
+    let store = open_store(root.path()).unwrap();
+    let create = |index| Outcome { is_slot_bound: index < 100, ..create_outcome(index) };
+    store.import(&Vec::from_iter((0..COUNT).map(create))).unwrap();
+    store.sync().unwrap();
+    store.set_retention_floor(100);
+    wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty() && store.get_statistics().table_count == 3);
+    drop(store);
+    let outcomes_path = root.path().join("outcomes");
+    modify_file(&outcomes_path.join("0000000000.segment"), |bytes| bytes.truncate(bytes.len() - 2 * RECORD_BYTES));
+    list_files(&outcomes_path, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
+    let store = open_store(root.path()).unwrap();
+    wait_until(|| [254, 255].iter().all(|&index| store.is_quarantined(create(index).key)));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::manifest::{SegmentEntry, create_stamp, read_stamp};
 use super::memory::wait_until_unshared;
 use super::output::Pace;
 use super::page::MAX_OFFSET_BITS;
+use super::parity::Parity;
 use super::retention::{RetentionResult, apply_retention};
 use super::run::Run;
 use super::run_builder::{EntryCollector, count_retained, merge_runs};
@@ -102,13 +103,17 @@ impl Shared {
         }
         let table = self.find_table(segment_number).expect("a table is released only after it is indexed");
         let (mut collector, mut time_range) = (EntryCollector::default(), TimeRange::default());
-        let mut digest = Digest::default();
+        let (mut digest, mut parity) = (Digest::default(), Parity::default());
         for index in 0..self.layout.segment_capacity {
             let outcome = table.get_outcome(index as usize);
             collector.add_outcome(index, &outcome);
             time_range.add_outcome(&outcome);
-            digest += Digest::from_key(segment_number * self.layout.segment_capacity + index, outcome.key);
+            let sequence = segment_number * self.layout.segment_capacity + index;
+            let record_digest = Digest::from_key(sequence, outcome.key);
+            digest += record_digest;
+            parity.add_record(sequence, record_digest);
         }
+        parity.write(&self.layout, segment_number)?;
         let entry = SegmentEntry::new(digest, time_range, create_stamp(&self.layout.get_segment_path(segment_number)));
         self.manifest.update_entry(segment_number, |_| Some(entry))?;
         let run = collector.write_run(&self.layout, segment_number..segment_number + 1, self.get_pace())?;

@@ -7,6 +7,7 @@ use super::digest::Digest;
 use super::key_hashes::KeyHashFile;
 use super::manifest::{Manifest, create_stamp, read_stamp};
 use super::output::Pace;
+use super::parity::recover_hashes;
 use super::run::Run;
 use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
 use super::segment::{Layout, Record, list_damaged_sequences, salvage_segment, write_segment};
@@ -57,6 +58,7 @@ impl IndexRebuild<'_> {
         let mut unknown_sequences = list_damaged_sequences(layout, number, &records);
         let mut hashes = self.find_hashes(&unknown_sequences)?;
         unknown_sequences.retain(|sequence| !hashes.contains_key(sequence));
+        recover_hashes(layout, number, &records, &mut unknown_sequences, &mut hashes);
         let mut summary = SegmentSummary::new(layout, number, &records, stamp);
         summary.damaged_digest = hashes.iter().map(|(&sequence, &hash)| Digest::from_hash(sequence, hash)).sum();
         let entry = self.manifest.find_entry(number);

@@ -52,6 +52,7 @@ impl Shared {
         manifest.sync()?;
         let dropped_count = write_segment(layout, number, records, self.get_pace())?;
         self.dropped_counts.lock()[number as usize] = dropped_count;
+        summary.write_parity(layout, number)?;
         let segment_stamp = create_stamp(&layout.get_segment_path(number));
         manifest.update_entry(number, |entry| Some(SegmentEntry { segment_stamp, ..entry? }))
     }

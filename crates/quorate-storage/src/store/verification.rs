@@ -14,6 +14,7 @@ use super::digest::Digest;
 use super::filter::FilterEncoder;
 use super::manifest::{Manifest, SegmentEntry, create_stamp, read_stamp};
 use super::output::Pace;
+use super::parity::Parity;
 use super::run::{Run, RunCursor};
 use super::segment::{Layout, Record, RetainedSet, salvage_segment, write_segment};
 use super::time_ranges::{TimeRange, find_legacy_range};
@@ -30,6 +31,7 @@ pub(super) struct SegmentSummary {
     /// Only the index knows the keys of the damaged records, so the caller computes this.
     pub damaged_digest: Digest,
     pub time_range: TimeRange,
+    intact_parity: Parity,
     intact: RetainedSet,
     damaged: RetainedSet,
     has_dropped_records: bool,
@@ -38,10 +40,13 @@ pub(super) struct SegmentSummary {
 impl SegmentSummary {
     pub fn new(layout: &Layout, number: u64, records: &[Record], stamp: u64) -> Self {
         let (mut intact_digest, mut time_range) = (Digest::default(), TimeRange::default());
+        let mut intact_parity = Parity::default();
         for (sequence, record) in (number * layout.segment_capacity..).zip(records) {
             match record {
                 Record::Intact(outcome) => {
-                    intact_digest += Digest::from_key(sequence, outcome.key);
+                    let digest = Digest::from_key(sequence, outcome.key);
+                    intact_digest += digest;
+                    intact_parity.add_record(sequence, digest);
                     time_range.add_outcome(outcome);
                 }
                 Record::Damaged => time_range = TimeRange::UNBOUNDED,
@@ -53,10 +58,16 @@ impl SegmentSummary {
             intact_digest,
             damaged_digest: Digest::default(),
             time_range,
+            intact_parity,
             intact: RetainedSet::from_records(records, |record| matches!(record, Record::Intact(_))),
             damaged: RetainedSet::from_records(records, |record| matches!(record, Record::Damaged)),
             has_dropped_records: records.iter().any(|record| matches!(record, Record::Dropped)),
         }
+    }
+
+    /// A segment with damaged records keeps its earlier parity, which covers them.
+    pub fn write_parity(&self, layout: &Layout, number: u64) -> Result<()> {
+        if matches!(self.damaged, RetainedSet::None) { self.intact_parity.write(layout, number) } else { Ok(()) }
     }
 
     pub fn get_retained_digest(&self) -> Digest {
@@ -139,6 +150,7 @@ impl<'a> Verifier<'a> {
         let (retained_digest, segment_stamp) = (summary.get_retained_digest(), summary.stamp);
         // A copy may be in the page cache alone.
         sync_file(&self.layout.get_segment_path(number))?;
+        summary.write_parity(self.layout, number)?;
         self.manifest.update_entry(number, |recorded| {
             if let Some(entry) = recorded.filter(|entry| is_known || entry.matches_digest(retained_digest)) {
                 let time_range = entry.time_range.merge(summary.time_range);
