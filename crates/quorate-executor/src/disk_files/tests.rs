@@ -65,19 +65,33 @@ fn wait_until(mut predicate: impl FnMut() -> bool) {
 }
 
 /// Adds the outcomes of `indexes`, and logs a progress whose `followed_slot` says that the store has all below `end_index`.
+/// The files' names and lengths do not depend on the timing of the background threads.
 fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_floor: u64) {
-    let (DiskFiles { log, store, fingerprints }, _) = open_files(path).unwrap();
-    let mark = log.get_mark();
-    store.import(&Vec::from_iter(indexes.iter().copied().map(create_outcome))).unwrap();
-    let outcome_count = store.sync().unwrap();
+    let (directory, DiskFiles { log, store, fingerprints }, _) = start_files(path).unwrap();
+    directory.record_location().unwrap();
+    // The log prepares two spare segments, and would write an empty frame during the imports.
+    wait_until(|| path.join("log/000000000003.segment").exists());
+    drop(log);
+    for chunk in indexes.chunks(256) {
+        store.import(&Vec::from_iter(chunk.iter().copied().map(create_outcome))).unwrap();
+        let segment_count = store.sync().unwrap() / 256;
+        // The first four runs are merged into one, and the fifth stays beside it.
+        let expected = (segment_count * 256, segment_count.div_ceil(4) as usize);
+        wait_until(|| {
+            let statistics = store.get_statistics();
+            (statistics.index_entry_count, statistics.run_count) == expected
+        });
+    }
     fingerprints.update_fingerprint(&store).unwrap();
+    let outcome_count = store.get_count();
     let progress = Progress { followed_slot: end_index, outcome_count, retention_floor, ..Progress::from_init() };
     let mut batch = RecordBatch::new();
     fingerprints.encode_records(&[LogRecord::Progress(Box::new(progress))], &mut batch);
+    let (log, _) = Log::open(&directory, IgnoringListener).unwrap();
+    let mark = log.get_mark();
     log.append_mirrored(&batch);
     log.truncate_before(mark);
-    log.sync().unwrap();
-    wait_until(|| store.get_statistics().index_entry_count == outcome_count / 256 * 256);
+    drop(log);
     if retention_floor > 0 {
         store.set_retention_floor(retention_floor);
         wait_until(|| store.scan(0, 512).unwrap().outcomes.len() < 400);
@@ -159,11 +173,11 @@ fn progress_that_is_the_only_frame_left_still_identifies_its_store() {
     extend_history(&own, &[0, 1], 2, 0);
     extend_history(&other, &[0, 2], 1, 0);
     copy_file(&other, &own, Path::new("outcomes/0000000000.segment"));
-    // The first two blocks hold the fingerprint of the start, and the next two the progress.
+    // The first three blocks hold the fingerprint of the start and an empty frame, and the next two the progress.
     let path = own.join("log/000000000001.segment");
     let mut bytes = fs::read(&path).unwrap();
-    bytes[..2 * 4096].fill(0);
-    bytes.truncate(3 * 4096);
+    bytes[..3 * BLOCK_BYTES].fill(0);
+    bytes.truncate(4 * BLOCK_BYTES);
     fs::write(path, bytes).unwrap();
     assert!(!check_start(&own).unwrap().is_complete);
 }
@@ -317,7 +331,9 @@ fn damage_file(path: &Path, random: &mut StdRng) {
     let Some(mut bytes) = fs::read(path).ok().filter(|bytes| !bytes.is_empty()) else { return };
     let end_offset = bytes.len().min(*[16, 40_000].choose(random).unwrap());
     let offset = random.random_range(0..end_offset);
-    match random.random_range(0..4) {
+    let kind = random.random_range(0..4);
+    println!("kind={kind}, offset={offset}, length={}", bytes.len());
+    match kind {
         0 => return fs::remove_file(path).unwrap(),
         1 => bytes.truncate(offset),
         2 => bytes[offset] ^= 1 << random.random_range(0..8),
@@ -326,7 +342,7 @@ fn damage_file(path: &Path, random: &mut StdRng) {
     fs::write(path, bytes).unwrap();
 }
 
-/// `QUORATE_DISK_SEEDS=FIRST..END` selects other seeds.
+/// `QUORATE_DISK_SEEDS=FIRST..END` selects other seeds. A seed gives the same mixtures and damage in every run.
 #[test]
 fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
     let seeds = std::env::var("QUORATE_DISK_SEEDS").unwrap_or("0..4".to_owned());
@@ -336,18 +352,19 @@ fn any_mixture_or_damage_gives_whole_data_or_a_recorded_loss() {
         let (root, random) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
         let histories = create_histories(root.path(), random);
         for round in 0..20 {
+            let random = &mut StdRng::seed_from_u64(seed << 8 | round as u64);
             let (path, base) = (root.path().join(format!("round-{round}")), histories.choose(random).unwrap());
             copy_files(base, &path);
             // The manifest then has the stamps of these files.
             drop(open_files(&path).unwrap());
-            println!("seed={seed}, round={round}, base={base:?}");
+            println!("seed={seed}, round={round}, base={:?}", base.file_name());
             let source_count = random.random_range(0..3);
             for _ in 0..source_count {
                 let source = histories.choose(random).unwrap();
                 let mut names = list_files(source);
                 names.shuffle(random);
                 names.truncate(*[1, 2, 5, 12, 100].choose(random).unwrap());
-                println!("copying from source={source:?}: names={names:?}");
+                println!("copying from source={:?}: names={names:?}", source.file_name());
                 names.iter().for_each(|name| copy_file(source, &path, name));
             }
             let names = list_files(&path);
