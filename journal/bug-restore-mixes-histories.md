@@ -54,7 +54,8 @@ history in which another id took that landing's sequence number.
 fingerprint repeats that after a restart, until every peer is copied. One intact copy among the five then suffices. The same mistake on all five could leave none, so the start also looks for a key that is stored twice, which is
 what an outcome that has crossed a segment's end leaves behind. That counts as a loss.
 
-**Cost.** Each executor receives all outcomes once during the upgrade from 7eb1caa or earlier.
+**Cost.** Each executor receives all outcomes once during the upgrade from 7eb1caa or earlier. With 3.1 million outcomes the first start took 27.8 s instead of 6.3 s, and a repetition 9.0 s
+(a development build against a release, one run, on 32 cores with a load above 100). The copy from a peer that returns takes a round trip per page of keys.
 
 **Undone.** Such a directory first counted as moved, so that a cold start needed every executor. That left no gap, but an ordinary upgrade with a dead machine did not start.
 

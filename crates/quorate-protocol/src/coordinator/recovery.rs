@@ -371,7 +371,16 @@ impl Coordinator {
         let active_replied =
             replied.filter(|peer| self.get_reply(peer).is_some_and(|reply| reply.phase == Phase::Active));
         let is_discovery_over = now_us >= chosen_us + self.cluster.max_round_trip_us + DISCOVERY_MARGIN_US;
-        if active_replied.len() >= quorum_size {
+        let is_failing = |Source { has_failed, first_attempt_us, .. }| {
+            has_failed && first_attempt_us.is_some_and(|attempt_us| now_us >= attempt_us + SOURCE_TIMEOUT_US)
+        };
+        // An unverified store would otherwise have to copy such a peer again, under load.
+        let is_worth_waiting = |peer: ExecutorIndex| {
+            let source = self.recovery.sources[peer];
+            (source.is_copying || self.peers[peer].is_active()) && !is_failing(source)
+        };
+        let has_copied_working_peers = (self.get_uncopied_peers() - self.silent).filter(is_worth_waiting).is_empty();
+        if active_replied.len() >= quorum_size && has_copied_working_peers {
             let followed_slots = active_replied.iter().filter_map(|peer| Some(self.get_reply(peer)?.followed_slot));
             // This executor vouches for the blocks that it skips, so a whole quorum must have followed them.
             self.start_block_scan(followed_slots.min().unwrap_or(0).max(self.progress.followed_slot));
@@ -383,9 +392,6 @@ impl Coordinator {
         self.expire_bulk(now_us);
         let reachable = self.cluster.peers - self.silent;
         let active = reachable.filter(|peer| self.peers[peer].is_active());
-        let is_failing = |Source { has_failed, first_attempt_us, .. }| {
-            has_failed && first_attempt_us.is_some_and(|attempt_us| now_us >= attempt_us + SOURCE_TIMEOUT_US)
-        };
         let failing = active.filter(|peer| is_failing(self.recovery.sources[peer]));
         if active.len() >= quorum_size {
             // Every active peer is asked, and the first replies suffice.

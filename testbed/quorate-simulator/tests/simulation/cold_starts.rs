@@ -88,6 +88,18 @@ fn three_unverified_stores_copy_a_landing_that_their_logs_claim() {
 }
 
 #[test]
+fn unverified_store_copies_every_active_peer_before_it_serves() {
+    let (mut world, outcome) = start_world_with_landing();
+    world.run_for(10 * SECOND);
+    let outage = kill_executors(&mut world, &[A]);
+    world.mix_earlier_disk(A, outcome.key);
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 300 * MS }.with_targets([E]));
+    world.undo_fault(outage);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_active_executors().contains(A)));
+    assert_eq!(world.find_coordinator(A).unwrap().get_uncopied_peers(), ExecutorSet::EMPTY);
+}
+
+#[test]
 fn three_unverified_stores_start_alone_and_copy_the_peers_that_return() {
     let (mut world, outcome, absence) = start_mixed_disks(&[D, E]);
     let outage = kill_executors(&mut world, &ALL);
