@@ -20,6 +20,12 @@ The faults around each period of over 1,000 misses were then repeated alone, in 
 | 11, 141 to 145 | 24,331 | Bandwidth caps end while us-east recovers behind them. | It repeats with the preceding cold start (26,811 to 76,356 in three runs), and hardly without (106). About 95,000 intents are still open when the caps end, and the only quorum falls behind while it finishes them and serves two recoveries. Open, [see below](#after-bandwidth-caps). |
 | 09, 323; 09, 351; 11, 155 to 157 | 12,323; 1,595; 30,034 | A delay or a second power loss begins. | None repeats alone, nor do the first and the last on a preloaded history. Not traced. |
 
+## After a pause of all
+
+In the simulator, pauses of 0.5 and 1 s cost no later trigger at 2,000 or 40,000/s. After one of 3 s, the triggers of the first 40 to 60 ms are rejected at both rates, and at 40,000/s another 2% of that
+second's are refused. By reading, the rejection is `stale_feed`: the pin has expired, and the next is known only with the peers' first heartbeats. A rejected id stays unused.
+The expected failure is `known_issue_first_triggers_after_a_pause_of_all_executors_miss`.
+
 ## After a ledger outage
 
 **Causes.** Each executor loaded a new snapshot of the state, which takes 0.5 to 0.7 s. And all five had pinned a frozen slot throughout the outage, so 200,000

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prost::Message;
-use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS};
+use quorate_api::limits::{DEFAULT_WINDOW_MS, MAX_WAIT_MS, MAX_WINDOW_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, Operation, check_intent_size, parse_intent_id, proto};
 use quorate_types::{Address, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
@@ -197,7 +197,8 @@ impl Client {
             let call = NewCall {
                 default_pin_slot: named_slot.is_none().then_some(pinned_slot),
                 pinned_slot: Some(pinned_slot).filter(|&slot| bound_slot.is_none_or(|bound_slot| bound_slot == slot)),
-                allows_backups: local_time_ms <= unix_time_us / 1_000 + MAX_BACKUP_LEAD_MS,
+                allows_backups: local_time_ms <= unix_time_us / 1_000 + MAX_BACKUP_LEAD_MS
+                    && intent.window_ms <= MAX_WINDOW_MS,
                 endpoint_index: options.first_endpoint,
                 context: self.driver.observer.is_some().then_some(options.context),
                 completion,

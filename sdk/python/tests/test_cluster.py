@@ -188,9 +188,11 @@ async def test_empty_window_is_rejected_without_a_backup(client: Client) -> None
     assert statistics.datagram_backup_count + statistics.stream_backup_count == 0
 
 
-async def test_future_trigger_time_is_rejected_without_a_backup(client: Client) -> None:
+async def test_future_trigger_time_or_excessive_window_is_rejected_without_a_backup(client: Client) -> None:
     with pytest.raises(RejectedError, match="invalid_timestamp"):
         await client.submit(create_intent(triggered_at_ms=int(time.time() * 1000) + 600_000))
+    with pytest.raises(RejectedError, match="window_ms"):
+        await client.submit(create_intent(window_ms=60_001))
     statistics = client.get_statistics()
     assert statistics.datagram_backup_count + statistics.stream_backup_count == 0
 

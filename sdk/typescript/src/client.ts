@@ -3,7 +3,7 @@
 import { once } from "node:events";
 
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
-import { monotonicClock } from "./clocks.js";
+import { MAX_WINDOW_MS, monotonicClock } from "./clocks.js";
 import { addJsonMethod } from "./decoding.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
@@ -88,12 +88,13 @@ export class Client {
       const triggeredAtMs = Math.max(0, localTimeMs + clockOffset.getCorrectionMs(unixTimeMs - ageMs, now - ageMs));
       const namedSlot = intent.pinnedSlot ?? boundSlot;
       const encoded = encodeSubmit(tag, intent, triggeredAtMs, namedSlot === undefined ? table.pinSlot : undefined);
-      const deadline = now + (intent.windowMs ?? DEFAULT_WINDOW_MS) - ageMs;
+      const windowMs = intent.windowMs ?? DEFAULT_WINDOW_MS;
+      const deadline = now + windowMs - ageMs;
       // The router never ends an intent with `pending`.
       const onFinish = (result: Answer | Error) =>
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);
       const call = new Call(tag, encoded, "submit", deadline, now + this.#options.timeoutMs, onFinish);
-      call.allowsBackups = localTimeMs <= unixTimeMs + MAX_BACKUP_LEAD_MS;
+      call.allowsBackups = localTimeMs <= unixTimeMs + MAX_BACKUP_LEAD_MS && windowMs <= MAX_WINDOW_MS;
       const { onProvisional } = checkKeys("options", options, ["onProvisional"]);
       call.onProvisional =
         onProvisional &&

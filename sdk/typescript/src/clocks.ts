@@ -5,7 +5,7 @@ import { uptime } from "node:os";
 /** A smaller change of the offset is no step. */
 const STEP_THRESHOLD_MS = 10;
 /** The longest window. After a longer backward step, a stamp that would be older than this counts as a fresh one. */
-const MAX_WINDOW_MS = 60_000;
+export const MAX_WINDOW_MS = 60_000;
 const MAX_SEGMENT_COUNT = 64;
 /** Two readings of the uptime, which has a resolution of 10 ms, may differ by this much without a suspension. */
 const UPTIME_ERROR_MS = 20;

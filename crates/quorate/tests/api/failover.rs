@@ -90,12 +90,14 @@ async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outl
 }
 
 #[tokio::test]
-async fn future_trigger_time_is_rejected_without_a_backup() {
+async fn future_trigger_time_or_excessive_window_is_rejected_without_a_backup() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect(0).await;
     let triggered_at_ms = Some(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 600_000);
     let result = client.submit(&Intent { triggered_at_ms, ..create_intent("future", 0) }).await;
     assert!(matches!(&result, Err(ClientError::Rejected(error)) if error.code == "invalid_timestamp"), "{result:?}");
+    let result = client.submit(&Intent { window_ms: 60_001, ..create_intent("long", 0) }).await;
+    assert!(matches!(&result, Err(ClientError::Rejected(error)) if error.code == "invalid_field"), "{result:?}");
     let statistics = client.get_statistics();
     assert_eq!(statistics.datagram_backup_count + statistics.stream_backup_count, 0);
 }

@@ -20,6 +20,7 @@ from .routing.call import Call, Kind
 from .routing.copies import Statistics
 from .v1.executor_pb2 import GetTemporarySignerRequest, TemporarySigner
 from .v1.preview_pb2 import Provisional
+from .wall_clock import MAX_WINDOW_MS
 
 # Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 CONNECT_GRACE_PERIOD_MS = 1_000
@@ -140,7 +141,7 @@ class Client:
         deadline = now + window_ms - age_ms
         on_finish = partial(resolve_future, future)
         call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
-        call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS
+        call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS and window_ms <= MAX_WINDOW_MS
         if bound_slot in (None, named_slot):
             call.pinned_slot = default_pin_slot if named_slot is None else named_slot
         return call, now

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, create_topology};
 
@@ -122,6 +123,15 @@ fn known_issue_overloaded_links_with_shallow_buffers_use_up_the_ids_of_short_win
     let report = run_narrow_links(41, 140, 24);
     let figures = report.sum_figures();
     assert_eq!(figures.rejected_count, figures.get_missed_count(), "missed without a rejection:\n{report}");
+}
+
+/// See `bug-random-workload-misses.md`.
+#[test]
+#[should_panic(expected = "missed after the pause")]
+fn known_issue_first_triggers_after_a_pause_of_all_executors_miss() {
+    let fault = "kind = 'pause'\ntargets = ['us-east', 'eu-central', 'ap-northeast']\nat_s = 0\nduration_s = 4";
+    let report = run_timeline("global", 5, &format!("[[phase]]\nrate = 4000\n[[fault]]\n{fault}"));
+    assert_eq!(Figures::sum(&report.seconds[4]).get_missed_count(), 0, "missed after the pause:\n{report}");
 }
 
 #[test]
