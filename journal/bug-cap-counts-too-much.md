@@ -23,7 +23,8 @@ The checker no longer excuses a voter that lacked an outcome. It waits for the r
 
 **What cannot be known.** While a peer is down, a presumed amount stays: that peer may be the only voter that saw the landing. It affects only its executor, so
 a refusal needs three of them (`presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down`). And the reports are sums: a presumed landing is
-refunded wrongly if every peer that has counted it lacks as much of this executor's other landings.
+refunded wrongly if every peer that has counted it lacks as much of this executor's other landings. With two peers down, the one executor is enough for a refusal
+(`known_issue_presumed_landing_refuses_an_intent_while_two_peers_are_down`). No rule avoids that: the three see the same if the other two have landed the intent with its vote, and its node has omitted the landing.
 
 **Cost.** Two new kinds of log record, in version 5. An executor with a cap sends its reports also while it has spent nothing.
 

@@ -11,7 +11,8 @@ have no cap, and a reservation's sum ends with its last reservation. A log that 
 
 Once any cap exists, a charge names every mint. A bot can then create counters without a configuration change, so past 32,768 counters a mint without a cap
 gets none of its own. Its later cap first started at zero. Such mints now share 4,096 counters by a hash, and a mint's own counter starts at the shared value
-(`cap_that_a_mint_gets_past_the_limit_of_counters_includes_its_earlier_landings`). That is an upper bound; exact sums for any number of mints need unbounded memory.
+(`cap_that_a_mint_gets_past_the_limit_of_counters_includes_its_earlier_landings`). That is an upper bound; exact sums for any number of mints need unbounded memory
+(`known_issue_cap_that_an_unused_mint_gets_past_the_limit_of_counters_includes_other_mints`).
 
 **Cost.** A checkpoint writes about 47 bytes per counter and second, which is 1.5 MB/s at that limit.
 

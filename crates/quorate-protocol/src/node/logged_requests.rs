@@ -86,7 +86,7 @@ impl<D: Driver> Node<D> {
             // After a restart of all, no peer had counted the last landings when it replied.
             for intent in reserved {
                 if let Ok(Some(outcome)) = self.driver.read_outcome(intent.terms.key).await {
-                    self.spending.add_peer_landing(counters, &outcome, &intent.requests, intent.terms.deadline_ms);
+                    self.spending.add_peer_landing(counters, &outcome, intent);
                 }
             }
             self.spending.subtract_reservations(counters, &expired_keys);

@@ -38,7 +38,15 @@ pub fn replay_log(records: Vec<LogRecord>, is_formatted: bool, outcome_count: u6
                 let (close, close_token) = (record.close, close_tokens.remove(&terms.key));
                 unfinished.insert(
                     terms.key,
-                    UnfinishedIntent { terms, max_expiry_slot, requests, has_record, close, close_token },
+                    UnfinishedIntent {
+                        terms,
+                        max_expiry_slot,
+                        requests,
+                        has_record,
+                        close,
+                        close_token,
+                        reserved_s: None,
+                    },
                 );
             }
             LogRecord::CloseToken(key, token) => _ = close_tokens.insert(key, token),

@@ -57,6 +57,8 @@ pub struct UnfinishedIntent {
     pub close: Option<Close>,
     /// The token for a refusal that none of `requests` explains.
     pub close_token: Option<TokenId>,
+    /// The Unix time at which a peer has reserved the charges of `requests`, if it knows that.
+    pub reserved_s: Option<u64>,
 }
 
 /// The order in which a link sends what waits for it.

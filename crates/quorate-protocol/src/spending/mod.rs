@@ -28,6 +28,7 @@ pub use self::reports::SpendingReport;
 use crate::wire::LogRecord;
 use crate::{
     Budget, Cap, IntentKey, MAX_WINDOW_MS, Outcome, OutcomeStatus, PeriodCaps, RequestSummary, Resource, Slot,
+    UnfinishedIntent,
 };
 
 /// Past this many counters, a mint without a cap gets none of its own. Every checkpoint writes all of them.
@@ -216,6 +217,11 @@ impl SpendingMeter {
         self.state.lock().reservations.contains_key(&key)
     }
 
+    /// Returns the Unix time at which a vote of this executor has reserved the intent's charge, if that is known.
+    pub fn find_reserved_s(&self, key: IntentKey) -> Option<u64> {
+        self.state.lock().reservations.get(&key)?.reserved_s
+    }
+
     /// Releases the reservation of an intent whose votes by this executor are in no certificate.
     pub fn refund_reservation(&self, key: IntentKey) {
         self.state.lock().release_reservation(key);
@@ -260,20 +266,15 @@ impl SpendingMeter {
         state.counters.iter().map(to_confirmed).collect()
     }
 
-    /// Adds what `outcome` has spent to the `counters` of a peer that had only reserved `requests`, if it is certainly a
+    /// Adds what `outcome` has spent to the `counters` of a peer that had only reserved `intent`, if it is certainly a
     /// landing of the present period.
-    pub fn add_peer_landing(
-        &self,
-        counters: &mut Counters,
-        outcome: &Outcome,
-        requests: &[RequestSummary],
-        deadline_ms: u64,
-    ) {
-        let (state, window_start_s) = (self.state.lock(), compute_window_start_s(deadline_ms));
-        for (budget, amount) in compute_spent_amounts(outcome, requests) {
+    pub fn add_peer_landing(&self, counters: &mut Counters, outcome: &Outcome, intent: &UnfinishedIntent) {
+        let (state, deadline_ms) = (self.state.lock(), intent.terms.deadline_ms);
+        let earliest_s = intent.reserved_s.unwrap_or(compute_window_start_s(deadline_ms)).min(deadline_ms / 1000);
+        for (budget, amount) in compute_spent_amounts(outcome, &intent.requests) {
             let counter = counters.get(&budget).copied().unwrap_or_default();
-            let updated_s = counter.updated_s.max(state.now_s).max(window_start_s);
-            if window_start_s >= state.get_period_start_s(updated_s) && !state.is_optional(budget) {
+            let updated_s = counter.updated_s.max(state.now_s).max(earliest_s);
+            if earliest_s >= state.get_period_start_s(updated_s) && !state.is_optional(budget) {
                 let spent = state.get_spent(&counter, updated_s).saturating_add(amount);
                 counters.insert(budget, Counter { updated_s, spent });
             }

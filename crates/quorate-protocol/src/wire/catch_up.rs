@@ -121,6 +121,7 @@ mod tests {
             has_record: true,
             close: None,
             close_token: None,
+            reserved_s: None,
             terms: IntentTerms { key: IntentKey([7; 16]), kind: IntentKind::SlotBound(1), deadline_ms: 300 },
             max_expiry_slot: 9,
             requests: Vec::new(),

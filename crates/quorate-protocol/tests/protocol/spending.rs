@@ -426,6 +426,21 @@ fn cap_that_a_mint_gets_past_the_limit_of_counters_includes_its_earlier_landings
     assert!(matches!(list_amounts(&restored)[..], [(0, 0), (1, 0), (51..60, 0)]), "{:?}", list_amounts(&restored));
 }
 
+/// See `bug-spending-record-overflow.md`.
+#[test]
+#[should_panic(expected = "the cap counts too much")]
+fn known_issue_cap_that_an_unused_mint_gets_past_the_limit_of_counters_includes_other_mints() {
+    let meter = create_meter(0);
+    land_mint_transfers(&meter, 0..20_000);
+    let create_mint_cap = |number| Cap {
+        name: "mint".into(),
+        budget: Budget { token: None, resource: create_mint(number) },
+        maximum: 100,
+    };
+    meter.set_caps(PeriodCaps { period_s: 60, caps: (30_000..30_010).map(create_mint_cap).collect() });
+    assert_eq!(list_amounts(&meter), [(0, 0); 10], "the cap counts too much");
+}
+
 #[test]
 fn no_peer_adopts_the_sum_of_a_period_that_began_before_its_own() {
     for (old_period_s, expected) in [(3_600, 0), (20, 70)] {

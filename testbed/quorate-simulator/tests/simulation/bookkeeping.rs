@@ -4,7 +4,8 @@ use std::num::NonZeroU8;
 
 use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{
-    ActionKind, CapSettings, ChainSettings, FaultKind, MS, SECOND, Settings, Trigger, World, create_topology, run_seed,
+    ActionKind, CapSettings, ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology,
+    run_seed,
 };
 
 use crate::fixture::*;
@@ -285,6 +286,34 @@ fn presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down() {
     world.undo_fault(partition);
     world.run_for(5 * SECOND);
     assert!(matches!(list_usage(&world)[..], [(1.., 0), (0, 0), (0, 0), (0, 0)]), "{:?}", list_usage(&world));
+}
+
+/// See `bug-cap-counts-too-much.md`. Nothing has landed, and the only quorum needs A.
+#[test]
+#[should_panic(expected = "the cap counts too much")]
+fn known_issue_presumed_landing_refuses_an_intent_while_two_peers_are_down() {
+    let mut world = start_world(Settings { retention_slots: Some(10), ..create_capped_settings(3) });
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    for intent_number in 0..3 {
+        world.fire_trigger(&Trigger { flags, is_abandoned: true, ..create_capped_trigger(intent_number, A) });
+    }
+    world.run_for(10 * SECOND);
+    world.apply_fault(FaultKind::Kill.with_targets([D, E]));
+    world.undo_fault(partition);
+    world.run_for(5 * SECOND);
+    assert_eq!(sum_transfers(&world), 0);
+    // One of three consecutive pins transfers 3.
+    for (intent_number, offset) in (3..).zip([0, -1, -2]) {
+        let flags = RequestFlags { is_slot_bound: false, is_dry_run: true };
+        let call = world.fire_trigger(&Trigger {
+            flags,
+            pin: Pin::Default(offset),
+            ..create_capped_trigger(intent_number, B)
+        });
+        assert!(world.wait_until(TIMEOUT_US, |world| world.get_result(call).is_some()));
+        assert!(matches!(world.get_result(call), Some(Answer::DryRunCertified { .. })), "the cap counts too much");
+    }
 }
 
 #[test]

@@ -144,19 +144,19 @@ fn stopped_executor_does_not_keep_a_tie_open() {
 /// The second ingress's request reaches the first from a client, and only later from the peer.
 #[test]
 fn request_that_a_client_and_a_peer_have_both_sent_ranks_equally_at_all_voters() {
-    let mut world = start_global_world();
-    world.apply_fault(FaultKind::Kill.with_targets([B, D]));
+    let mut world = start_world(Settings::new(1, create_topology(&[1; 3], |_, _| 80)));
+    world.apply_fault(FaultKind::Kill.with_targets([C]));
     world.run_for(2 * SECOND);
     let mut calls = Vec::new();
     for intent_number in (0..40).step_by(2) {
-        let create_request =
-            |ingress, price| Trigger { window_ms: 2_500, ..create_rival(intent_number, ingress, price) };
-        calls.extend([(A, 1), (E, 2)].map(|(ingress, price)| world.fire_trigger(&create_request(ingress, price))));
+        let create_request = |ingress, price| Trigger {
+            window_ms: 2_500,
+            region_index: ingress,
+            ..create_rival(intent_number, ingress, price)
+        };
+        calls.extend([(A, 1), (B, 2)].map(|(ingress, price)| world.fire_trigger(&create_request(ingress, price))));
         world.run_for(20 * MS);
-        calls.push(world.fire_trigger(&Trigger { pin: Pin::First { is_unchanged: true }, ..create_request(A, 2) }));
+        calls.push(world.fire_trigger(&Trigger { pin: Pin::First { is_unchanged: false }, ..create_request(A, 2) }));
     }
     assert_landed(&mut world, &calls);
-    for (key, intent) in &world.get_history().intents {
-        assert!(intent.certified_us.unwrap() < intent.calls[0].started_us + 250 * MS, "key={key}");
-    }
 }

@@ -79,3 +79,17 @@ fn intent_whose_only_voter_has_restarted_is_refused_after_the_expiry_of_that_vot
     let timeout_us = get_lifetime_us(&world) + 3 * SECOND;
     assert_refused_within(&mut world, &calls, timeout_us, RefusalReason::QuorumTimeout);
 }
+
+/// See `bug-misses-with-a-live-quorum.md`.
+#[test]
+#[should_panic(expected = "missed: outage_us=2200000")]
+fn known_issue_long_window_does_not_outlast_a_partition_of_its_ingress() {
+    for outage_us in [SECOND / 5, 11 * SECOND / 5] {
+        let mut world = start_world(create_settings());
+        let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+        let call = world.fire_trigger(&Trigger { window_ms: 60_000, ..create_trigger(A) });
+        world.run_for(outage_us);
+        world.undo_fault(partition);
+        assert!(await_outcome(&mut world, call).get_signature().is_some(), "missed: outage_us={outage_us}");
+    }
+}

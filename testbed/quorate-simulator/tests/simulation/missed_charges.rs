@@ -22,6 +22,15 @@ fn list_counts(world: &World) -> Vec<u64> {
     world.list_cap_usage().iter().map(|usage| usage.spent + usage.reserved).collect()
 }
 
+/// No period of 60 s contains the longest window, so only the time of a reservation shows its period.
+fn start_world_in_new_period() -> World {
+    let cap = Some(CapSettings { token: TokenId::from_name("capped"), maximum: 100, period_s: 60 });
+    let mut world = start_world(Settings { cap, ..create_settings() });
+    // A run starts with a period.
+    assert!(world.wait_until(61 * SECOND, |world| world.get_time_us() / SECOND % 60 == 1));
+    world
+}
+
 /// Five quorums in turn each land at least 7 of a cap of 30. Each executor is in three of them.
 fn spend_in_changing_quorums(mut world: World, fault: impl Fn(&mut World, [usize; 2]) -> Vec<FaultId>) -> u64 {
     for first in ALL {
@@ -97,7 +106,7 @@ fn announced_charge_stays_reserved_until_its_block_is_final() {
 
 #[test]
 fn restart_of_all_counts_the_last_landings_at_executors_that_had_not_voted() {
-    let mut world = start_capped_world(create_settings(), 1_000);
+    let mut world = start_world_in_new_period();
     world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
     drop_messages(&mut world, &ALL, &[D, E]);
     for intent_number in 0..5 {
@@ -116,11 +125,7 @@ fn restart_of_all_counts_the_last_landings_at_executors_that_had_not_voted() {
 #[test]
 fn landing_early_in_a_period_reaches_every_count_although_its_voters_have_crashed() {
     for waits_for_checkpoints in [false, true] {
-        // No period of 60 s contains the longest window. A run starts with a period.
-        let cap = Some(CapSettings { token: TokenId::from_name("capped"), maximum: 100, period_s: 60 });
-        let mut world = start_world(Settings { cap, ..create_settings() });
-        let is_period_new = |world: &World| world.get_time_us() / SECOND % 60 == 1;
-        assert!(world.wait_until(61 * SECOND, is_period_new));
+        let mut world = start_world_in_new_period();
         world.apply_fault(FaultKind::Kill.with_targets([D, E]));
         world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
         world.apply_fault(FaultKind::BlockLag { delay_us: 10 * SECOND }.with_targets(ALL));
