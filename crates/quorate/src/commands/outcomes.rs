@@ -122,6 +122,14 @@ async fn export_period(
             row_count += 1;
         }
     }
+    // The filter hides an outcome whose token only the lacking copies name.
+    if token.is_some() && source.list_gaps().is_empty() && source.lacks_original_copies(&period_ms).await {
+        let mut pages = ComparedPages::new(source, &StreamOutcomesRequest { token: None, ..request });
+        while let Some(outcomes) = pages.read_page(source).await {
+            outcomes.iter().for_each(|merged| _ = source.match_outcome(merged, &period_ms, token.as_deref()));
+        }
+    }
+    source.check_refills(&period_ms, token.is_some()).await?;
     source.check_retention(&period_ms).await?;
     if let Some(token) = token.filter(|_| row_count == 0) {
         let names = &source.token_names;

@@ -1,14 +1,17 @@
 //! Reads the outcomes of a period from every executor that answers.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quorate_api::proto::{StoredOutcome, StreamOutcomesRequest};
 use quorate_client::{ExecutorClient, OutcomeSubscription};
 use quorate_types::ExecutorSet;
+use tokio::time::Instant;
 
-use super::export_copies::{MAX_SPREAD_MS, MergedOutcome, list_unknown_fields};
+use super::export_copies::{MergedOutcome, list_unknown_fields};
+use super::export_refills::MAX_SPREAD_MS;
 use super::export_source::ExportSource;
 
 /// A peer's stream is read this far beyond the first stream's time, so that it has listed the same outcomes.
@@ -18,6 +21,7 @@ const LOOKUP_KEY_COUNT: usize = 10_000;
 /// The matching outcomes that one executor had stored when it sent the first page.
 pub struct OutcomePages {
     subscription: OutcomeSubscription,
+    position: u64,
     end_position: Option<u64>,
     is_finished: bool,
     row_count: usize,
@@ -28,14 +32,20 @@ pub struct OutcomePages {
 impl OutcomePages {
     pub fn new(executor: &ExecutorClient, request: StreamOutcomesRequest) -> Self {
         let subscription = executor.subscribe_matching_outcomes(request);
-        Self { subscription, end_position: None, is_finished: false, row_count: 0, time_ms: 0 }
+        Self { subscription, position: 0, end_position: None, is_finished: false, row_count: 0, time_ms: 0 }
     }
 
-    /// Returns no outcome only at the end.
+    /// Returns no outcome only at the end. Fails if the position does not advance for `timeout`: an executor whose disk
+    /// has stalled sends empty pages.
     pub async fn read_page(&mut self, timeout: Duration) -> anyhow::Result<Vec<StoredOutcome>> {
+        let mut deadline = Instant::now() + timeout;
         while !self.is_finished {
-            let page = tokio::time::timeout(timeout, self.subscription.read_page()).await;
-            let page = page.with_context(|| format!("no page in {timeout:?}"))??;
+            let page = tokio::time::timeout_at(deadline, self.subscription.read_page()).await;
+            let page =
+                page.with_context(|| format!("no outcome after position {} in {timeout:?}", self.position))??;
+            if page.position > self.position {
+                (self.position, deadline) = (page.position, Instant::now() + timeout);
+            }
             let end_position = *self.end_position.get_or_insert(page.end_position);
             // A restored backup keeps a cursor before its end valid.
             ensure!(
@@ -68,9 +78,9 @@ impl OutcomePages {
 struct Listings {
     /// The indexes of the streams that have listed the outcome.
     indexes: ExecutorSet,
-    /// Each with whether its copy is refilled.
-    times_ms: Vec<(u64, bool)>,
-    /// The first token that a stream has listed.
+    /// Each with its refilled period, if any.
+    times_ms: Vec<(u64, Option<Range<u64>>)>,
+    /// The token in the first listing.
     token: Option<String>,
     has_other_token: bool,
     is_returned: bool,
@@ -130,10 +140,10 @@ impl ComparedPages {
                 incomplete_keys.push(outcome.intent_key.clone());
             }
             let mut listed = MergedOutcome::new(outcome);
-            times_ms.into_iter().for_each(|(time_ms, is_refilled)| listed.add_time(time_ms, is_refilled));
+            times_ms.into_iter().for_each(|(time_ms, refill_ms)| listed.add_time(time_ms, refill_ms));
             merged.push(listed);
         }
-        let mut completed = source.find_outcomes_by_key(&incomplete_keys).await;
+        let mut completed = source.wait_for_copies(&incomplete_keys).await;
         Some(merged.into_iter().map(|listed| completed.remove(&listed.outcome.intent_key).unwrap_or(listed)).collect())
     }
 
@@ -148,11 +158,12 @@ impl ComparedPages {
         for outcome in &outcomes {
             let listings = self.listings.entry(outcome.intent_key.clone()).or_default();
             if !listings.indexes.contains(index) {
-                listings.indexes.insert(index);
-                listings.times_ms.extend(outcome.time_ms.map(|time_ms| (time_ms, source.is_refilled(index, outcome))));
-                if let Some(token) = &outcome.token {
-                    listings.has_other_token |= listings.token.get_or_insert_with(|| token.clone()) != token;
+                if listings.indexes.is_empty() {
+                    listings.token.clone_from(&outcome.token);
                 }
+                listings.has_other_token |= listings.token != outcome.token;
+                listings.indexes.insert(index);
+                listings.times_ms.extend(outcome.time_ms.map(|time_ms| (time_ms, source.find_refill(index, outcome))));
             }
             if listings.is_returned && (source.get_answering() - listings.indexes).is_empty() {
                 self.listings.remove(&outcome.intent_key);
@@ -164,14 +175,15 @@ impl ComparedPages {
     async fn find_remaining_outcomes(&mut self, source: &mut ExportSource) -> Option<Vec<MergedOutcome>> {
         let remaining_keys = self.remaining_keys.get_or_insert_with(|| {
             let mut entries: Vec<_> = self.listings.drain().filter(|(_, listings)| !listings.is_returned).collect();
-            entries.sort_by_key(|(_, listings)| std::cmp::Reverse(listings.times_ms.first().copied()));
+            entries
+                .sort_by_key(|(_, listings)| std::cmp::Reverse(listings.times_ms.first().map(|&(time_ms, _)| time_ms)));
             entries.into_iter().map(|(key, _)| key).collect()
         });
         let keys = remaining_keys.split_off(remaining_keys.len().saturating_sub(LOOKUP_KEY_COUNT));
         if keys.is_empty() {
             return None;
         }
-        let mut found = source.find_outcomes_by_key(&keys).await;
+        let mut found = source.wait_for_copies(&keys).await;
         let mut outcomes = Vec::new();
         for key in keys.iter().rev() {
             match found.remove(key) {

@@ -5,6 +5,7 @@ mod explanation;
 mod export;
 mod export_copies;
 mod export_pages;
+mod export_refills;
 mod export_source;
 mod status;
 mod stop;

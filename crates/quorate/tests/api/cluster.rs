@@ -1,7 +1,7 @@
 //! A local cluster on the `global` topology, and its clients.
 
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
@@ -98,9 +98,13 @@ impl TestCluster {
         ClusterLayout::new(self.directory.path()).unwrap().get_executor_config_path(executor_name)
     }
 
+    pub fn open_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::open(self.directory.path()).unwrap()
+    }
+
     /// Gives the token a new secret, which the HTTP calls use from then on.
     pub async fn rotate_token(&mut self, token_name: &str) {
-        let path = ClusterDirectory::open(self.directory.path()).unwrap().rotate_token(token_name).unwrap();
+        let path = self.open_directory().rotate_token(token_name).unwrap();
         self.description.api_token = ClientConfig::load(&path).unwrap().load_token().unwrap().expose_secret().into();
         for executor in 0..EXECUTOR_COUNT {
             wait_until(async || self.get(executor, "/v1/status").await.0 == 200).await;
@@ -143,10 +147,14 @@ impl TestCluster {
         self.run_command_into(arguments, Stdio::piped())
     }
 
-    pub fn run_command_into(&self, arguments: &[&str], stdout: impl Into<Stdio>) -> (i32, String) {
+    pub fn spawn_command(&self, arguments: &[&str], stdout: impl Into<Stdio>) -> Child {
         let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
-        let output =
-            command.args(arguments).arg("--data-dir").arg(self.directory.path()).stdout(stdout).output().unwrap();
+        command.args(arguments).arg("--data-dir").arg(self.directory.path());
+        command.stdin(Stdio::null()).stdout(stdout).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    pub fn run_command_into(&self, arguments: &[&str], stdout: impl Into<Stdio>) -> (i32, String) {
+        let output = self.spawn_command(arguments, stdout).wait_with_output().unwrap();
         (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 
