@@ -2,8 +2,11 @@
 
 import json
 import subprocess
+import time
+import urllib.error
 from pathlib import Path
 
+import pytest
 from conftest import get_binary_path, run_cluster
 from solders.pubkey import Pubkey
 
@@ -53,3 +56,17 @@ def test_dry_run_and_explain_have_the_values_of_a_refusal(tmp_path: Path) -> Non
         )
         for executor in json.loads((tmp_path / "cluster.json").read_text())["executors"]:
             assert "State:\tZ" not in Path(f"/proc/{executor['pid']}/status").read_text(), executor
+
+
+def test_disabled_strategy_is_a_problem_and_a_transient_error(tmp_path: Path) -> None:
+    binary = get_binary_path().parent / "examples/panicking_strategy"
+    with run_cluster(binary, tmp_path) as cluster:
+        action = {"kind": "custom", "strategy": "panicking", "parameters": "Aw=="}
+        # Each intent halts at least one call at its ingress, so the 17th is rejected at the latest.
+        with pytest.raises(urllib.error.HTTPError) as raised:
+            for index in range(17):
+                cluster.submit_intent({"intent_id": f"recursive-{index}", "window_ms": 10_000, "action": action})
+        assert (raised.value.code, json.load(raised.value)["error"]["code"]) == (503, "strategy_disabled")
+        command, deadline = [str(binary), "status", "--data-dir", str(tmp_path)], time.monotonic() + 60
+        while "strategy_disabled" not in (text := subprocess.run(command, capture_output=True, text=True).stdout):
+            assert time.monotonic() < deadline, text

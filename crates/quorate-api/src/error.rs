@@ -72,6 +72,7 @@ define_error_codes! {
     StaleFeed = 503, "stale_feed", "The executors' state feeds are more than 3 slots behind the ledger, or this executor has been stalled or without any network for that long.";
     LedgerUnavailable = 503, "ledger_unavailable", "On Solana: too few executors can read the ledger, or none can send to it.";
     LookupTableUnavailable = 503, "lookup_table_unavailable", "On Solana: a lookup table cannot be read, or the transaction is too large with the entries that are final so far.";
+    StrategyDisabled = 503, "strategy_disabled", "16 calls of the custom strategy's version have not returned, so this executor calls it no more until a restart.";
     Stopped = 503, "stopped", "An operator has applied the emergency stop.";
     Unreachable = 503, "unreachable", "Only in clients: the connection to the executor failed.";
 }
@@ -121,6 +122,7 @@ impl From<ValidationError> for ApiError {
             ErrorClass::Invalid => 400,
             ErrorClass::Forbidden => 403,
             ErrorClass::TooLarge => 413,
+            ErrorClass::StrategyDisabled => return ErrorCode::StrategyDisabled.with_message(error.message),
         };
         Self::new(http_status, error.code, error.message)
     }

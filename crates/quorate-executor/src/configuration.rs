@@ -47,6 +47,10 @@ impl ActiveConfiguration {
         Self { path, strategies, status }
     }
 
+    pub fn has_disabled_strategy(&self) -> bool {
+        self.strategies.has_disabled_strategy()
+    }
+
     pub fn get_status(&self) -> Arc<ConfigurationStatus> {
         self.status.load_full()
     }

@@ -99,6 +99,7 @@ impl HealthPublisher {
                 .usable
                 .contains(&FeePayerId::from_address(default_fee_payer.as_array())),
             is_cap_spent: !can_pay_fee(&self.node.get_spending().list_usage(), &configuration.submitting_tokens),
+            has_disabled_strategy: driver.configuration.has_disabled_strategy(),
             has_ledger_errors: !report.errors.is_empty(),
             is_fee_payer_unfunded: report.is_funded(&default_fee_payer) == Some(false),
             has_funded_fee_payer: report.fee_payer_balances.keys().any(|key| report.is_funded(key) == Some(true)),

@@ -11,6 +11,8 @@ pub enum ErrorClass {
     Forbidden,
     /// 413: the request cannot fit a transaction.
     TooLarge,
+    /// 503: this executor calls the strategy no more, and another may.
+    StrategyDisabled,
 }
 
 /// Why a request cannot become a transaction.

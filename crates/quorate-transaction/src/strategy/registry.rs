@@ -14,35 +14,36 @@ const MAX_NAME_BYTES: usize = 64;
 
 #[derive(Clone)]
 pub struct StrategyRegistry {
-    strategies: Vec<Arc<dyn Strategy>>,
+    built_in: [&'static dyn Strategy; 3],
+    custom: Vec<Arc<SupervisedStrategy>>,
 }
 
 impl StrategyRegistry {
     /// Returns a registry of the built-in strategies.
     pub fn new() -> Self {
-        Self {
-            strategies: vec![
-                Arc::new(LiquidationStrategy),
-                Arc::new(RebalanceStrategy),
-                Arc::new(InstructionsStrategy),
-            ],
-        }
+        Self { built_in: [&LiquidationStrategy, &RebalanceStrategy, &InstructionsStrategy], custom: Vec::new() }
     }
 
     /// Adds one version of a strategy. Fails if its name is invalid or that version is already registered.
     pub fn register(&mut self, strategy: impl Strategy) -> Result<(), SettingsError> {
         let (name, version) = (strategy.get_name(), strategy.get_version());
         check_strategy_name(name).map_err(SettingsError)?;
-        if self.find_strategy(name, version).is_ok() {
+        if self.list_strategies().any(|entry| entry == (name, version)) {
             return Err(SettingsError(format!("strategy {name:?} version {version} is already registered")));
         }
-        self.strategies.push(Arc::new(SupervisedStrategy::new(strategy)));
+        self.custom.push(Arc::new(SupervisedStrategy::new(strategy)));
         Ok(())
     }
 
     /// Returns the name and version of each strategy, in the order of registration.
     pub fn list_strategies(&self) -> impl Iterator<Item = (&str, u16)> {
-        self.strategies.iter().map(|strategy| (strategy.get_name(), strategy.get_version()))
+        let strategies = self.built_in.into_iter().chain(self.custom.iter().map(|custom| &**custom as &dyn Strategy));
+        strategies.map(|strategy| (strategy.get_name(), strategy.get_version()))
+    }
+
+    /// Returns whether a version gets no further call, because too many have not returned.
+    pub fn has_disabled_strategy(&self) -> bool {
+        self.custom.iter().any(|strategy| strategy.is_disabled())
     }
 
     pub(crate) fn find_strategy(&self, name: &str, version: u16) -> Result<&dyn Strategy, ValidationError> {
@@ -50,7 +51,9 @@ impl StrategyRegistry {
             let message = format!("strategy {name:?} version {version} is unknown; this executor has {self:?}");
             ValidationError::new(RefusalReason::UnknownStrategy, message)
         })?;
-        Ok(self.strategies[index].as_ref())
+        let Some(custom_index) = index.checked_sub(self.built_in.len()) else { return Ok(self.built_in[index]) };
+        self.custom[custom_index].check_enabled()?;
+        Ok(&*self.custom[custom_index])
     }
 }
 

@@ -8,6 +8,7 @@ use quorate_types::RefusalReason;
 
 use super::worker::{Failure, run_on_worker};
 use super::{PinnedState, Plan, Strategy, StrategyInput};
+use crate::{ErrorClass, ValidationError};
 
 /// Each halted call keeps its thread and its memory, so a version that has this many gets no further call.
 const MAX_HALTED_CALL_COUNT: usize = 16;
@@ -22,15 +23,28 @@ impl SupervisedStrategy {
         Self { strategy: Arc::new(strategy), halted_call_count: AtomicUsize::new(0) }
     }
 
+    pub fn is_disabled(&self) -> bool {
+        self.halted_call_count.load(Ordering::Relaxed) >= MAX_HALTED_CALL_COUNT
+    }
+
+    pub fn check_enabled(&self) -> Result<(), ValidationError> {
+        if !self.is_disabled() {
+            return Ok(());
+        }
+        let (name, version) = (self.get_name(), self.get_version());
+        let message = format!(
+            "strategy {name:?} version {version} is disabled: {MAX_HALTED_CALL_COUNT} earlier calls have not returned"
+        );
+        let error = ValidationError::new(RefusalReason::StrategyPanicked, message);
+        Err(ValidationError { class: ErrorClass::StrategyDisabled, ..error })
+    }
+
     /// Runs `call` with a copy of `input`, which a halted call keeps. Unwinds if there is no result.
     fn run_call<T: Send + 'static>(
         &self,
         input: StrategyInput<'_>,
         call: impl FnOnce(&dyn Strategy, StrategyInput<'_>) -> T + Send + 'static,
     ) -> T {
-        if self.halted_call_count.load(Ordering::Relaxed) >= MAX_HALTED_CALL_COUNT {
-            resume_unwind(Box::new(format!("{MAX_HALTED_CALL_COUNT} earlier calls have not returned")));
-        }
         let (strategy, addresses, parameters) =
             (Arc::clone(&self.strategy), input.addresses.to_vec(), input.parameters.to_vec());
         let result =

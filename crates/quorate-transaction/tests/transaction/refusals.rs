@@ -182,7 +182,9 @@ fn version_with_16_stuck_calls_gets_no_further_call() {
         assert!(validate(2).is_ok());
         assert!(validate(3).is_err());
     }
-    assert!(validate(2).unwrap_err().to_string().contains("16 earlier calls have not returned"));
+    let error = validate(2).unwrap_err();
+    assert_eq!((error.class, error.reason), (quorate_transaction::ErrorClass::StrategyDisabled, StrategyPanicked));
+    assert!(error.message.contains("16 earlier calls have not returned"), "error={error}");
 }
 
 #[test]
