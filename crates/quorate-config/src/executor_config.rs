@@ -106,6 +106,20 @@ pub struct ExecutorConfig {
     pub base_directory: PathBuf,
 }
 
+/// Fails if `text` ends within a line that follows the topology, as a copy that is cut short does. A generated file ends
+/// with its topology, so a cut in any earlier table leaves no valid file.
+fn check_last_line(text: &str) -> Result<(), ConfigError> {
+    let last_header = text.lines().map(str::trim_start).rfind(|line| line.starts_with('[')).unwrap_or_default();
+    let last_line = text.lines().next_back().unwrap_or_default().trim_start();
+    let ends_in_topology = last_header.trim_start_matches(['[', ' ']).starts_with("topology")
+        && !last_line.is_empty()
+        && !last_line.starts_with('#');
+    if text.ends_with('\n') || ends_in_topology {
+        return Ok(());
+    }
+    Err(ConfigError::from_message("the file may be cut short; if it is complete, end it with a line break"))
+}
+
 impl ExecutorConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         Self::parse_file(path, &read_text(path)?)
@@ -125,7 +139,9 @@ impl ExecutorConfig {
     }
 
     fn parse_file(path: &Path, text: &str) -> Result<Self, ConfigError> {
-        Ok(Self { base_directory: get_directory(path).to_owned(), ..Self::parse(text).with_path(path)? })
+        let config = Self::parse(text).with_path(path)?;
+        check_last_line(text).with_path(path)?;
+        Ok(Self { base_directory: get_directory(path).to_owned(), ..config })
     }
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {

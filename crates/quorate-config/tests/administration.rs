@@ -374,15 +374,31 @@ fn file_that_is_cut_within_a_line_lifts_no_limit() {
     let (initialized, _directory) = create_cluster(CLUSTER_FILE);
     let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
     let first_text = fs::read_to_string(&path).unwrap();
-    let text = format!("{first_text}\n[limits.token.liquidator]\n# A day's fees.\nmax_fee_lamports_per_period = 9\n");
+    let text = format!("{first_text}\n[limits.token.liquidator]\n# A day's fees.\nmax_fee_lamports_per_period = 95\n");
     fs::write(&path, &text).unwrap();
     let config = ExecutorConfig::load(&path).unwrap();
     for length in (0..text.len()).filter(|&length| !text[..length].ends_with('\n')) {
         fs::write(&path, &text[..length]).unwrap();
-        assert!(config.load_newer(&path).ok().is_none_or(|newer| newer.limits == config.limits), "length={length}");
+        assert!(config.load_newer(&path).is_err(), "length={length}");
+        assert!(length < first_text.len() || ExecutorConfig::load(&path).is_err(), "length={length}");
     }
-    fs::write(&path, first_text).unwrap();
+    fs::write(&path, &first_text).unwrap();
     assert_eq!(config.load_newer(&path).unwrap(), initialized.configs[0]);
+    fs::write(&path, first_text.trim_end()).unwrap();
+    assert_eq!(ExecutorConfig::load(&path).unwrap(), initialized.configs[0]);
+}
+
+/// The bytes are those of a file from which the operator has removed the limit.
+#[test]
+#[should_panic(expected = "the cut lifts a limit")]
+fn known_issue_file_that_is_cut_between_two_lines_lifts_no_limit() {
+    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
+    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
+    let cut_text = fs::read_to_string(&path).unwrap() + "\n[limits.token.liquidator]\n";
+    fs::write(&path, format!("{cut_text}max_fee_lamports_per_period = 9\n")).unwrap();
+    let config = ExecutorConfig::load(&path).unwrap();
+    fs::write(&path, cut_text).unwrap();
+    assert!(config.load_newer(&path).ok().is_none_or(|newer| newer.limits == config.limits), "the cut lifts a limit");
 }
 
 #[test]
