@@ -13,6 +13,7 @@ mod initialize;
 mod keys;
 mod layout;
 mod ledger;
+mod previous_secrets;
 mod settings;
 mod shared_nodes;
 mod signers;
@@ -34,6 +35,7 @@ pub use initialize::{ClusterPlan, ExecutorPlan, InitializedCluster, initialize_c
 pub use keys::{KeyAlgorithm, Keypair, PublicKey};
 pub use layout::ClusterLayout;
 pub use ledger::{LedgerAddresses, LedgerConfig, SendEndpoint, SolanaConfig};
+pub use previous_secrets::load_previous_secrets;
 use quorate_api::config::{client_config, error};
 pub use settings::{Redundancy, Settings, TransportSettings};
 pub use signers::KeyEntry;

@@ -9,7 +9,8 @@ use crate::error::{ConfigError, WithPath, check_name, check_value};
 use crate::executor_config::ExecutorConfig;
 use crate::files::get_directory;
 use crate::initialize::{write_client_directory, write_token_file};
-use crate::tokens::{Token, TokenGrant, TokenHash, TokenRecord, TokenSet};
+use crate::previous_secrets::retain_current_secret;
+use crate::tokens::{Scope, Token, TokenGrant, TokenHash, TokenRecord, TokenSet};
 
 impl ClusterDirectory {
     /// Returns the tokens that any executor accepts.
@@ -42,6 +43,9 @@ impl ClusterDirectory {
         let previous = TokenRecord { is_previous: true, ..records[0].clone() };
         let newer = TokenRecord { sha256: TokenHash::from_token(token.expose_secret()), ..records[0].clone() };
         if path.exists() {
+            if newer.scopes.contains(&Scope::Admin) {
+                retain_current_secret(&path)?;
+            }
             write_token_file(get_directory(&path), &token)?;
         } else {
             self.write_client_files(name, &token)?;

@@ -37,12 +37,24 @@ impl ClientArguments {
         Ok(Client::connect(ClientOptions { timeout, ..self.load_options()? }).await?)
     }
 
+    fn find_config_path(&self) -> anyhow::Result<PathBuf> {
+        match &self.data_dir {
+            Some(directory) => read_client_config_path(directory),
+            None => self.config.clone().context("expected --data-dir DIR, --config FILE or QUORATE_CLIENT_CONFIG"),
+        }
+    }
+
     pub fn load_options(&self) -> anyhow::Result<ClientOptions> {
-        let path = match &self.data_dir {
-            Some(directory) => read_client_config_path(directory)?,
-            None => self.config.clone().context("expected --data-dir DIR, --config FILE or QUORATE_CLIENT_CONFIG")?,
-        };
-        Ok(ClientOptions::load(&path)?)
+        Ok(ClientOptions::load(&self.find_config_path()?)?)
+    }
+
+    /// Returns a client for each executor and each secret that a rotation has replaced, the newest secret first.
+    pub fn list_previous_executors(&self) -> anyhow::Result<Vec<ExecutorClient>> {
+        let (options, mut executors) = (self.load_options()?, Vec::new());
+        for token in quorate_config::load_previous_secrets(&self.find_config_path()?)? {
+            executors.extend(ExecutorClient::list_from_options(&ClientOptions { token, ..options.clone() })?);
+        }
+        Ok(executors)
     }
 
     pub fn list_executors(&self) -> anyhow::Result<Vec<ExecutorClient>> {

@@ -1,5 +1,6 @@
 //! `quorate stop` and `quorate resume`: apply and lift the emergency stop.
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use crate::reports::StopReport;
@@ -11,7 +12,12 @@ const INCOMPLETE_EXIT_CODE: u8 = 3;
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: ClientArguments, is_stopped: bool) -> anyhow::Result<ExitCode> {
-    let report = StopReport::apply(&arguments.list_executors()?, is_stopped).await;
+    let executors = arguments.list_executors()?;
+    // An unreadable file of previous secrets must not prevent the stop.
+    let previous = arguments.list_previous_executors().inspect_err(|error| {
+        _ = writeln!(std::io::stderr(), "warning: {error:#}");
+    });
+    let report = StopReport::apply(&executors, &previous.unwrap_or_default(), is_stopped).await;
     arguments.print_effect(&report, &report);
     Ok(match (report.is_effective, report.failures.is_empty()) {
         (true, true) => ExitCode::SUCCESS,

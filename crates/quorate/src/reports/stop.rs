@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use quorate_api::ErrorCode;
 use serde::Serialize;
 
 use super::{ExecutorFailure, STOP_TIMEOUT, call_all_with_timeout, find_unlisted_executors, write_failures};
@@ -18,10 +19,18 @@ pub struct StopReport {
 }
 
 impl StopReport {
-    pub async fn apply(executors: &[ExecutorClient], is_stopped: bool) -> Self {
-        let (states, mut failures) =
-            call_all_with_timeout(executors, STOP_TIMEOUT, async |executor| executor.set_stopped(is_stopped).await)
-                .await;
+    /// An executor that rejects the token is called through those of `fallbacks` that have its name, in their order.
+    pub async fn apply(executors: &[ExecutorClient], fallbacks: &[ExecutorClient], is_stopped: bool) -> Self {
+        let set_stopped = async |executor: &ExecutorClient| {
+            let mut result = executor.set_stopped(is_stopped).await;
+            for fallback in fallbacks.iter().filter(|fallback| fallback.get_name() == executor.get_name()) {
+                if result.as_ref().is_err_and(|error| error.has_code(ErrorCode::Unauthenticated)) {
+                    result = fallback.set_stopped(is_stopped).await;
+                }
+            }
+            result
+        };
+        let (states, mut failures) = call_all_with_timeout(executors, STOP_TIMEOUT, set_stopped).await;
         let quorum_size = states.first().map(|state| state.quorum_size);
         let mut confirmed_by: Vec<String> = states.into_iter().map(|state| state.executor).collect();
         // Two endpoints of a wrong configuration may reach one executor.

@@ -66,7 +66,7 @@ async fn emergency_stop_survives_a_restart_and_consumes_no_id() {
 
     let options = ClientOptions::from_config(&cluster.cluster.get_client_config(0).unwrap()).unwrap();
     let three_executors = &ExecutorClient::list_from_options(&options).unwrap()[..3];
-    let failures = StopReport::apply(three_executors, true).await.failures;
+    let failures = StopReport::apply(three_executors, &[], true).await.failures;
     assert!(failures.iter().any(|failure| failure.message.contains("3 of the cluster's 5")), "{failures:?}");
     assert_eq!(ClearReport::apply(three_executors).await.failures, failures);
     assert_eq!(ClusterStatus::collect(three_executors).await.failures.len(), 2);
