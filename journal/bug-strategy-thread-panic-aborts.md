@@ -22,8 +22,9 @@ Built-in strategies still run on the caller's thread.
 **Cost.** Two context switches for each of a strategy's three methods. A loop holds its voting thread for about 100 ms, and a wait for 2 s. After 16 halted calls
 a version is rejected until a restart. A loop or an overflow on a thread that the strategy itself has started, and an abort, are not covered.
 
-**Open: disabled_strategy_is_silent.** An independent tester (a model) showed that nothing reported the limit of 16. Each halted call is now logged, but `status` has no problem for it,
-and the error is a 400 where a 503 would send the client to another executor.
+**disabled_strategy_is_silent.** An independent tester (a model) showed that nothing reported the limit of 16, and that the error was a 400, after which a client
+tries no other executor. The registry now rejects a disabled version with 503 `strategy_disabled`, and the health report has a problem of that name. It
+leaves the executor its vote, because the other strategies still work. Test: `test_disabled_strategy_is_a_problem_and_a_transient_error`.
 
 **Tests.** `call_that_never_returns_only_refuses_its_intent`, `version_with_16_stuck_calls_gets_no_further_call`,
 `stack_overflow_outside_a_strategy_ends_the_process`, and the ids `looping` and `recursive` in `tests/interop/test_refusals.py`.
