@@ -98,6 +98,17 @@ async fn dry_run_does_not_consume_the_id() {
 }
 
 #[tokio::test]
+async fn dry_run_outlasts_a_wait_that_is_shorter_than_a_vote() {
+    let fixture = Fixture::start();
+    for is_dry_run in [false, true] {
+        let body = quorate_api::format_intent_json(&Intent { is_dry_run, ..create_intent("a") });
+        fixture.post("/v1/intents?wait_ms=10", body.to_string()).await;
+    }
+    let timeouts_ms = Vec::from_iter(fixture.engine.requests.lock().iter().map(|(_, waiter)| waiter.timeout_ms));
+    assert_eq!(timeouts_ms, [10, 1_000]);
+}
+
+#[tokio::test]
 async fn engine_replies_map_to_statuses() {
     let fixture = Fixture::start();
     let status = OutcomeStatus::Refused { reason: RefusalReason::StalePin };
