@@ -15,6 +15,9 @@ makes an intact disk look restored. The file's name has the cluster, the executo
 
 **Tests:** `tests/witness.rs` in `quorate-storage`, and `executor_whose_disk_is_rolled_back_without_a_trace_waits_for_the_holders_of_a_refusal` on real processes.
 
+**Found in the fix,** by an independent tester (a model): `second_snapshot_escapes_witness`. A start on one snapshot lowered the position, so a rollback to a later one passed. A start on a restored or replaced
+log now gives the witness a new random id, which `location` repeats. The test is `later_snapshot_has_moved_after_a_start_on_an_earlier_one`.
+
 ## What remains: the machine's memory is lost too
 
 A stop is covered from the first sync of the log after it, which its confirmation does not [await](bug-resume-during-recovery.md). Otherwise only a reboot hides a rollback.

@@ -37,17 +37,19 @@ const MACHINE_ID_PATH: &str = "/etc/machine-id";
 const PREALLOCATED_BYTES: u64 = 256 << 10;
 
 /// The hashes of the machine id, of the three control files, and of `location` itself. The next value is 1 while the control
-/// files are being marked, and only their inodes count then. The last is the log's position. Earlier releases left the last
-/// three values zero, or the last one.
-type Location = [u64; 7];
+/// files are being marked, and only their inodes count then. The log's position and the witness's history id follow. Earlier releases
+/// left the last four values zero, or the last two.
+type Location = [u64; 8];
 /// Matches no directory.
-const MOVED_LOCATION: Location = [0; 7];
+const MOVED_LOCATION: Location = [0; 8];
 
 pub(crate) struct LocationState {
     /// It is read once, because a later read can fail for lack of a file descriptor.
     machine_hash: u64,
     has_moved: AtomicBool,
     recorded_log_position: Ticket,
+    /// It is `None` for a directory without a `location`.
+    history_id: Mutex<Option<u64>>,
     /// `None` before [`DataDirectory::claim_location`].
     claim: Mutex<Option<Claim>>,
 }
@@ -57,6 +59,7 @@ struct Claim {
     machine_hash: u64,
     files: [FileIdentity; 3],
     log_position: Ticket,
+    history_id: u64,
     /// What it has last written to `location`.
     location: Location,
 }
@@ -123,33 +126,39 @@ impl LocationState {
     pub fn read(directory: &Path) -> Result<Self> {
         // A container may have no machine id.
         let machine_hash = xxh3_64(fs::read(MACHINE_ID_PATH).unwrap_or_default().trim_ascii());
-        let (has_moved, recorded_log_position) = detect_move(directory, machine_hash)?;
+        let (has_moved, recorded) = detect_move(directory, machine_hash)?;
         // A copy may be in the page cache alone.
-        if has_moved || !directory.join(FILE_NAME).exists() {
+        if has_moved || recorded.is_none() {
             sync_tree(directory)?;
         }
-        Ok(Self { machine_hash, has_moved: has_moved.into(), recorded_log_position, claim: Mutex::default() })
+        Ok(Self {
+            machine_hash,
+            has_moved: has_moved.into(),
+            recorded_log_position: recorded.map_or(0, |location| location[6]),
+            history_id: Mutex::new(recorded.map(|location| location[7])),
+            claim: Mutex::default(),
+        })
     }
 }
 
-/// Also returns the log's recorded position.
-fn detect_move(directory: &Path, machine_hash: u64) -> Result<(bool, Ticket)> {
+/// Also returns the record, if there is an intact one.
+fn detect_move(directory: &Path, machine_hash: u64) -> Result<(bool, Option<Location>)> {
     let path = directory.join(FILE_NAME);
     if !path.exists() {
-        return Ok((false, 0));
+        return Ok((false, None));
     }
     let (files, own_file) = (read_control_files(directory)?, FileIdentity::read(&path, false)?);
     let recorded: Location = match ControlFile::open(&path, MAGIC) {
-        Err(error) if error.is_corrupt() => return Ok((true, 0)),
+        Err(error) if error.is_corrupt() => return Ok((true, None)),
         result => result?.get_values(),
     };
-    let claim = Claim { machine_hash, files, log_position: recorded[6], location: recorded };
+    let claim = Claim { machine_hash, files, log_position: recorded[6], history_id: recorded[7], location: recorded };
     let mut current = claim.compute_location(directory, own_file, recorded[5] == 1)?;
     // Earlier releases recorded the change time of any `identity` that was not preallocated.
     if recorded[1] == hash_change_time(directory)? {
         current[1] = recorded[1];
     }
-    Ok((if recorded[4] == 0 { recorded[..4] != current[..4] } else { recorded != current }, recorded[6]))
+    Ok((if recorded[4] == 0 { recorded[..4] != current[..4] } else { recorded != current }, Some(recorded)))
 }
 
 impl Claim {
@@ -161,7 +170,17 @@ impl Claim {
             identity_hash = hash_change_time(directory)?;
         }
         let own_hash = own_file.compute_hash();
-        Ok([self.machine_hash, identity_hash, log_hash, outcomes_hash, own_hash, is_marking.into(), self.log_position])
+        let Self { machine_hash, log_position, history_id, .. } = *self;
+        Ok([
+            machine_hash,
+            identity_hash,
+            log_hash,
+            outcomes_hash,
+            own_hash,
+            is_marking.into(),
+            log_position,
+            history_id,
+        ])
     }
 
     /// Durably replaces `location`.
@@ -219,6 +238,15 @@ impl DataDirectory {
         self.get_location_state().recorded_log_position
     }
 
+    pub(crate) fn get_history_id(&self) -> Option<u64> {
+        *self.get_location_state().history_id.lock()
+    }
+
+    /// It must precede [`DataDirectory::claim_location`].
+    pub(crate) fn set_history_id(&self, history_id: u64) {
+        *self.get_location_state().history_id.lock() = Some(history_id);
+    }
+
     /// Makes this start and every later one count the directory as moved, until [`DataDirectory::record_location`]. It must precede
     /// [`DataDirectory::claim_location`].
     pub fn invalidate_location(&self) -> Result<()> {
@@ -230,8 +258,9 @@ impl DataDirectory {
     /// [has moved](DataDirectory::has_moved) still counts as moved at every start until [`DataDirectory::record_location`].
     pub fn claim_location(&self) -> Result<()> {
         let (directory, state) = (self.get_path(), self.get_location_state());
-        let files = read_control_files(directory)?;
-        let mut claim = Claim { machine_hash: state.machine_hash, files, log_position: 0, location: MOVED_LOCATION };
+        let (files, history_id) = (read_control_files(directory)?, self.get_history_id().unwrap_or(0));
+        let mut claim =
+            Claim { machine_hash: state.machine_hash, files, log_position: 0, history_id, location: MOVED_LOCATION };
         let has_moved = self.has_moved();
         // A crash while the files are marked must neither erase the sign of a copy in place nor create one.
         if has_moved {

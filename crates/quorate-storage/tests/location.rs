@@ -181,7 +181,7 @@ fn upgrade_of_the_format_is_no_move() {
     record_location(root.path());
     for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
         let bytes = fs::read(root.path().join(name)).unwrap();
-        let record = ControlRecord::<6>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
+        let record = ControlRecord::<8>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
         let file = fs::File::options().write(true).open(root.path().join(name)).unwrap();
         for offset in [0, 4096] {
             file.write_all_at(&ControlRecord { version: FORMAT_VERSION - 1, ..record }.encode(), offset).unwrap();

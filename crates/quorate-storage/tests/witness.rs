@@ -54,6 +54,38 @@ fn log_that_is_rolled_back_in_place_has_moved_until_a_recovery_ends() {
 }
 
 #[test]
+fn later_snapshot_has_moved_after_a_start_on_an_earlier_one() {
+    for is_recovery_complete in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, log) = start_log(root.path());
+        sync_record(&log);
+        let segment_path = list_frames(root.path()).remove(0).path;
+        let snapshots = [1, 5].map(|record_count| {
+            (0..record_count).for_each(|_| sync_record(&log));
+            fs::read(&segment_path).unwrap()
+        });
+        sync_record(&log);
+        drop((directory, log));
+        // A rollback of the device also brings back the inode of `location`.
+        let (path, link_path) = (root.path().join("location"), root.path().join("link"));
+        for snapshot in &snapshots {
+            fs::hard_link(&path, &link_path).unwrap();
+            overwrite_bytes(&segment_path, snapshot, 0);
+            let (directory, _log) = start_log(root.path());
+            assert!(directory.has_moved(), "is_recovery_complete={is_recovery_complete}");
+            if is_recovery_complete {
+                directory.record_location().unwrap();
+            }
+            fs::rename(&link_path, &path).unwrap();
+        }
+        fs::remove_file(path).unwrap();
+        for _ in 0..2 {
+            assert!(!start_log(root.path()).0.has_moved());
+        }
+    }
+}
+
+#[test]
 fn last_frame_is_lost_only_with_both_copies() {
     for erased_count in [1, 2] {
         let root = tempfile::tempdir().unwrap();

@@ -2,6 +2,9 @@
 //!
 //! A log that ends before that position has lost synced records, although nothing on the disk may show it: the device was
 //! rolled back, a tool has written an earlier snapshot over the files, or the last write was erased. A reboot ends the witness.
+//!
+//! A start on a restored or replaced log begins another history, whose positions say nothing about the earlier one. The witness
+//! therefore also has a history id, which `location` repeats.
 
 use std::fs::File;
 use std::io;
@@ -16,8 +19,8 @@ const SHARED_MEMORY_PATH: &str = "/dev/shm";
 pub(super) struct Witness(File);
 
 impl Witness {
-    /// Opens or creates the file at `path`, and returns its position.
-    fn open(path: &str) -> io::Result<(Self, Ticket)> {
+    /// Opens or creates the file at `path`, and returns its position, and its history id if it has one.
+    fn open(path: &str) -> io::Result<(Self, Ticket, Option<u64>)> {
         let file = File::options()
             .read(true)
             .write(true)
@@ -30,11 +33,12 @@ impl Witness {
         if file.metadata()?.uid() != unsafe { libc::geteuid() } {
             return Err(io::Error::other("the file belongs to another user"));
         }
-        let mut bytes = [0; 8];
-        file.read_at(&mut bytes, 0)?;
+        let mut values = [[0; 8]; 2];
+        let has_history_id = file.read_at(values.as_flattened_mut(), 0)? == size_of_val(&values);
         // This allocates the page, so no later write lacks space.
-        file.write_all_at(&bytes, 0)?;
-        Ok((Self(file), Ticket::from_le_bytes(bytes)))
+        file.write_all_at(&values[0], 0)?;
+        let [position, history_id] = values.map(u64::from_le_bytes);
+        Ok((Self(file), position, has_history_id.then_some(history_id)))
     }
 
     /// A failed write leaves an earlier position, which never makes an intact log look short.
@@ -50,7 +54,7 @@ impl Log {
     /// The positions of a log that `is_replaced` start again, so nothing is compared then.
     pub fn start_witness(&self, is_replaced: bool) -> Result<()> {
         let path = format!("{SHARED_MEMORY_PATH}/quorate-{:016x}", self.directory.compute_identity_hash()?);
-        let (witness, witnessed_position) = match Witness::open(&path) {
+        let (witness, witnessed_position, witnessed_id) = match Witness::open(&path) {
             Ok(opened) => opened,
             Err(error) => {
                 tracing::warn!(path, "cannot keep the log's position, so a rollback may go undetected: {error}");
@@ -58,7 +62,9 @@ impl Log {
             }
         };
         let position = self.get_synced_ticket();
-        if !is_replaced && position < witnessed_position {
+        let recorded_id = self.directory.get_history_id();
+        let is_other_history = witnessed_id.zip(recorded_id).is_some_and(|(witnessed, recorded)| witnessed != recorded);
+        if !is_replaced && position < witnessed_position || is_other_history && !self.directory.has_moved() {
             tracing::warn!(
                 position,
                 witnessed_position,
@@ -66,7 +72,10 @@ impl Log {
             );
             self.directory.invalidate_location()?;
         }
-        witness.write_position(position);
+        let is_new_history = is_replaced || self.directory.has_moved();
+        let history_id = if is_new_history { rand::random() } else { witnessed_id.or(recorded_id).unwrap_or(0) };
+        self.directory.set_history_id(history_id);
+        _ = witness.0.write_all_at([position, history_id].map(u64::to_le_bytes).as_flattened(), 0);
         _ = self.shared.witness.set(witness);
         Ok(())
     }
