@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use super::rate_limiter::{Priority, compute_backoff};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::{Call, CallError, ClusterCheck, Node, Reply, create_accounts_call, create_error, parse_accounts};
-use super::tip::{Position, create_latest_block_call, parse_latest_block};
+use super::tip::{Bank, Position, create_latest_block_call, parse_latest_block};
 use crate::{HeightAnchor, LedgerError};
 
 pub(super) const MAX_ACCOUNTS_PER_CALL: usize = 100;
@@ -86,6 +86,16 @@ impl Probe {
         other.received_at.saturating_duration_since(self.sent_at).div_duration_f64(slot_duration) as Slot
     }
 
+    /// Returns whether this node gives a block of `bank` another height, or `None` if `bank` has neither of its blocks.
+    fn has_wrong_heights(&self, bank: &Bank) -> Option<bool> {
+        let blocks = self.confirmed.into_iter().chain(self.finalized);
+        blocks
+            .filter_map(|(position, hash)| {
+                Some(position.height.checked_add(bank.find_age(hash)?) != Some(bank.position.height))
+            })
+            .max()
+    }
+
     /// Returns whether `other` calls blocks final that this node has only confirmed, or `None` if this node trails and
     /// cannot tell.
     fn contradicts_finality(&self, other: &Self, slot_duration: Duration) -> Option<bool> {
@@ -118,6 +128,8 @@ struct NodeStatus {
     demoted_until: Option<Instant>,
     /// The end of the last demotion for being behind another node.
     trailing_until: Option<Instant>,
+    /// The node is shared, and the confirmed chain has other heights. Its slots may be as wrong.
+    has_wrong_heights: bool,
     /// Until this time, the node's finalized blocks are ignored.
     contradicted_until: Option<Instant>,
     succeeded_at: Option<Instant>,
@@ -195,6 +207,8 @@ pub(super) struct NodePool {
     slots: watch::Sender<Vec<NodeSlots>>,
     is_recovering: AtomicBool,
     table_precedence_until: Mutex<Instant>,
+    /// The newest confirmed bank, whose heights are verified.
+    bank: Mutex<Option<Arc<Bank>>>,
 }
 
 impl NodePool {
@@ -210,6 +224,7 @@ impl NodePool {
             slots,
             is_recovering: AtomicBool::new(false),
             table_precedence_until: Mutex::new(Instant::now()),
+            bank: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&pool).probe_continuously());
         pool
@@ -299,6 +314,12 @@ impl NodePool {
     /// Records what a verified reply has shown of the node `index`.
     pub fn update_node_slots(&self, index: usize, update: impl FnOnce(&mut NodeSlots)) {
         self.slots.send_modify(|slots| update(&mut slots[index]));
+    }
+
+    /// Records the verified `bank`, which the node `index` has supplied.
+    pub fn record_bank(&self, index: usize, bank: &Arc<Bank>) {
+        self.update_node_slots(index, |slots| slots.confirmed = bank.position.solana_slot);
+        *self.bank.lock() = Some(Arc::clone(bank));
     }
 
     /// Waits until one of the nodes `indexes` has confirmed `slot` or a later one.
@@ -460,7 +481,13 @@ impl NodePool {
         let own_probes = &probes[..self.own_count];
         let find_newest_slot = |probes: &[Option<Probe>]| probes.iter().flatten().map(get_slot).max();
         let Some(newest_slot) = find_newest_slot(own_probes).or(find_newest_slot(probes)) else { return };
-        let status = &mut *self.status.lock();
+        let (bank, status) = (self.bank.lock().clone(), &mut *self.status.lock());
+        for (node, probe) in status.nodes.iter_mut().zip(probes).skip(self.own_count) {
+            let verdict = probe.zip(bank.as_deref()).and_then(|(probe, bank)| probe.has_wrong_heights(bank));
+            node.has_wrong_heights = verdict.unwrap_or(node.has_wrong_heights);
+        }
+        let credible_probes = status.nodes.iter().zip(probes).filter(|(node, _)| !node.has_wrong_heights);
+        let credible_probes = credible_probes.filter_map(|(_, probe)| *probe).collect_vec();
         for (index, (node, probe)) in status.nodes.iter_mut().zip(probes).enumerate() {
             let Some(mut probe) = *probe else { continue };
             let verdicts =
@@ -474,7 +501,8 @@ impl NodePool {
             }
             node.lag_slots = node.probe.replace(probe).map_or(0, |previous| previous.lag_slots.min(probe.lag_slots));
             node.mismatch = None;
-            if probes.iter().flatten().any(|other| probe.is_behind(other, self.slot_duration)) {
+            if node.has_wrong_heights || credible_probes.iter().any(|other| probe.is_behind(other, self.slot_duration))
+            {
                 node.demoted_until = Some(probed_at + DEMOTION_DURATION);
                 node.trailing_until = node.demoted_until;
             }

@@ -215,7 +215,7 @@ impl TipPoller {
             *known = bank.transpose()?.map(Arc::new);
             if let Some(bank) = known {
                 self.is_unverified.store(false, Ordering::Relaxed);
-                self.pool.update_node_slots(node_index, |slots| slots.confirmed = bank.position.solana_slot);
+                self.pool.record_bank(node_index, bank);
             }
             self.tip.send_modify(|tip| tip.confirmed = known.clone().or(tip.confirmed.take()));
         }

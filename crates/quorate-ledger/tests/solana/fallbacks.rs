@@ -81,9 +81,10 @@ fn wait_for_probes(fixture: &Fixture) {
 #[test]
 fn fallback_that_is_slow_or_has_a_wrong_height_takes_no_poll() {
     // The chain advances by four blocks during the slow node's delay.
-    let faults: [fn(&mut Chain); 2] = [
+    let faults: [fn(&mut Chain); 3] = [
         |chain| (chain.delay, chain.confirmed_height) = (Duration::from_millis(800), 336),
         |chain| chain.height_error = 10,
+        |chain| (chain.height_error, chain.slot_error, chain.context_error) = (1_000, 1_000, 1_000),
     ];
     for apply_fault in faults {
         let fixture = Fixture::start_with_shared_fallback();
