@@ -80,7 +80,7 @@ def test_request_without_a_price_pays_the_market_up_to_the_fee_limit(cluster: Cl
         for _ in range(2):
             payment = build_transfer(funder.pubkey(), create_address(), SOL // 1000)
             node.run_transaction([set_compute_unit_price(price), payment], [funder])
-        answer = submit_transfer()
+        answer = submit_until_taken(cluster, build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]))
         return answer if read_price(answer) else None
 
     with cluster.override_config(lambda text: text.replace("price_percentile = 75", "price_percentile = 100")):
