@@ -61,6 +61,7 @@ impl MarketPrice {
                 }
                 own_prices.lock().retain(|_, sent_at| sent_at.elapsed() < OWN_PRICE_DURATION);
                 tokio::time::sleep(POLL_INTERVAL).await;
+                pool.yield_to_tables().await;
             }
         });
         market

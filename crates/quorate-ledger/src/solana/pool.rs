@@ -27,6 +27,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const REDUCED_PROBE_PERIOD: u64 = 4;
 /// Lookup tables keep their precedence for this long after a read.
 const TABLE_PRECEDENCE_DURATION: Duration = Duration::from_millis(200);
+/// The balances and the fees wait at most this long for the end of that precedence.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(2);
 /// A node that hangs, keeps failing, throttles, trails or gives invalid data is the last choice for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// Two absent leaders in a row put the newest shred this many slots after the newest block.
@@ -267,6 +269,14 @@ impl NodePool {
         Instant::now() < *self.table_precedence_until.lock()
     }
 
+    /// Delays a periodic call while lookup tables have precedence.
+    pub async fn yield_to_tables(&self) {
+        let deadline = Instant::now() + MAX_YIELD_DURATION;
+        while self.have_tables_precedence() && Instant::now() < deadline {
+            tokio::time::sleep(TABLE_PRECEDENCE_DURATION).await;
+        }
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.is_recovering.load(Ordering::Relaxed)
     }
@@ -408,6 +418,7 @@ impl NodePool {
 
     /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one confirmed bank, whose slot is at least `min_slot`.
     pub async fn read_accounts(&self, addresses: &[Address], min_slot: Slot) -> Result<Vec<Account>, LedgerError> {
+        self.yield_to_tables().await;
         let calls = [create_accounts_call(addresses, "confirmed", min_slot)];
         let parse_replies = |[reply]: [Reply; 1], _| parse_accounts(&reply, addresses.len());
         Ok(self.call_batch(calls, (Priority::Bulk, ClusterCheck::Genesis), parse_replies).await?.0.value)
@@ -463,7 +474,9 @@ impl NodePool {
             })
         };
         let previous = self.get_node_slots(index);
-        let probe = self.call_node(index, &calls, (Priority::Live, ClusterCheck::Genesis), parse_replies).await.ok()?;
+        // At the lowest limit a probe takes the requests of 200 ms, which must not add to a queue of table reads.
+        let priority = if self.have_tables_precedence() { Priority::Bulk } else { Priority::Live };
+        let probe = self.call_node(index, &calls, (priority, ClusterCheck::Genesis), parse_replies).await.ok()?;
         // A node that has restarted can be at an earlier slot, but a poll that ended during the probe is newer.
         let merge_slot = |slot: &mut Slot, previous_slot, probed: Option<(Position, Hash)>| {
             let Some((Position { solana_slot, .. }, _)) = probed else { return };
@@ -479,7 +492,9 @@ impl NodePool {
     fn record_probes(&self, probes: &[Option<Probe>], probed_at: Instant) {
         let get_slot = |probe: &Probe| probe.processed.solana_slot;
         let own_probes = &probes[..self.own_count];
-        let find_newest_slot = |probes: &[Option<Probe>]| probes.iter().flatten().map(get_slot).max();
+        // A probe may have waited for the rate limit.
+        let find_newest_slot =
+            |probes: &[Option<Probe>]| probes.iter().flatten().map(|probe| (get_slot(probe), probe.sent_at)).max();
         let Some(newest_slot) = find_newest_slot(own_probes).or(find_newest_slot(probes)) else { return };
         let (bank, status) = (self.bank.lock().clone(), &mut *self.status.lock());
         for (node, probe) in status.nodes.iter_mut().zip(probes).skip(self.own_count) {
@@ -510,7 +525,7 @@ impl NodePool {
         let probed_nodes = status.nodes.iter().zip(probes).filter(|(_, probe)| probe.is_some());
         let lag_slots = probed_nodes.map(|(node, _)| node.lag_slots).min();
         status.lag_slots = lag_slots.filter(|&lag_slots| lag_slots > MAX_LAG_SLOTS).unwrap_or(0);
-        status.processed_slot = Some((newest_slot, probed_at));
+        status.processed_slot = Some(newest_slot);
         // A slot that is too high would keep the executor from starting.
         let list_healthy_slots = |probes: &[Option<Probe>]| {
             probes.iter().flatten().filter(|probe| probe.is_healthy).map(get_slot).collect_vec()

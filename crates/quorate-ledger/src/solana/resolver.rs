@@ -102,7 +102,8 @@ mod tests {
             assert!(resolver.clone().resolve_with(async { Ok(receiver.await.unwrap()) }).now_or_never().is_none());
             sender.send(vec![address]).unwrap();
             for _ in 0..2 {
-                assert!(resolver.clone().resolve_with(pending()).await.unwrap().eq([address]));
+                let result = tokio::time::timeout(Duration::from_secs(30), resolver.clone().resolve_with(pending()));
+                assert!(result.await.expect("the connection waits for the lookup").unwrap().eq([address]));
             }
         });
     }
