@@ -12,8 +12,13 @@ shared fallback whose blocks this executor has read and which is the own node of
 **Cost.** Three own nodes with the same gap, and no fallback that has the block, now hold up refusals of signed bytes and cold starts until the operator
 adds one. Landings are still answered. Nothing else can tell that case from the one with two omissions.
 
-**Not built.** Skipping on two followers if no intent from before the gap's end is unfinished. A close names only its latest expiry, so
-every shard would need the earliest slot of each intent, across restarts.
+**Why the wait stays.** Take two runs in which the nodes of A, B and C lack a block. In the first an intent is lost. In the second it lands in that block, and the nodes of D and E omit it, which the fault model permits.
+Every block that an executor can read is equal in both, so a refusal in the first is a false one in the second. A cold start is the same with two rolled-back disks and a dead voter, where that block is the only record of the landing.
+
+The accounts are the only other evidence. An intent leaves none, and a fee payer's balance is equal in both runs if a transaction repays the fee, as a relayer's does. All three nodes would be wrong at once, so balances cannot replace the block.
+
+**Not built.** An intent whose every version was pinned after the gap cannot have landed in it, and the argument does not cover its refusal. A close names only its latest expiry, so
+every shard would need the earliest slot of each intent, across restarts, and every follower its gaps.
 
 **Tests.** `two_peers_that_omit_a_landing_take_nobody_past_a_gap_of_three`, `fallback_replaces_one_follower_whose_node_differs_from_the_others` and
 `test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback`. They replace the tests that demanded the unsafe skip, of which one remains as

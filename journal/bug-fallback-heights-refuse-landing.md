@@ -20,7 +20,10 @@ slot, and none that is over 128 slots ahead of the confirmed chain.
 **fallback_position_freezes_polls.** Another tester (a model) let the fallback report distant slots for 5 s. One became the polls' `minContextSlot`, which no node reached again. After 2 s without a new bank, a
 poll now takes any bank whose blockhashes continue the chain (`polls_go_on_after_a_reply_with_a_distant_slot`).
 
-**Not fixed.** While a fallback's slots and heights are both too high, the own nodes seem to trail, and it misdirects the sends. An incarnation that an earlier version has already stored with a wrong slot stays.
+**Slots and heights that are both too high** made the own nodes seem to trail, so the fallback took the polls and misdirected the sends. The hashes of a probe's blocks show their
+true heights. A shared node that gives others now ranks last, and makes no node trail (the third fault of `fallback_that_is_slow_or_has_a_wrong_height_takes_no_poll`).
+
+**Not fixed.** No hash covers a slot. A fallback whose slots alone are wrong misdirects the sends while the own nodes are down, and for the 10 s of their demotion. An incarnation that an earlier version has already stored with a wrong slot stays.
 
 **Tests.** The tests of `fallbacks.rs` from `wrong_heights_of_a_shared_fallback_are_never_published_before_the_own_node_answers` on, and
 `test_executor_starts_without_its_own_node`.

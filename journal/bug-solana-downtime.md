@@ -11,7 +11,7 @@ or an authority. The index lacks what the node lacks and does not say so, which 
 | --- | --- |
 | `getBlocks` lists as many slots as the range has heights. | A gap, as after a start from a snapshot. |
 | The index lists a transaction from before the range. | An index that is empty, or shorter than the history of blocks. |
-| Each key's balance continues from one listed transaction to the next, and ends at the finalized balance. | An omitted transaction, because a landing costs a fee. |
+| Each fee payer's balance continues from one listed transaction to the next, and ends at the finalized balance. | An omitted transaction, because a landing costs a fee. |
 
 After a failed check the executor goes on block by block, and tries again later. An omission passes only if its transactions leave the key's balance
 unchanged, or if the key is empty and the index lists nothing for it. The node then counts as one that omits a landing, of which the fault model permits two.
@@ -20,9 +20,23 @@ On a validator, three executors started in 6.9 s instead of 21.8 s after 180 s o
 in the middle. Longer downtimes add one `getBlocks` per 100,000 slots, and were not run.
 
 **Regression.** The first version compared only the keys that the index listed. An independent tester (a model) let three nodes list nothing for the fee payer, beside a funded authority, and a
-landed id was refused (`empty_index_refuses_landing`). A key without an earlier entry now starts at zero lamports. So a funded key whose last transaction the node has pruned forces the full scan.
+landed id was refused (`empty_index_refuses_landing`). A key without an earlier entry now starts at zero lamports. So a funded fee payer whose last transaction the node has pruned forces the full scan.
 
-It also read the named blocks one at a time, which took 88 s instead of 18 s with many deposits and 1 s per block (`index_slows_cold_start`). They are now read 32 at a time. Only that tester's script shows it.
+It also read the named blocks one at a time, which took 88 s instead of 18 s with many deposits and 1 s per block (`index_slows_cold_start`). They are now read 32 at a time. `named_blocks_are_read_concurrently` shows it.
+
+**A theft escaped the index.** A tester (a model) read that a transaction which a stolen key only cosigns changes none of its balances. On a validator, three executors whose indexes omitted one raised no alarm.
+With two such indexes, which the fault model permits, the third raised it. Nothing but the blocks shows such a transaction, so the executor stores the skipped range in `skipped-blocks`, and reads it after its recovery.
+The alarm then came 13 s after the start. It costs one `getBlock` for each block of the downtime, at five per second. A crash between an alarm and the write of the range repeats that alarm.
+Tests: `test_theft_in_a_downtime_raises_an_alarm_although_every_address_index_omits_it`, and the unit test of `block_audit.rs`.
+
+**Fewer full scans.** Only a fee payer's balance says anything about landings, so a funded authority without a recent transaction no longer fails the checks. The limit of 4,096 named blocks is now 256,000, or under 100 MB by estimate.
+A failed attempt delays the next by four times its duration, so attempts add at most a quarter to a full scan. Tests: `funded_authority_without_a_listed_transaction_forces_no_full_scan` and `recovery_skips_the_blocks_between_thousands_with_landings`.
+
+**What remains.** A funded fee payer for which the index lists nothing gets the same replies whether it was idle or the index omits its landings. The second case is `empty_index_refuses_landing`, so the scan stays
+(`known_issue_funded_fee_payer_without_a_listed_transaction_forces_no_full_scan`). A balance that is stored with the followed slot could tell them apart, and was not built.
+
+**Three hanging own nodes** made a cold start take 35.5 s, although two peers and a fallback had the blocks. The gap fill runs after an error, and a fetch gave up only after six timeouts of 5 s. It now ends after one if
+its nodes have supplied no block meanwhile, and that start takes 13.8 s (`own_node_that_hangs_ends_the_block_subscription_after_one_timeout`).
 
 **Not built.** Skipping the range in which no disk has a vote. Two rolled-back disks and a dead machine can hide a quorum's votes, and then only the blocks prevent a second landing.
 

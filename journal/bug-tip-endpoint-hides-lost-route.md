@@ -23,10 +23,14 @@ forbids only real transactions. A lasting 429 or 5xx beside a working `getHealth
 only a few statuses counted as failures.
 
 Every status that does not describe the transaction now counts, as does a 500 without a message. A failed or abandoned transaction makes the next probe an empty `sendTransaction`. After a failed transaction, an answered
-probe only starts a trial, which the next failure ends at once. Each failed trial delays the next, by up to 30 s. An endpoint that answers every probe and fails every transaction thus still uses up the ids of its trials. Only a
-real transaction can show that it works again. Tests: `endpoint_that_throttles_or_fails_every_transaction_is_down_although_it_answers_get_health` and those of `endpoint_status.rs`.
+probe only starts a trial, which the next failure ends at once. Each failed trial delays the next, by up to 30 s. Tests: `endpoint_that_throttles_or_fails_every_transaction_is_down_although_it_answers_get_health` and those of `endpoint_status.rs`.
 
 **Reconnects.** A request that is abandoned at its deadline resets its connection. By reading, if the handshakes take longer than a copy's window, no copy ever opens another, and only the idle probe does.
 A `getHealth` now replaces each such connection, within the endpoint's rate limit (`endpoint_that_never_answers_a_transaction_gets_new_connections_and_is_down`).
 
 With `max_requests_per_s = 1`, an idle probe blocks an executor's copies for 750 ms, and by reading all executors probed together. The idle time is now random. That has no test.
+
+**readonly_tip_goes_to_leaders.** Another independent tester (a model) named a tip account as a read-only entry of a table, and the transaction went to the leaders. The sender resolved only writable entries
+(`tip_account_counts_also_as_a_read_only_entry_of_a_table`).
+
+[A later fix](bug-endpoint-trials-use-up-ids.md) tests an endpoint without a real transaction.
