@@ -16,6 +16,7 @@ The tests below are in the simulator's `sequencer.rs` and `missed_charges.rs`.
 | After a restart of all, an executor counted too little for seconds. | Its sources had only reserved the last landings when they sent their counters. | A source names its reservations, and the receiver adds those that have landed to that source's counters. | `restart_of_all_counts_the_last_landings_at_executors_that_had_not_voted` |
 | Without us-east, Tokyo's intents took 231 ms. | Tokyo's vote waited for Frankfurt's. | If only a quorum is left, a distant executor votes first and excludes all others, so every certificate with its vote has the sequencer's. | `intent_near_a_cap_lands_within_150_ms_from_every_ingress` |
 | With executors down, a burst filled only part of a cap. | Split votes kept their reservations until the expiry, and an executor refused an admitted intent before the refunds could arrive. | A vote that the closes keep out of every certificate is refunded at once. A refund goes to the intents that the sequencer admits. | `votes_that_precede_a_refusal_of_the_sequencer_are_refunded_in_time_to_fill_the_cap` |
+| With one executor dead and 180 ms left, a burst filled 10 to 60% of a cap. | Distant executors voted at the last moment at which they could replace the sequencer too, although its vote was due in time. | After one failure, they wait until that vote is overdue, if the order fits the window. | `burst_with_short_windows_fills_a_cap_while_one_executor_is_down` |
 
 ## Measured in the simulator
 
@@ -32,7 +33,8 @@ The topology is `global`, the cap 300, and about 65 intents arrive per second. A
 With windows of 300 ms, a burst of several times the cap fills 88 to 100% of it with up to two executors down, and 71% at worst if us-east dies at that moment.
 
 **Cost.** An intent is near a cap if it and the open reservations take over 1/16 of the remainder. Its votes then wait up to one more delay between regions, and the sequencer sends
-one more message. With a cap, a shard keeps its last 1,024 charges, and sends a returning peer at most 2,048 notices, twice.
+one more message. With a cap, a shard keeps its last 1,024 charges, and sends a returning peer at most 2,048 notices, twice. Near a cap, an intent with a short window misses if the sequencer fails
+undetected while another executor is down.
 
 **Failed.**
 
@@ -52,5 +54,5 @@ the third to land. So a vote that rests on its executor's own count either excee
 An exact cap needs every charge to pass a sequencer that has first collected a quorum's reservations, also far from the cap, and no vote at the last moment. That was not built. In `global`, a
 Tokyo intent that meets the loss of us-east then needs the detection, a round trip to a quorum and its own votes, which is more than its window. An operator who needs a hard limit can configure 3/5 of it.
 
-If the windows leave no time for the order, the votes of a burst split, and it can fill much less than the cap, down to nothing with two executors down and windows of 200 ms
+If the windows leave no time for the order, the votes of a burst split, and it can fill much less than the cap, down to nothing with two executors down and windows of 200 ms, or with none down and 100 ms
 (`known_issue_burst_without_time_for_an_order_does_not_fill_a_cap`).

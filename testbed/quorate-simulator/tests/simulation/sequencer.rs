@@ -101,11 +101,19 @@ fn votes_that_precede_a_refusal_of_the_sequencer_are_refunded_in_time_to_fill_th
     }
 }
 
+#[test]
+fn burst_with_short_windows_fills_a_cap_while_one_executor_is_down() {
+    for (dead, window_ms) in ALL.into_iter().flat_map(|dead| [150, 180].map(|window_ms| (dead, window_ms))) {
+        let sum = sum_burst(start_global_world_without(&[dead], 90), &[dead], window_ms);
+        assert!((81..=90).contains(&sum), "dead={dead} window_ms={window_ms} sum={sum}");
+    }
+}
+
 /// See `bug-cap-under-concurrency.md`. The votes have no time to follow the sequencer's, and split.
 #[test]
 #[should_panic(expected = "the cap is not filled")]
 fn known_issue_burst_without_time_for_an_order_does_not_fill_a_cap() {
-    let sum = sum_burst(start_global_world_without(&[A], 90), &[A], 140);
+    let sum = sum_burst(start_global_world_without(&[A, B], 90), &[A, B], 200);
     assert!(sum >= 81, "the cap is not filled: sum={sum}");
 }
 

@@ -6,7 +6,7 @@ mod sequencer;
 use std::cmp::Reverse;
 
 use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
-pub use self::sequencer::{SequencerStep, poll_sequencer};
+pub use self::sequencer::{SequencerStep, SequencerWait, poll_sequencer};
 use super::candidates::{Candidate, Candidates};
 use super::exchange::Exchange;
 use super::records::Records;

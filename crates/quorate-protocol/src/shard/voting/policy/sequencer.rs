@@ -6,9 +6,13 @@
 //!
 //! A compact vote reaches every intent with the same key prefix, so the sequencer also sends its record in full.
 
+use smallvec::SmallVec;
+
 use crate::shard::context::Context;
 use crate::shard::timer::Timer;
-use crate::{Cluster, DEFAULT_WINDOW_MS, ExecutorIndex, ExecutorSet, Headroom, RefusalReason, Tally};
+use crate::{
+    Cluster, DEFAULT_WINDOW_MS, ExecutorIndex, ExecutorSet, Headroom, MAX_EXECUTOR_COUNT, RefusalReason, Tally,
+};
 
 /// How often an executor that waits reads the failure detector and its reservations.
 const POLL_INTERVAL_US: u64 = 10_000;
@@ -31,19 +35,27 @@ pub enum SequencerStep {
     Refuse,
 }
 
-/// Returns the next step toward a vote for a request of `ingress`, whose charge has `headroom`. `awaits_refund` is set
-/// once that charge has not fitted beside the reservations.
+/// What one intent's wait for the sequencer remembers.
+#[derive(Default)]
+pub struct SequencerWait {
+    /// Whether the charge has once not fitted beside the reservations.
+    awaits_refund: bool,
+    /// Whether votes that follow the sequencer's could land the intent, as of the start of the wait.
+    has_time_for_order: Option<bool>,
+}
+
+/// Returns the next step toward a vote for a request of `ingress`, whose charge has `headroom`.
 pub fn poll_sequencer(
     context: &mut Context,
     (ingress, headroom): (ExecutorIndex, Headroom),
     tally: &Tally,
-    awaits_refund: &mut bool,
+    wait: &mut SequencerWait,
 ) -> SequencerStep {
     if matches!(headroom, Headroom::Ample | Headroom::Spent) {
         return SequencerStep::Decide;
     }
     if headroom == Headroom::Reserved {
-        *awaits_refund = true;
+        wait.awaits_refund = true;
         context.shared.cap_contended_until_us = context.now_us + context.shared.cluster.max_round_trip_us;
     }
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
@@ -68,43 +80,56 @@ pub fn poll_sequencer(
     }
     let detour_us = (cluster.get_delay_us(ingress, sequencer) + cluster.get_delay_us(sequencer, own_index))
         .saturating_sub(cluster.get_delay_us(ingress, own_index));
+    let ordered_delay_us = compute_ordered_delay_us(cluster, healthy, ingress, sequencer);
     if context.now_us >= context.shared.cap_contended_until_us
         && !has_decided
         && !tally.get_authors().contains(own_index)
         && healthy.len() == cluster.get_quorum_size()
         && detour_us > cluster.settings.vote_timeout_us
-        && compute_ordered_delay_us(cluster, healthy, ingress, sequencer) > MAX_ORDERED_DELAY_US
+        && ordered_delay_us > MAX_ORDERED_DELAY_US
     {
         return SequencerStep::VoteEarly(impaired);
     }
     // Neither an undetected fault of the sequencer nor a wrong count there may cost the action.
     let delay_us = cluster.find_quorum_delay_us(impaired | ExecutorSet::from_index(sequencer));
     // A refund goes to the intents that the sequencer admits, as long as this executor could still send their bytes itself.
-    let transit_us = delay_us.or(cluster.find_quorum_delay_us(impaired)).filter(|_| !*awaits_refund).unwrap_or(0);
+    let transit_us = delay_us.or(cluster.find_quorum_delay_us(impaired)).filter(|_| !wait.awaits_refund).unwrap_or(0);
     // The vote's record waits for the sync in progress, and then for its own.
     let margin_us = 2 * view.sync_time_us + cluster.min_ledger_delay_us + LANDING_MARGIN_US;
     let last_vote_us = context.get_deadline_us().saturating_sub(transit_us + margin_us);
+    let ordered_landing_us = (context.now_us + 2 * view.sync_time_us + margin_us)
+        .saturating_add(ordered_delay_us.saturating_sub(cluster.get_delay_us(ingress, own_index)));
+    let has_time_for_order = *wait.has_time_for_order.get_or_insert(ordered_landing_us <= context.get_deadline_us());
     let timeout_us = cluster.max_round_trip_us + 4 * cluster.settings.suspicion_timeout_us;
     let vote_timeout_us = detour_us + cluster.settings.vote_timeout_us + context.compute_queue_margin_us();
     // A peer's vote stands for an overdue one of the sequencer, which was then lost on its way here.
     let is_overdue = context.poll_timeout(Timer::SequencerVote, vote_timeout_us);
     let is_lost = is_overdue && fits && !has_decided && !tally.get_versions().is_empty();
-    if is_lost || context.now_us >= last_vote_us || context.poll_timeout(Timer::Sequencer, timeout_us) {
+    // After one failure the remaining voters are all needed, and a burst of votes in case of a second would split them.
+    let keeps_order = has_time_for_order && !impaired.is_empty() && !is_overdue;
+    let is_last_vote_due = context.now_us >= last_vote_us;
+    if is_lost || is_last_vote_due && !keeps_order || context.poll_timeout(Timer::Sequencer, timeout_us) {
         return SequencerStep::Decide;
     }
-    context.poll_time(Timer::Suspicion, last_vote_us.min(context.now_us + POLL_INTERVAL_US));
+    let poll_us = context.now_us + POLL_INTERVAL_US;
+    context.poll_time(Timer::Suspicion, if is_last_vote_due { poll_us } else { poll_us.min(last_vote_us) });
     SequencerStep::Wait
 }
 
 /// Returns the time from a request at `ingress` to the first certificate of `voters`, if they vote after `sequencer`.
+/// It is `u64::MAX` if they are no quorum.
 fn compute_ordered_delay_us(
     cluster: &Cluster,
     voters: ExecutorSet,
     ingress: ExecutorIndex,
     sequencer: ExecutorIndex,
 ) -> u64 {
-    let compute_certificate_us = |holder| {
-        voters.iter().map(|voter| cluster.get_delay_us(sequencer, voter) + cluster.get_delay_us(voter, holder)).max()
+    let find_certificate_us = |holder| {
+        let to_arrival_us = |voter| cluster.get_delay_us(sequencer, voter) + cluster.get_delay_us(voter, holder);
+        let mut arrivals_us: SmallVec<[u64; MAX_EXECUTOR_COUNT]> = voters.iter().map(to_arrival_us).collect();
+        arrivals_us.sort_unstable();
+        arrivals_us.get(cluster.get_quorum_size() - 1).copied()
     };
-    cluster.get_delay_us(ingress, sequencer) + voters.iter().filter_map(compute_certificate_us).min().unwrap_or(0)
+    let certificate_us = voters.iter().filter_map(find_certificate_us).min();
+    certificate_us.map_or(u64::MAX, |certificate_us| cluster.get_delay_us(ingress, sequencer) + certificate_us)
 }
