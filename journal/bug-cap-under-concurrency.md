@@ -17,6 +17,7 @@ The tests below are in the simulator's `sequencer.rs` and `missed_charges.rs`.
 | Without us-east, Tokyo's intents took 231 ms. | Tokyo's vote waited for Frankfurt's. | If only a quorum is left, a distant executor votes first and excludes all others, so every certificate with its vote has the sequencer's. | `intent_near_a_cap_lands_within_150_ms_from_every_ingress` |
 | With executors down, a burst filled only part of a cap. | Split votes kept their reservations until the expiry, and an executor refused an admitted intent before the refunds could arrive. | A vote that the closes keep out of every certificate is refunded at once. A refund goes to the intents that the sequencer admits. | `votes_that_precede_a_refusal_of_the_sequencer_are_refunded_in_time_to_fill_the_cap` |
 | With one executor dead and 180 ms left, a burst filled 10 to 60% of a cap. | Distant executors voted at the last moment at which they could replace the sequencer too, although its vote was due in time. | After one failure, they wait until that vote is overdue, if the order fits the window. | `burst_with_short_windows_fills_a_cap_while_one_executor_is_down` |
+| With syncs of up to 20 ms and one executor dead, 46 of 45 landed. | The sequencer's vote counted as lost while it waited for its sync. | That timeout includes the recent sync time. | `slow_sync_of_the_sequencer_does_not_pass_for_a_lost_vote` |
 
 ## Measured in the simulator
 
@@ -42,7 +43,8 @@ undetected while another executor is down.
 - Waiting for a readable compact vote cost a round trip if the sequencer built other bytes or its vote was lost (`divergent_sequencer_misses_intents`). A divergent executor is now no
   sequencer, and a peer's vote counts once the sequencer's is overdue. Counting a peer's vote at once landed 102 of 90.
 - A fixed margin of 20 ms for the last vote missed intents on slow disks, because two syncs are in series (`slow_disks_miss_near_cap`). It now includes the recent sync time.
-- With early votes, Tokyo's own waiting intents took the refunds, and a burst filled 20%. No vote is now early for a round trip after a charge has not fitted.
+- With early votes, Tokyo's own waiting intents took the refunds, and a burst filled 20%. Real processes on a loaded machine still filled only 40 to 80%, because the refunds came too late. No vote is now early
+  for a round trip after several reservations have taken a third of the remainder, and those intents take 231 ms (`known_issue_burst_that_takes_most_of_a_cap_is_slow_in_tokyo_without_us_east`).
 
 ## What remains
 

@@ -10,7 +10,7 @@ simulator's `known_issues.rs`.
 | A request is lost between regions over 100 ms apart. Relaying every request overloaded narrow links. | `known_issue_request_that_is_lost_between_distant_regions_misses` |
 | Both executors that have the request fail before the bot can know. | `known_issue_failure_of_both_executors_with_the_request_misses` |
 | Links are too narrow for the load, and the admission [does not reject](bug-narrow-links-use-up-ids.md) every miss. | `known_issue_start_of_a_link_overload_uses_up_ids`, `known_issue_overloaded_links_with_shallow_buffers_use_up_the_ids_of_short_windows` |
-| The ingress is cut off for 2 s, and the request has a long window and the default pin. | `known_issue_long_window_does_not_outlast_a_partition_of_its_ingress` in `long_windows.rs` |
+| The ingress is cut off for 2 s, and accepts a request with a long window before it has noticed that. | `known_issue_long_window_does_not_outlast_a_partition_of_its_ingress` in `long_windows.rs` |
 | In an overload, more than 3.8 executors sign each admitted intent. 6fe0289 had removed this bound. | `known_issue_backups_do_not_stay_deferred_in_an_overload` |
 
 ## Schedules that no protocol avoids
@@ -32,8 +32,8 @@ from the ledger than its window has left.
 
 ## Not fixed
 
-**A long window across a partition** (`long_window_stale_after_partition`, by an independent tester, a model). The ingress pins and signs at once, and its peers refuse that pin after the heal. A newer pin would
-sign new bytes while the old ones might land, and a 503 would replace the `pending` that a minority promises. The ingress could instead hold the request unsigned, and pin it when a quorum returns. That was not built.
+**A long window across a partition.** An ingress that has not noticed the cut yet pins and signs at once, and its peers refuse that pin after the heal. A newer pin would sign new bytes while
+the old ones might land.
 
 The misses that separate machines showed around one power loss ([separate-machines.md](separate-machines.md)) were not traced, and have no test of their own.
 

@@ -5,6 +5,8 @@ use crate::{IntentKey, RequestSummary};
 
 /// The headroom is ample while the reservations take at most the inverse of this from what the period has left.
 const AMPLE_FACTOR: u64 = 16;
+/// It is contended once several reservations take more than the inverse of this.
+const CONTENDED_FACTOR: u64 = 3;
 
 /// The worst state of the caps that a charge counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,6 +14,8 @@ pub enum Headroom {
     Ample,
     /// The charge fits, but the reservations of other executors may leave too little for it.
     Scarce,
+    /// The same, and a burst may be exhausting the cap.
+    Contended,
     /// The charge fits only if other reservations are refunded.
     Reserved,
     Spent,
@@ -29,6 +33,8 @@ impl SpendingMeter {
                 Headroom::Ample
             } else if amount > remainder {
                 Headroom::Spent
+            } else if reserved > 0 && reserved.saturating_add(amount) > remainder / CONTENDED_FACTOR {
+                Headroom::Contended
             } else if reserved.saturating_add(amount) > remainder / AMPLE_FACTOR {
                 Headroom::Scarce
             } else {
@@ -36,7 +42,7 @@ impl SpendingMeter {
             })
         };
         match iter_amounts(request).filter_map(assess_amount).max().unwrap_or(Headroom::Ample) {
-            Headroom::Scarce if state.check_charge(key, request).is_err() => Headroom::Reserved,
+            Headroom::Scarce | Headroom::Contended if state.check_charge(key, request).is_err() => Headroom::Reserved,
             headroom => headroom,
         }
     }

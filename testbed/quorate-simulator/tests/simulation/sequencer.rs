@@ -109,6 +109,35 @@ fn burst_with_short_windows_fills_a_cap_while_one_executor_is_down() {
     }
 }
 
+#[test]
+fn slow_sync_of_the_sequencer_does_not_pass_for_a_lost_vote() {
+    for seed in 0..8 {
+        let settings = Settings { sync_us: 300..=20 * MS, shard_count: 4, ..Settings::from_built_in(seed, "global") };
+        let mut world = start_capped_world(settings, 45);
+        world.apply_fault(FaultKind::Kill.with_targets([C]));
+        world.run_for(2 * SECOND + seed * 130 * MS);
+        let sum = sum_burst(world, &[C], 300);
+        assert!(sum <= 45, "seed={seed} sum={sum}");
+    }
+}
+
+/// See `bug-cap-under-concurrency.md`.
+#[test]
+#[should_panic(expected = "landed after 150 ms")]
+fn known_issue_burst_that_takes_most_of_a_cap_is_slow_in_tokyo_without_us_east() {
+    let mut world = start_global_world_without(&[A, B], 15);
+    // These transfer 9 to 11 in all.
+    (0..5).for_each(|intent_number| {
+        let pin = Pin::Default(-(intent_number as i64 % 3));
+        world.fire_trigger(&Trigger { pin, ..create_capped_trigger(&world, intent_number, E) });
+    });
+    world.run_for(150 * MS);
+    let timely_sum = sum_transfers(&world);
+    finish_run(&mut world);
+    assert_eq!(world.get_history().ledger.landings.len(), 5);
+    assert_eq!(timely_sum, sum_transfers(&world), "landed after 150 ms");
+}
+
 /// See `bug-cap-under-concurrency.md`. The votes have no time to follow the sequencer's, and split.
 #[test]
 #[should_panic(expected = "the cap is not filled")]

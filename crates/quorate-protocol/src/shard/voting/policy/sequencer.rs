@@ -54,8 +54,9 @@ pub fn poll_sequencer(
     if matches!(headroom, Headroom::Ample | Headroom::Spent) {
         return SequencerStep::Decide;
     }
-    if headroom == Headroom::Reserved {
-        wait.awaits_refund = true;
+    wait.awaits_refund |= headroom == Headroom::Reserved;
+    // The sequencer's refusal of an early vote may come too late for the intents that it has admitted instead.
+    if headroom >= Headroom::Contended {
         context.shared.cap_contended_until_us = context.now_us + context.shared.cluster.max_round_trip_us;
     }
     let (cluster, view) = (&context.shared.cluster, &context.shared.view);
@@ -70,7 +71,7 @@ pub fn poll_sequencer(
     // If the two counts disagree, one still lacks reservations or refunds that the other has.
     let has_refused =
         tally.get_close(sequencer).is_some_and(|close| close.reason == RefusalReason::PeriodLimitExceeded);
-    let (has_decided, fits) = (tally.get_authors().contains(sequencer), headroom == Headroom::Scarce);
+    let (has_decided, fits) = (tally.get_authors().contains(sequencer), headroom != Headroom::Reserved);
     if has_decided && has_refused != fits {
         return SequencerStep::Decide;
     }
@@ -101,7 +102,8 @@ pub fn poll_sequencer(
         .saturating_add(ordered_delay_us.saturating_sub(cluster.get_delay_us(ingress, own_index)));
     let has_time_for_order = *wait.has_time_for_order.get_or_insert(ordered_landing_us <= context.get_deadline_us());
     let timeout_us = cluster.max_round_trip_us + 4 * cluster.settings.suspicion_timeout_us;
-    let vote_timeout_us = detour_us + cluster.settings.vote_timeout_us + context.compute_queue_margin_us();
+    let vote_timeout_us =
+        detour_us + 2 * view.sync_time_us + cluster.settings.vote_timeout_us + context.compute_queue_margin_us();
     // A peer's vote stands for an overdue one of the sequencer, which was then lost on its way here.
     let is_overdue = context.poll_timeout(Timer::SequencerVote, vote_timeout_us);
     let is_lost = is_overdue && fits && !has_decided && !tally.get_versions().is_empty();
