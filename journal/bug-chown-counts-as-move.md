@@ -29,3 +29,9 @@ A directory that 7eb1caa has left, and whose owner changes before the upgrade, c
 
 **Found by** a model, by reading. Each renewal read `/etc/machine-id` and took a failure for an empty id. A process with one free descriptor recorded that, so its next start counted as moved.
 No loss followed. The id is now read once. A failed read of `location` no longer passes for an intact one either. **Test:** `renewal_with_too_few_descriptors_is_no_move`.
+
+## An interrupted upgrade to format 5
+
+**Found by** an independent tester (a model). The upgrade replaced each control file, and only the end of that start recorded the new inodes. A start that ended earlier left a directory that counted as moved.
+
+**Fix.** Control files are upgraded in place. Where `location` depends on the times of `identity`, a record of the inodes alone precedes that. **Test:** `upgrade_of_the_format_is_no_move_wherever_it_ends`.

@@ -18,6 +18,10 @@ makes an intact disk look restored. The file's name has the cluster, the executo
 **Found in the fix,** by an independent tester (a model): `second_snapshot_escapes_witness`. A start on one snapshot lowered the position, so a rollback to a later one passed. A start on a restored or replaced
 log now gives the witness a new random id, which `location` repeats. The test is `later_snapshot_has_moved_after_a_start_on_an_earlier_one`.
 
+Another (a model) found `backup_of_2571404_forgets_refusal`. Such a backup has no `location`, and its copy has another witness, so it passed for a first upgrade. An activation now leaves an empty file in `/dev/shm`
+that is named by the directory's path, and a log without a digest counts as restored beside it. After a reboot such a backup is a rollback like any other. The test is
+`backup_of_an_earlier_release_has_moved_once_a_recovery_has_ended_at_its_path`.
+
 ## What remains: the machine's memory is lost too
 
 A stop is covered from the first sync of the log after it, which its confirmation does not [await](bug-resume-during-recovery.md). Otherwise only a reboot hides a rollback.

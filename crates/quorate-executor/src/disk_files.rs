@@ -41,6 +41,11 @@ impl DiskFiles {
             tracing::error!("the log has lost its last records; a cold start now needs every executor");
             directory.invalidate_location()?;
         }
+        let is_first_digest = lacks_digest(&fingerprints, &records);
+        if is_first_digest && directory.has_recovered_at_path() {
+            tracing::warn!("the data directory is from before an upgrade; a cold start now needs every executor");
+            directory.invalidate_location()?;
+        }
         log.start_witness(gap_index.is_some())?;
         let has_disk_moved = directory.has_moved();
         // The segments beside a run of another history count only if the log's digest proves them whole.
@@ -51,7 +56,6 @@ impl DiskFiles {
             false => store,
         })?;
         let required_proof = provable.filter(|_| has_foreign_run || has_disk_moved);
-        let is_first_digest = lacks_digest(&fingerprints, &records);
         if let Some(opened) = &store
             && !(check_fingerprints(opened, &fingerprints, &records, gap_index.is_some())?
                 && required_proof.map_or(Ok(true), |fingerprint| opened.is_proven_by(fingerprint))?

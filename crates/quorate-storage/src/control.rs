@@ -106,6 +106,11 @@ impl<const N: usize> ControlFile<N> {
             [Err(cause), Err(_)] => return Err(cause.into_corrupt(path, 0)),
         };
         if (1..FORMAT_VERSION).contains(&record.version) {
+            // A new inode would make the directory look moved.
+            if second_offset == SECTOR_BYTES {
+                let mut upgraded = Self { file, record: ControlRecord { version: FORMAT_VERSION, ..record } };
+                return upgraded.write_values(record.values).map(|()| upgraded);
+            }
             Self::create(path, magic, record.values)?;
             return Self::open(path, magic);
         }

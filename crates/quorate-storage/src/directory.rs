@@ -15,7 +15,7 @@ use crate::{log, store};
 
 const IDENTITY_FILE_NAME: &str = "identity";
 pub(crate) const CONTROL_FILE_PATHS: [&str; 3] = [IDENTITY_FILE_NAME, "log/control", "outcomes/control"];
-const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
+pub(crate) const IDENTITY_MAGIC: [u8; 4] = *b"QRID";
 const LEDGER_FILE_NAME: &str = "ledger";
 const LEDGER_MAGIC: [u8; 4] = *b"QRLG";
 

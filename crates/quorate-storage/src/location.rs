@@ -24,8 +24,8 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::control::{ControlFile, ControlRecord};
-use crate::directory::CONTROL_FILE_PATHS;
+use crate::control::{ControlFile, ControlRecord, FORMAT_VERSION};
+use crate::directory::{CONTROL_FILE_PATHS, IDENTITY_MAGIC};
 use crate::error::{IoContext, Result, StorageError};
 use crate::file::{StorageFile, sync_tree};
 use crate::{DataDirectory, Ticket};
@@ -121,12 +121,25 @@ fn hash_change_time(directory: &Path) -> Result<u64> {
     Ok(hash_values(&[identity.ino(), identity.ctime() as u64, identity.ctime_nsec() as u64]))
 }
 
+fn needs_upgrade(directory: &Path) -> bool {
+    let [path, ..] = list_control_paths(directory);
+    let bytes = fs::read(path).unwrap_or_default();
+    ControlRecord::<0>::decode(&bytes, IDENTITY_MAGIC).is_ok_and(|record| record.version < FORMAT_VERSION)
+}
+
 impl LocationState {
-    /// Compares `directory` with its `location`. No control file may have been opened, because an upgrade replaces it.
+    /// Compares `directory` with its `location`. No control file may have been opened, because an upgrade writes to it.
     pub fn read(directory: &Path) -> Result<Self> {
         // A container may have no machine id.
         let machine_hash = xxh3_64(fs::read(MACHINE_ID_PATH).unwrap_or_default().trim_ascii());
         let (has_moved, recorded) = detect_move(directory, machine_hash)?;
+        // The upgrade changes the times of `identity`, and this start may end before it records them.
+        if let Some(location) = recorded.filter(|_| !has_moved && needs_upgrade(directory)) {
+            let (files, [.., log_position, history_id]) = (read_control_files(directory)?, location);
+            if !files[0].is_preallocated() {
+                Claim { machine_hash, files, log_position, history_id, location }.write_location(directory, true)?;
+            }
+        }
         // A copy may be in the page cache alone.
         if has_moved || recorded.is_none() {
             sync_tree(directory)?;
@@ -238,6 +251,13 @@ impl DataDirectory {
         self.get_location_state().recorded_log_position
     }
 
+    /// Returns a hash that any directory of this executor at this path has.
+    pub(crate) fn compute_path_hash(&self) -> u64 {
+        let (path, [low, high, executor_index, _]) = (self.get_path(), self.get_identity_values());
+        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        hash_values(&[low, high, executor_index, xxh3_64(path.as_os_str().as_encoded_bytes())])
+    }
+
     pub(crate) fn get_history_id(&self) -> Option<u64> {
         *self.get_location_state().history_id.lock()
     }
@@ -297,6 +317,7 @@ impl DataDirectory {
     /// Durably records the location that was claimed. If the directory has moved, the log must have synced the result of
     /// a completed recovery.
     pub fn record_location(&self) -> Result<()> {
+        self.record_recovery();
         self.use_claim(|claim| claim.record_location(self.get_path()))
     }
 

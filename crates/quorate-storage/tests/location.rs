@@ -176,22 +176,39 @@ fn change_of_metadata_is_no_move() {
 }
 
 #[test]
-fn upgrade_of_the_format_is_no_move() {
-    let root = tempfile::tempdir().unwrap();
-    record_location(root.path());
-    for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
-        let bytes = fs::read(root.path().join(name)).unwrap();
-        let record = ControlRecord::<8>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
-        let file = fs::File::options().write(true).open(root.path().join(name)).unwrap();
-        for offset in [0, 4096] {
-            file.write_all_at(&ControlRecord { version: FORMAT_VERSION - 1, ..record }.encode(), offset).unwrap();
+fn upgrade_of_the_format_is_no_move_wherever_it_ends() {
+    for (is_preallocated, step_count) in
+        [true, false].into_iter().flat_map(|flag| (0..4).map(move |count| (flag, count)))
+    {
+        let root = tempfile::tempdir().unwrap();
+        record_location(root.path());
+        for name in CONTROL_FILE_NAMES.into_iter().chain(["location"]) {
+            let path = root.path().join(name);
+            let bytes = fs::read(&path).unwrap();
+            let mut record = ControlRecord::<8>::decode(&bytes, *bytes.first_chunk().unwrap()).unwrap();
+            if name == "identity" && !is_preallocated {
+                modify_file(&path, |_| {});
+            }
+            // As in a directory of 7eb1caa, the location has the change time of `identity`.
+            if name == "location" && !is_preallocated {
+                let identity = root.path().join("identity").metadata().unwrap();
+                let values = [identity.ino(), identity.ctime() as u64, identity.ctime_nsec() as u64];
+                record.values[1] = xxhash_rust::xxh3::xxh3_64(values.map(u64::to_le_bytes).as_flattened());
+            }
+            let file = fs::File::options().write(true).open(path).unwrap();
+            for offset in [0, 4096] {
+                file.write_all_at(&ControlRecord { version: FORMAT_VERSION - 1, ..record }.encode(), offset).unwrap();
+            }
         }
+        let directory = open_directory(root.path());
+        let steps: [&dyn Fn(); 3] = [
+            &|| drop(Log::open_with_options(&directory, create_listener().0, create_log_options()).unwrap()),
+            &|| drop(OutcomeStore::open_with_options(&directory, create_store_options()).unwrap()),
+            &|| directory.claim_location().unwrap(),
+        ];
+        steps[..step_count].iter().for_each(|step| step());
+        assert!(!directory.has_moved());
+        drop(directory);
+        assert!(!has_moved(root.path()), "is_preallocated={is_preallocated}, step_count={step_count}");
     }
-    let directory = open_directory(root.path());
-    Log::open_with_options(&directory, create_listener().0, create_log_options()).unwrap();
-    OutcomeStore::open_with_options(&directory, create_store_options()).unwrap();
-    directory.claim_location().unwrap();
-    assert!(!directory.has_moved());
-    drop(directory);
-    assert!(!has_moved(root.path()));
 }

@@ -217,10 +217,12 @@ fn convert_to_earlier_release(path: &Path) {
 #[test]
 fn store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied() {
     let root = tempfile::tempdir().unwrap();
-    extend_history(root.path(), &[0, 1], 2, 0);
-    convert_to_earlier_release(root.path());
+    let [original, path] = ["original", "data"].map(|name| root.path().join(name));
+    extend_history(&original, &[0, 1], 2, 0);
+    convert_to_earlier_release(&original);
+    copy_files(&original, &path);
     let start = || {
-        let (_, files, replay) = start_files(root.path()).unwrap();
+        let (_, files, replay) = start_files(&path).unwrap();
         assert!(replay.progress.is_complete);
         (files, (replay.has_disk_moved, replay.is_store_unverified))
     };
@@ -233,6 +235,21 @@ fn store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied() {
     log.append(&batch);
     drop(log);
     assert_eq!(start().1, (false, false));
+}
+
+#[test]
+fn backup_of_an_earlier_release_has_moved_once_a_recovery_has_ended_at_its_path() {
+    let root = tempfile::tempdir().unwrap();
+    let [backup, path] = ["backup", "data"].map(|name| root.path().join(name));
+    extend_history(&backup, &[0, 1], 2, 0);
+    convert_to_earlier_release(&backup);
+    // A start without the data volume ends no recovery.
+    start_files(&path).unwrap();
+    for expected in [false, true] {
+        fs::remove_dir_all(&path).unwrap();
+        copy_files(&backup, &path);
+        assert_eq!(open_files(&path).unwrap().1.has_disk_moved, expected);
+    }
 }
 
 #[test]

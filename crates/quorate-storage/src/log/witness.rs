@@ -6,11 +6,12 @@
 //! A start on a restored or replaced log begins another history, whose positions say nothing about the earlier one. The witness
 //! therefore also has a history id, which `location` repeats.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
 use super::{Log, Ticket};
+use crate::DataDirectory;
 use crate::error::Result;
 
 /// A write to it never waits for a device.
@@ -29,8 +30,7 @@ impl Witness {
             .mode(0o600)
             .custom_flags(libc::O_NOFOLLOW)
             .open(path)?;
-        // SAFETY: the call takes no argument, and cannot fail.
-        if file.metadata()?.uid() != unsafe { libc::geteuid() } {
+        if !is_own_file(&file.metadata()?) {
             return Err(io::Error::other("the file belongs to another user"));
         }
         let mut values = [[0; 8]; 2];
@@ -45,6 +45,29 @@ impl Witness {
     pub fn write_position(&self, position: Ticket) {
         _ = self.0.write_all_at(&position.to_le_bytes(), 0);
     }
+}
+
+impl DataDirectory {
+    /// Returns whether this executor has ended a recovery at this path since the machine's start, on any directory. A
+    /// directory of a release without a witness is then a restored one.
+    pub fn has_recovered_at_path(&self) -> bool {
+        let metadata = std::fs::symlink_metadata(self.get_recovery_marker_path());
+        metadata.is_ok_and(|metadata| is_own_file(&metadata))
+    }
+
+    /// [`Log::start_witness`] has already reported that shared memory is not writable.
+    pub(crate) fn record_recovery(&self) {
+        _ = File::create_new(self.get_recovery_marker_path());
+    }
+
+    fn get_recovery_marker_path(&self) -> String {
+        format!("{SHARED_MEMORY_PATH}/quorate-{:016x}", self.compute_path_hash())
+    }
+}
+
+fn is_own_file(metadata: &Metadata) -> bool {
+    // SAFETY: the call takes no argument, and cannot fail.
+    metadata.uid() == unsafe { libc::geteuid() }
 }
 
 impl Log {
