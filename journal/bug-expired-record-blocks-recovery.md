@@ -31,7 +31,7 @@ then kept an empty disk from recovering while a peer was down.
 
 **Fix** (`coordinator/inherited_damage.rs`): further hashes stay in memory. Until at most 256 remain, the log repeats the followed slot and the copy positions from before them,
 so the next recovery copies the hashes or their outcomes again. A disk that was incomplete or suspect also logs itself as possibly old, because a hash may stand
-for a refusal that it once held. Any other disk still counts in a cold start. The repair takes the hashes in batches, and the quarantine is no longer copied at each change.
+for a refusal that it once held. Any other disk still counts in a cold start. An unverified store logs no followed slot. The repair takes the hashes in batches, and the quarantine is no longer copied at each change.
 
 **Rejected:** a log record of its own must be repeated before every truncation, which is 2.4 MB per second for one segment. Marking every inheritor as possibly old would spread
 from one restart to the next, and then block a cold start that works today.

@@ -40,7 +40,7 @@ The first fix alone did not help: one run missed 122,000. With both, one run mis
 
 ## After bandwidth caps
 
-The machine was too busy for real runs at the peak, so these figures are from the simulator at a twentieth of the rate, one run each. us-east is down, and the caps last 6 s.
+One run of seconds 122 to 153 on b47fb7c, at the peak on a quiet machine, still missed 84,522 without an excuse. The following figures are from the simulator at a twentieth of the rate, one run each. us-east is down, and the caps last 6 s.
 
 **Cause.** It needs neither the cold start nor the recoveries, only a quorum with little spare CPU time. Each of the three builds every intent, and now also closes, refuses and answers those of the outage.
 At the profiled costs nothing misses after the caps. At 1.4 and 1.6 times those costs, the next 4 s miss as below, and nothing does without the caps.

@@ -12,6 +12,7 @@ const MAX_LOGGED_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct UnloggedDamage {
     followed_slot: Slot,
+    scanned_slot: Slot,
     copy_positions: [StorePosition; MAX_EXECUTOR_COUNT],
     /// The disk was incomplete or suspect, so one of those hashes may stand for an outcome that it once held.
     pub is_disk_stale: bool,
@@ -28,7 +29,7 @@ impl UnloggedDamage {
             }
             // A stale disk gets the skipped landings from every peer. Its scan would start with the ledger's first block.
             if !self.is_disk_stale {
-                checkpoint.scanned_slot = checkpoint.scanned_slot.min(self.followed_slot);
+                checkpoint.scanned_slot = checkpoint.scanned_slot.min(self.scanned_slot);
             }
         }
     }
@@ -57,7 +58,13 @@ impl Coordinator {
             (self.progress.inherited_damage, self.unlogged_damage) = (damage.clone(), None);
         } else {
             let Progress { followed_slot, copy_positions, .. } = self.progress;
-            self.unlogged_damage.get_or_insert(UnloggedDamage { followed_slot, copy_positions, is_disk_stale: false });
+            self.unlogged_damage.get_or_insert(UnloggedDamage {
+                // An unverified store may lack a landing of any slot.
+                followed_slot: if self.recovery.is_store_unverified { 0 } else { followed_slot },
+                scanned_slot: followed_slot,
+                copy_positions,
+                is_disk_stale: false,
+            });
         }
     }
 }

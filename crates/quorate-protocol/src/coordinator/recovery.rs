@@ -505,7 +505,9 @@ impl Coordinator {
     /// Starts the copies from `peers`. The nearest sends the bulk, unless another peer is doing so.
     fn fetch_state(&mut self, now_us: u64, peers: ExecutorSet) {
         for peer in Vec::from_iter(self.cluster.iter_nearest_peers(peers)) {
-            let scope = if self.is_copying_bulk() { CatchUpScope::Keys } else { CatchUpScope::Outcomes };
+            // An unverified store probably has nearly every outcome. A list of keys fails if it lacks many.
+            let expects_few = self.recovery.is_store_unverified && !self.recovery.sources[peer].has_failed;
+            let scope = if self.is_copying_bulk() || expects_few { CatchUpScope::Keys } else { CatchUpScope::Outcomes };
             let source = &mut self.recovery.sources[peer];
             // The blocks are scanned for the fee payers of every source.
             if !source.is_copying && now_us >= source.retry_us && self.peers[peer].fee_payer_report_us.is_some() {

@@ -242,3 +242,27 @@ fn stops_of_an_earlier_version_share_one_id() {
     });
     assert!(ids[0].is_some() && ids[0] == ids[1], "ids={ids:?}");
 }
+
+#[test]
+fn unverified_store_asks_for_keys_until_a_copy_fails() {
+    let mut fixture = Fixture::new(create_coordinator(5));
+    fixture.coordinator.mark_store_unverified();
+    assert_eq!(fixture.list_copies_of_one_second(Phase::Recovering, LocalStatus::default()), [CatchUpScope::Keys; 4]);
+    fixture.coordinator.handle_catch_up_result(fixture.now_us, 1, None);
+    assert_eq!(fixture.list_copies_of_one_second(Phase::Recovering, LocalStatus::default()), [CatchUpScope::Outcomes]);
+}
+
+#[test]
+fn unverified_store_with_unlogged_hashes_logs_no_followed_slot() {
+    let progress = Progress { followed_slot: 90, ..Progress::from_init() };
+    let mut coordinator = Coordinator::new(create_cluster(5).into(), progress, 0, 1);
+    coordinator.mark_store_unverified();
+    coordinator.inherit_damage(&mut Default::default(), &Vec::from_iter(0..300));
+    coordinator.set_checkpoint(coordinator.create_checkpoint(95));
+    coordinator.append_progress();
+    let Some(Effect::AppendProgress { progress, .. }) = std::iter::from_fn(|| coordinator.poll_effect()).last() else {
+        panic!("expected a progress record");
+    };
+    let checkpoint = progress.checkpoint.unwrap();
+    assert_eq!((progress.followed_slot, checkpoint.followed_slot, checkpoint.scanned_slot), (0, 0, 90));
+}
