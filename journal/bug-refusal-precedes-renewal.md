@@ -14,6 +14,9 @@ unless the disk is full. Votes and landings do not wait, although they share the
 **Cost.** A refusal's answer takes two more syncs, and waits for a renewal in progress and its pause of 20 ms. Under constant refusals there are up to 50 renewals per second instead of 10. An executor that cannot write `location`,
 as on a full disk, confirms no refusal and logs that. No format changes: 6ec0838 left the new field zero.
 
+**Found in the fix,** by an independent tester (a model): `failed_renewal_holds_refusals`. Without free inodes, landings went on and refusals stayed `pending`, while `status` showed no problem. The process now exits
+after 15 s of that, as after any failed write. The test is `executor_exits_when_a_refusal_keeps_waiting_for_a_renewal`.
+
 **Undone.** The closes first waited instead of the outcome, which also covers the outcome stream. That delayed the refunds near a cap, and a simulated burst then filled 12 of 30.
 
 **Rejected.** Renewing in the log's writer would delay the votes of the same frame.
