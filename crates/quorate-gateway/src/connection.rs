@@ -90,6 +90,7 @@ async fn route_request(
     mut authentication: Authentication,
     resource: Option<Resource>,
     meter: Arc<Mutex<InputMeter>>,
+    body_timeout: Duration,
 ) -> Result<Response, Infallible> {
     let (mut parts, incoming) = request.into_parts();
     let (path, caller) = (parts.uri.path(), authentication.clone().ok().filter(|_| resource.is_some()));
@@ -97,19 +98,19 @@ async fn route_request(
     let body = match caller {
         Some(caller) if resource == Some(Resource::IntentStream) => {
             let charge = BodyCharge::new(Some(caller.clone()));
-            MessageStreamBody::wrap_body(MeteredBody::wrap_body(incoming, &meter, caller), charge)
+            MessageStreamBody::wrap_body(MeteredBody::wrap_body(incoming, &meter, caller), body_timeout, charge)
         }
         caller => {
             let (mut unread_body, mut bytes) = (Body::new(incoming), Bytes::new());
             if authentication.is_ok() || path.starts_with(HEALTH_PATH_PREFIX) {
                 let max_bytes = caller.map_or(PAGE_BYTES, |_| get_max_body_bytes(path));
-                match read_body(&mut unread_body, max_bytes, &mut charge).await {
+                match read_body(&mut unread_body, max_bytes, body_timeout, &mut charge).await {
                     Ok(whole_body) => bytes = whole_body,
                     Err(error) => authentication = Err(error),
                 }
             }
             if authentication.is_err() && parts.version < Version::HTTP_2 && !unread_body.is_end_stream() {
-                tokio::spawn(discard_body(unread_body));
+                tokio::spawn(discard_body(unread_body, body_timeout));
             }
             Body::from(bytes)
         }
@@ -192,7 +193,7 @@ impl ConnectionHandler {
                     Ok(caller)
                 });
             let (router, meter) = (self.router.clone(), meter.clone());
-            route_request(router, request, authentication, resource, meter)
+            route_request(router, request, authentication, resource, meter, self.service.settings.body_timeout)
                 .map_ok(|response| response.map(|body| attach_permit(body, permit)))
         });
         let mut connection = pin!(self.builder.serve_connection(TokioIo::new(socket), handle_request));

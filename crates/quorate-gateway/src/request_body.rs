@@ -15,7 +15,6 @@ use tonic::Status;
 use crate::quotas::{Permit, Resource};
 use crate::tokens::Caller;
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The size of a [`Resource::BodyPage`]. The first page of a request needs no permit.
 pub(crate) const PAGE_BYTES: usize = 4 << 10;
 /// A flag and a length precede each gRPC message.
@@ -43,12 +42,17 @@ impl BodyCharge {
     }
 }
 
-fn create_timeout_error() -> ApiError {
-    ErrorCode::RequestTimeout.with_message(format_args!("the body did not arrive in {BODY_TIMEOUT:?}"))
+fn create_timeout_error(body_timeout: Duration) -> ApiError {
+    ErrorCode::RequestTimeout.with_message(format_args!("the body did not arrive in {body_timeout:?}"))
 }
 
 /// Reads a whole body of at most `max_bytes`, and charges its memory to `charge`.
-pub(crate) async fn read_body(body: &mut Body, max_bytes: usize, charge: &mut BodyCharge) -> Result<Bytes, ApiError> {
+pub(crate) async fn read_body(
+    body: &mut Body,
+    max_bytes: usize,
+    body_timeout: Duration,
+    charge: &mut BodyCharge,
+) -> Result<Bytes, ApiError> {
     let check_size = |byte_count: usize| match byte_count <= max_bytes {
         true => Ok(()),
         false => Err(ErrorCode::RequestTooLarge.with_message(format_args!("the body exceeds {max_bytes} bytes"))),
@@ -66,13 +70,13 @@ pub(crate) async fn read_body(body: &mut Body, max_bytes: usize, charge: &mut Bo
         }
         Ok(bytes.into())
     };
-    timeout(BODY_TIMEOUT, read_frames).await.unwrap_or_else(|_| Err(create_timeout_error()))
+    timeout(body_timeout, read_frames).await.unwrap_or_else(|_| Err(create_timeout_error(body_timeout)))
 }
 
 /// Reads the rest of a rejected body. An HTTP/1.1 client that is still writing would otherwise get a reset connection
 /// instead of the response.
-pub(crate) async fn discard_body(mut body: Body) {
-    _ = timeout(BODY_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+pub(crate) async fn discard_body(mut body: Body, body_timeout: Duration) {
+    _ = timeout(body_timeout, async { while let Some(Ok(_)) = body.frame().await {} }).await;
 }
 
 /// The request body of an intent stream. While it waits for the rest of a message, the part that has arrived is charged.
@@ -82,13 +86,14 @@ pub(crate) struct MessageStreamBody {
     prefix: [u8; GRPC_PREFIX_BYTES],
     /// The received bytes of the incomplete message, with its prefix.
     partial_bytes: usize,
+    body_timeout: Duration,
     /// Starts at the first wait for the incomplete message.
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl MessageStreamBody {
-    pub fn wrap_body(body: Body, charge: BodyCharge) -> Body {
-        Body::new(Self { body, charge, prefix: Default::default(), partial_bytes: 0, timer: None })
+    pub fn wrap_body(body: Body, body_timeout: Duration, charge: BodyCharge) -> Body {
+        Body::new(Self { body, charge, prefix: Default::default(), partial_bytes: 0, body_timeout, timer: None })
     }
 
     fn follow_messages(&mut self, mut data: &[u8]) {
@@ -115,9 +120,9 @@ impl MessageStreamBody {
     fn check_wait(&mut self, context: &mut Context<'_>) -> Result<(), ApiError> {
         self.charge.resize(self.partial_bytes)?;
         if self.partial_bytes > 0 {
-            let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(BODY_TIMEOUT)));
+            let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(self.body_timeout)));
             if timer.as_mut().poll(context).is_ready() {
-                return Err(create_timeout_error());
+                return Err(create_timeout_error(self.body_timeout));
             }
         }
         Ok(())

@@ -19,10 +19,14 @@ pub struct GatewaySettings {
     pub executor_index: ExecutorIndex,
     pub region: String,
     pub slot_duration: Duration,
+    /// How long a request's body, or a message of a stream, may take to arrive.
+    pub body_timeout: Duration,
     pub thread_count: usize,
 }
 
 impl GatewaySettings {
+    pub const DEFAULT_BODY_TIMEOUT: Duration = Duration::from_secs(5);
+
     pub fn from_executor_config(config: &ExecutorConfig, thread_count: usize) -> Result<Self, ConfigError> {
         let executor_index = config.get_own_index();
         Ok(Self {
@@ -34,6 +38,7 @@ impl GatewaySettings {
             executor_index,
             region: config.get_region_name(executor_index).to_owned(),
             slot_duration: Duration::from_millis(config.settings.slot_ms),
+            body_timeout: Self::DEFAULT_BODY_TIMEOUT,
             thread_count,
         })
     }

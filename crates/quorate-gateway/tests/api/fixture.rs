@@ -33,6 +33,7 @@ pub struct Fixture {
     pub tokens: TokenSet,
     pub http_client: reqwest::Client,
     pub slot_duration: Duration,
+    pub body_timeout: Duration,
     directory: TempDir,
 }
 
@@ -61,6 +62,7 @@ impl Fixture {
             http_client: reqwest::Client::builder().no_proxy().build().unwrap(),
             // The scripted engine's slots do not advance.
             slot_duration: Duration::MAX,
+            body_timeout: GatewaySettings::DEFAULT_BODY_TIMEOUT,
             directory: tempfile::tempdir().unwrap(),
         };
         fixture.token = fixture.issue_token("operator", &Scope::ALL, 10_000_000);
@@ -93,6 +95,7 @@ impl Fixture {
             executor_index: 0,
             region: "us-east".into(),
             slot_duration: self.slot_duration,
+            body_timeout: self.body_timeout,
             thread_count: 1,
         };
         let gateway = serve(settings, self.engine.clone())?;
