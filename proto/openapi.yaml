@@ -585,7 +585,7 @@ components:
         pinned_slot: { type: [integer, "null"], minimum: 0 }
         voters: { type: array, items: { type: string } }
         reason: { type: [string, "null"] }
-        time_ms: { type: [integer, "null"], description: Unix time at which the outcome was recorded. }
+        time_ms: { type: [integer, "null"], description: "Unix time at which the outcome was recorded, or was first sent or closed if that is within 0.5 s." }
         token: { type: [string, "null"], description: The name of the request's API token. }
         fee_payer: { type: [string, "null"] }
         intent_id: { type: [string, "null"], description: Only in the reply of findOutcomes. }

@@ -32,7 +32,8 @@ pub struct Outcome {
 /// The fields for bookkeeping, on which no rule of the protocol depends. An outcome of format version 1 has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct OutcomeDetails {
-    /// Unix time at which this executor, or the peer that it copied the outcome from, first recorded it.
+    /// Unix time at which this executor, or the peer that it copied the outcome from, first recorded it. If its
+    /// first send or close was just before, it is the time of that.
     pub time_ms: Option<NonZeroU64>,
     /// The API token of the request that landed, or else of the first request.
     pub token: Option<TokenId>,

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::compact::{CompactContent, CompactMessage};
 use super::table::IntentIndex;
 use super::{Shard, SharedQueries};
-use crate::wire::{KeyHead, Message};
+use crate::wire::{KeyHead, Message, TimeTag};
 use crate::{ExecutorIndex, KeyPrefix};
 
 impl<W, Q: SharedQueries> Shard<W, Q> {
@@ -20,7 +20,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 (check, CompactContent::Vote { round, follows_skips, excluded })
             }
             Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
-            Message::SendNotice { .. } => return self.handle_send_notice(sender, prefix),
+            Message::SendNotice { time, .. } => return self.handle_send_notice(sender, prefix, time),
             message => return self.handle_full_message(sender, message),
         };
         let compact = CompactMessage { sender, check, content, received_us: self.now_us };
@@ -37,13 +37,13 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// A notice only postpones a send, so the intent need not advance before its timer expires.
-    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix) {
+    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix, time: TimeTag) {
         if self.shared.view.unable_to_submit.contains(sender) {
             return;
         }
         for index in self.list_by_prefix(prefix) {
             if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
-                voting.handle_send_notice(self.now_us, sender);
+                voting.handle_send_notice(self.now_us, sender, time);
             }
         }
     }
@@ -70,7 +70,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     });
                 }
             }
-            Message::Close { terms, round_count, close, followed_slot, needs_reply, token } => {
+            Message::Close { terms, round_count, close, followed_slot, needs_reply, token, time } => {
                 self.load_and_update(terms.key, |intent, context| {
                     context.header.learn_kind(terms.kind);
                     // The close of a late or settled copy does not cut short a request that others can still land.
@@ -79,6 +79,7 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     if let Some(voting) = intent.get_voting_mut() {
                         voting.count_followed_slot(sender, followed_slot);
                         voting.learn_close_token(token);
+                        voting.learn_close_time(time);
                     }
                 })
             }

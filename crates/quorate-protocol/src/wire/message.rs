@@ -37,6 +37,33 @@ pub struct LandingReport {
     pub voters: ExecutorSet,
 }
 
+/// The low 16 bits of a recent Unix time in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimeTag([u8; 2]);
+
+impl TimeTag {
+    /// A tag that is further from the reader's clock is too old, or is from a wrong clock.
+    const MAX_OFFSET_MS: u16 = 500;
+
+    pub fn from_time_ms(time_ms: u64) -> Self {
+        Self((time_ms as u16).to_le_bytes())
+    }
+
+    fn subtract(self, other: Self) -> i16 {
+        i16::from_le_bytes(self.0).wrapping_sub(i16::from_le_bytes(other.0))
+    }
+
+    pub fn choose_earlier(self, other: Self) -> Self {
+        if self.subtract(other) <= 0 { self } else { other }
+    }
+
+    /// Returns the time with these bits, if one is near `now_ms`.
+    pub fn resolve_time_ms(self, now_ms: u64) -> Option<u64> {
+        let offset_ms = self.subtract(Self::from_time_ms(now_ms));
+        now_ms.checked_add_signed(offset_ms.into()).filter(|_| offset_ms.unsigned_abs() <= Self::MAX_OFFSET_MS)
+    }
+}
+
 /// What an executor that has no request needs in order to take part in an intent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IntentTerms {
@@ -93,11 +120,13 @@ pub enum Message {
         followed_slot: Slot,
         needs_reply: bool,
         token: Option<TokenId>,
+        /// The time of the earliest close that the sender knows.
+        time: Option<TimeTag>,
     },
     /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
     AcknowledgementRequest { key: IntentKey },
-    /// The sender has sent the first copy of the certified bytes to the ledger.
-    SendNotice { prefix: KeyPrefix },
+    /// The sender has sent the first copy of the certified bytes to the ledger at `time`.
+    SendNotice { prefix: KeyPrefix, time: TimeTag },
     /// The sender has sent the bytes of `request`, whose charge the receiver has not voted for.
     ChargeNotice { terms: IntentTerms, request: Box<RequestSummary> },
 }
@@ -117,7 +146,7 @@ impl Message {
             Self::CompactVote { prefix, .. }
             | Self::CompactOutcome { prefix, .. }
             | Self::PrefixQuery { prefix }
-            | Self::SendNotice { prefix } => *prefix,
+            | Self::SendNotice { prefix, .. } => *prefix,
         }
     }
 

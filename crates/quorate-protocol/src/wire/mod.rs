@@ -14,7 +14,7 @@ pub use catch_up::CatchUpFrame;
 pub use frame::{Frame, decode_frame};
 pub use header::{HeaderCodec, PROTOCOL_VERSION};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
-pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, VoteCheck};
+pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, TimeTag, VoteCheck};
 pub use packet::PacketCodec;
 
 use serde::Serialize;

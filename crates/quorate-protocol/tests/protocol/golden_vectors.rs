@@ -3,7 +3,7 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use quorate_protocol::wire::{
-    Frame, HeaderCodec, IntentTerms, LandingReport, LogRecord, Message, VoteCheck, decode_frame, encode_value,
+    Frame, HeaderCodec, IntentTerms, LandingReport, LogRecord, Message, TimeTag, VoteCheck, decode_frame, encode_value,
 };
 use quorate_protocol::{
     ActionHash, Anomalies, Budget, CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Execution,
@@ -98,9 +98,10 @@ pub fn list_frames() -> Vec<Frame> {
             followed_slot: 6,
             needs_reply: true,
             token: OUTCOME.details.token,
+            time: Some(TimeTag::from_time_ms(0xcafe)),
         },
         Message::AcknowledgementRequest { key },
-        Message::SendNotice { prefix },
+        Message::SendNotice { prefix, time: TimeTag::from_time_ms(0x01_beef) },
         Message::ChargeNotice { terms: TERMS, request: Box::new(create_summary()) },
     ];
     let mut heartbeat = Heartbeat {
@@ -221,6 +222,17 @@ fn encodings_match_the_golden_vectors() {
     encodings.extend(record_dictionary_exchange().into_iter().map(|packet| ("packet", packet)));
     let text: String = encodings.iter().map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes))).collect();
     assert!(text.lines().eq(include_str!("golden_vectors.txt").lines()), "the encodings are now:\n{text}");
+}
+
+#[test]
+fn time_tag_gives_only_a_time_that_is_near() {
+    for now_ms in [0x10_0000, 0x10_7fff, 0x10_ffff, 1_799_366_400_000] {
+        let resolve = |time_ms| TimeTag::from_time_ms(time_ms).resolve_time_ms(now_ms);
+        assert!((now_ms - 500..=now_ms + 500).all(|time_ms| resolve(time_ms) == Some(time_ms)), "now_ms={now_ms}");
+        assert_eq!([now_ms - 40_000, now_ms - 501, now_ms + 501].map(resolve), [None; 3]);
+        let [earlier, later] = [now_ms - 1, now_ms + 1].map(TimeTag::from_time_ms);
+        assert_eq!([earlier.choose_earlier(later), later.choose_earlier(earlier)], [earlier; 2]);
+    }
 }
 
 #[test]

@@ -144,7 +144,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ensure!(since_ms < until_ms, "--since ({since_ms} ms) must precede --until ({until_ms} ms)");
     }
     let intent_ids = arguments.ids.as_deref().map(read_ids).transpose()?;
-    let mut source = ExportSource::select(arguments.client.list_executors()?, arguments.executor.as_deref()).await?;
+    let mut source =
+        ExportSource::select(arguments.client.list_executors()?, arguments.executor.as_deref(), arguments.until)
+            .await?;
     let mut writer = OutcomeWriter::new(BufWriter::new(std::io::stdout()), arguments.format)?;
     let result = match intent_ids {
         Some(intent_ids) => export_ids(intent_ids, &mut source, &mut writer).await,

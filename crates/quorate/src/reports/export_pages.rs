@@ -86,6 +86,15 @@ struct Listings {
     is_returned: bool,
 }
 
+/// Adds the outcomes just outside the period, whose side of a bound may be uncertain.
+pub(super) fn widen_request(request: &StreamOutcomesRequest) -> StreamOutcomesRequest {
+    StreamOutcomesRequest {
+        since_ms: request.since_ms.map(|time_ms| time_ms.saturating_sub(MAX_SPREAD_MS)),
+        until_ms: request.until_ms.map(|time_ms| time_ms + MAX_SPREAD_MS),
+        ..request.clone()
+    }
+}
+
 /// Reads all executors at the same pace, so that memory grows only with the differences between their streams.
 pub struct ComparedPages {
     /// By the executor's index in the [`ExportSource`].
@@ -97,13 +106,8 @@ pub struct ComparedPages {
 }
 
 impl ComparedPages {
-    /// It also lists the outcomes just outside the period, whose side of a bound may be uncertain.
     pub fn new(source: &ExportSource, request: &StreamOutcomesRequest) -> Self {
-        let request = StreamOutcomesRequest {
-            since_ms: request.since_ms.map(|time_ms| time_ms.saturating_sub(MAX_SPREAD_MS)),
-            until_ms: request.until_ms.map(|time_ms| time_ms + MAX_SPREAD_MS),
-            ..request.clone()
-        };
+        let request = widen_request(request);
         let streams = source.get_executors().iter().map(|executor| OutcomePages::new(executor, request.clone()));
         Self { streams: streams.collect(), listings: HashMap::new(), remaining_keys: None }
     }

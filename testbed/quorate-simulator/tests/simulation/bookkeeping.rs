@@ -1,5 +1,6 @@
 //! An outcome keeps its token and its action, and a cap its count, through restarts and partitions.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 
 use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
@@ -361,5 +362,31 @@ fn voter_whose_blocks_trail_its_retention_floor_counts_the_landing_that_they_sho
 fn seeds_that_have_miscounted_a_cap_under_a_retention_keep_every_guarantee() {
     for seed in [27_016_993, 27_018_715, 32_008_351, 34_002_334, 34_004_206] {
         assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+    }
+}
+
+/// The intents land in every phase of a slot, so some executors read the block before the sender's announcement. A few
+/// read it even before the send notice.
+#[test]
+fn copies_of_most_outcomes_share_one_time() {
+    const INTENT_COUNT: u64 = 80;
+    for is_refused in [false, true] {
+        let mut world = start_world(Settings::new(1, quorate_config::Topology::find_built_in("global").unwrap()));
+        for intent_number in 0..INTENT_COUNT {
+            let trigger = Trigger::new(intent_number, intent_number as usize % 3);
+            world.fire_trigger(&Trigger {
+                action: if is_refused { ActionKind::HealthyLiquidation } else { trigger.action },
+                ..trigger
+            });
+            world.run_for(11 * MS);
+        }
+        finish_run(&mut world);
+        let mut times_ms = BTreeMap::<_, Vec<_>>::new();
+        for outcome in ALL.into_iter().flat_map(|index| world.list_outcomes(index)) {
+            assert_eq!(outcome.get_signature().is_none(), is_refused);
+            times_ms.entry(outcome.key).or_default().push(outcome.details.time_ms.unwrap());
+        }
+        let shared_count = times_ms.values().filter(|times_ms| times_ms[..] == [times_ms[0]; 5]).count() as u64;
+        assert!(shared_count >= INTENT_COUNT * 3 / 4, "is_refused={is_refused} times_ms={times_ms:?}");
     }
 }

@@ -1,7 +1,9 @@
 use itertools::Itertools;
+use quorate_api::proto::StreamOutcomesRequest;
 
 use super::Membership::{Inside, Outside, Uncertain};
 use super::*;
+use crate::reports::export_pages::widen_request;
 
 /// The period of a disk that was replaced after every time in these tests.
 const REFILL_MS: Range<u64> = 0..20_000;
@@ -153,4 +155,16 @@ fn row_has_the_median_and_its_period_is_uncertain_only_if_another_copy_could_cha
         assert_eq!(merged.into_row(5).time_ms, Some(expected_ms), "times_ms={times_ms:?}");
     }
     assert_eq!(merge_times(&[], &[97; 5]).match_period(&(0..REFILL_MS.end), 5), Inside);
+}
+
+/// An export reads only the copies within `MAX_SPREAD_MS` of its period.
+#[test]
+#[should_panic(expected = "no stream lists the outcome")]
+fn known_issue_period_between_the_remaining_copies_lacks_the_outcome() {
+    let (period_ms, remaining_times_ms) = (4_000..6_000, [97, 98, 9_000, 9_000]);
+    assert_eq!(merge_times(&remaining_times_ms, &[]).match_period(&period_ms, 5), Uncertain);
+    let (since_ms, until_ms) = (Some(period_ms.start), Some(period_ms.end));
+    let request = widen_request(&StreamOutcomesRequest { since_ms, until_ms, ..Default::default() });
+    let read_ms = request.since_ms.unwrap_or(0)..request.until_ms.unwrap_or(u64::MAX);
+    assert!(remaining_times_ms.iter().any(|time_ms| read_ms.contains(time_ms)), "no stream lists the outcome");
 }

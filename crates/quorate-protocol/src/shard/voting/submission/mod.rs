@@ -16,7 +16,7 @@ use crate::shard::context::{Context, compute_backoff_us};
 use crate::shard::missed_charges::create_notice;
 use crate::shard::timer::Timer;
 use crate::shard::{Delivery, Event};
-use crate::wire::Message;
+use crate::wire::{Message, TimeTag};
 use crate::{Certificate, CertifiedTransaction, ExecutorIndex, ExecutorSet, SendWindow};
 
 /// How much longer than the ledger's round trip a receipt takes without a queue.
@@ -41,6 +41,8 @@ pub struct Submission {
     first_turn: Option<Turn>,
     /// This executor's newest copy, or else the first that a peer has announced.
     known_copy: Option<KnownCopy>,
+    /// The earliest time in a notice, this executor's own included.
+    first_send_time: Option<TimeTag>,
     send_count: u64,
     /// A copy was due, but was not predicted to arrive in time.
     was_held: bool,
@@ -51,8 +53,13 @@ impl Submission {
         self.send_count > 0
     }
 
-    pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex) {
+    pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex, time: TimeTag) {
         self.known_copy.get_or_insert(KnownCopy { sender, time_us: now_us });
+        self.first_send_time = Some(self.first_send_time.map_or(time, |known| known.choose_earlier(time)));
+    }
+
+    pub fn get_first_send_time(&self) -> Option<TimeTag> {
+        self.first_send_time
     }
 
     /// Sends the certified bytes of `candidate` if a copy is due. The peers in `mismatched` do not have those bytes.
@@ -120,7 +127,8 @@ impl Submission {
             context.shared.ledger_link.record_send(context.now_us, context.header.key);
         }
         if is_first {
-            context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix() });
+            let time = *self.first_send_time.insert(TimeTag::from_time_ms(context.get_cluster_time_us() / 1000));
+            context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix(), time });
         }
         context.header.timers.set(Timer::Send, self.compute_overdue_us(context, own_copy));
     }
