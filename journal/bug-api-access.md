@@ -25,6 +25,9 @@ every certificate under an authority that has one, so `grpcio` with the new file
 file also rejects the next machine at an excluded host, before the bot can get the new file. A bot's `ca.pem` therefore has no constraint. They are
 in `authority/ca-strict.pem`, which the operator hands out, and the run above was with that content.
 
-**Open.** With the default file, a bot that connects to the old machine's host accepts it. One authority per machine, without the
-cluster's, would end that for every client, but needs all API certificates reissued before any bot gets the file. Expected failure:
-`known_issue_default_file_accepts_a_replaced_machine_at_its_host`.
+**The default file.** Each certificate now has a further DNS name, which follows from its machine's peer key, and `replace` excludes that name in every `ca.pem`. BoringSSL
+supports constraints on DNS names, and the next machine at the host has another name, so neither regression returns. One authority per machine was the other plan, but it
+needs a chain that grows with each replacement.
+
+**Open.** A certificate from 6ec0838 or earlier has no such name, and only `ca-strict.pem` rejects it. Its replacement gets one. Expected failure:
+`known_issue_default_file_accepts_a_replaced_machine_of_an_earlier_release`.

@@ -21,7 +21,9 @@ use sha2::{Digest, Sha256};
 use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, WithPath};
 use crate::files::{read_secret_text, read_text};
-use crate::keys::generate_secret_bytes;
+use crate::keys::{PublicKey, generate_secret_bytes};
+
+const MACHINE_NAME_SUFFIX: &str = ".machine.quorate.invalid";
 
 /// The SHA-256 of a DER certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +100,16 @@ pub(crate) fn is_executor_certificate(path: &Path, ca_path: &Path) -> Result<boo
 
 fn convert_error(error: rcgen::Error) -> ConfigError {
     ConfigError::from_message(format_args!("certificate generation failed: {error}"))
+}
+
+/// Returns a DNS name that only the certificates of the machine with `peer_key` have. A name constraint against it
+/// revokes them, whatever their host.
+pub(crate) fn format_machine_name(peer_key: PublicKey) -> String {
+    format!("{}{MACHINE_NAME_SUFFIX}", hex::encode(&peer_key.0[..16]))
+}
+
+pub(crate) fn is_machine_name(name: &str) -> bool {
+    name.ends_with(MACHINE_NAME_SUFFIX)
 }
 
 pub(crate) struct IssuedCertificate {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use quorate_storage::DataDirectory;
 use quorate_transaction::Limits;
 
-use crate::certificates::{CertificateAuthority, IssuedCertificate, is_executor_certificate};
+use crate::certificates::{CertificateAuthority, IssuedCertificate, format_machine_name, is_executor_certificate};
 use crate::client_config::{ClientConfig, Endpoint, parse_api_host};
 use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, check_value};
@@ -88,10 +88,11 @@ pub(crate) struct ExecutorSecrets {
 
 impl ExecutorSecrets {
     pub fn generate(authority: &CertificateAuthority, name: &str, api_url: &str) -> Result<Self, ConfigError> {
-        let hosts = [parse_api_host("api_url", api_url)?];
+        let peer_key = Keypair::generate(KeyAlgorithm::X25519);
+        let hosts = [parse_api_host("api_url", api_url)?, format_machine_name(peer_key.get_public_key())];
         let (certificate, api_certificate) =
             (authority.issue_certificate(name, &hosts)?, authority.issue_certificate(name, &hosts)?);
-        Ok(Self { peer_key: Keypair::generate(KeyAlgorithm::X25519), certificate, api_certificate })
+        Ok(Self { peer_key, certificate, api_certificate })
     }
 
     /// Skips the certificate of the API if it has one that the operator has supplied.

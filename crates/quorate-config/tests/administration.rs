@@ -303,7 +303,9 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
             let ca_pem = load_client_ca_pem(&initialized, "liquidator");
             assert_eq!(load_client_ca_pem(&initialized, &grant.name), ca_pem);
             let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
-            assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, &strict_pem, host)), "index={index}");
+            for pem in [&ca_pem, &strict_pem] {
+                assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, pem, host)), "index={index}");
+            }
             client_pems.push(ca_pem);
             for (executor, host) in [(4, host), (0, "10.1.0.1")] {
                 let identity = cluster.get_configs()[executor].load_api_identity().unwrap().unwrap();
@@ -316,14 +318,25 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
     }
 }
 
-/// BoringSSL rejects every certificate under a constraint on IP addresses, so a bot's default file must have none.
+/// A certificate of an earlier release has only its host to tell it apart. BoringSSL rejects every certificate under a
+/// constraint on IP addresses, so a bot's default file must have none.
 #[test]
 #[should_panic(expected = "a bot accepts the replaced certificate")]
-fn known_issue_default_file_accepts_a_replaced_machine_at_its_host() {
+fn known_issue_default_file_accepts_a_replaced_machine_of_an_earlier_release() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
     let old_identity = initialized.configs[4].load_api_identity().unwrap().unwrap();
+    // With another peer key, the certificate lacks the name that the replacement excludes.
+    for mut config in initialized.configs.clone() {
+        config.executors[4].peer_public_key.0[0] ^= 1;
+        config.save(&initialized.layout.get_executor_config_path(&config.name)).unwrap();
+    }
     let machine = Machine::from_address("10.3.0.1".parse().unwrap());
     ClusterDirectory::open(directory.path()).unwrap().replace_machine("ap-northeast-1", &machine).unwrap();
+    assert!(!is_accepted(
+        &old_identity,
+        &fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap(),
+        "10.3.0.1"
+    ));
     let ca_pem = load_client_ca_pem(&initialized, "liquidator");
     assert!(!is_accepted(&old_identity, &ca_pem, "10.3.0.1"), "a bot accepts the replaced certificate");
 }
@@ -347,7 +360,9 @@ fn host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_au
         let ca_pem = load_client_ca_pem(&initialized, "liquidator");
         assert_eq!(Vec::from_iter(&names), expected_names);
         let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
-        assert_eq!(is_accepted(&old_identity, &strict_pem, "eu.example.com"), !names.is_empty());
+        for pem in [&ca_pem, &strict_pem] {
+            assert_eq!(is_accepted(&old_identity, pem, "eu.example.com"), !names.is_empty());
+        }
         assert!(ca_pem.ends_with(&foreign_pem), "{ca_pem}");
     }
 }

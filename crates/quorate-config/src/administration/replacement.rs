@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use super::ClusterDirectory;
-use crate::certificates::CertificateAuthority;
+use crate::certificates::{CertificateAuthority, format_machine_name};
 use crate::client_config::{ClientConfig, parse_api_host};
 use crate::cluster_file::Machine;
 use crate::error::ConfigError;
@@ -78,7 +78,8 @@ impl ClusterDirectory {
         let (replaced_hosts, host) = (self.add_replaced_host(previous)?, parse_api_host("api_url", &api_url)?);
         let mut api_ca_pem = String::new();
         if replaced_hosts.contains(&host) {
-            (secrets.api_certificate, api_ca_pem) = authority.issue_through_new_authority(name, &[host])?;
+            let hosts = [host, format_machine_name(secrets.peer_key.get_public_key())];
+            (secrets.api_certificate, api_ca_pem) = authority.issue_through_new_authority(name, &hosts)?;
             // Earlier releases gave the API the peers' certificate, which the cluster's authority issues.
             let ExecutorConfig { api_tls, identity, .. } = &mut configs[index];
             let shared_files = api_tls.iter_mut().filter(|files| files.certificate_file == identity.certificate_file);

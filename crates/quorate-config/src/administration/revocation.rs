@@ -1,15 +1,20 @@
 //! The certificates that bots trust, which exclude those of replaced machines.
 //!
-//! A name constraint keeps the cluster's authority from vouching for a replaced machine's host, and TLS clients
-//! enforce that. BoringSSL, and so gRPC's C core, rejects every certificate under a constraint on IP addresses, and a
-//! constrained file rejects the next machine at an excluded host, so only `ca-strict.pem` has constraints. A later machine at that host has an authority of its own. The cluster's authority signs that one too,
-//! so a bot with an earlier `ca.pem` still connects.
+//! Each certificate has a DNS name of its machine alone. A name constraint keeps the cluster's authority from vouching for
+//! the names of replaced machines, and TLS clients enforce that.
+//!
+//! A certificate of an earlier release has no such name, so `ca-strict.pem` also excludes the replaced hosts. The default
+//! file cannot: BoringSSL, and so gRPC's C core, rejects every certificate under a constraint on IP addresses, and the file
+//! would reject the next machine at that host. That machine has an authority of its own. The cluster's authority signs
+//! that one too, so a bot with an earlier `ca.pem` still connects.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use super::ClusterDirectory;
-use crate::certificates::{CertificateAuthority, is_trusted, load_certificates, parse_subject};
+use crate::certificates::{
+    CertificateAuthority, format_machine_name, is_machine_name, is_trusted, load_certificates, parse_subject,
+};
 use crate::client_config::parse_api_host;
 use crate::error::ConfigError;
 use crate::executor_config::ExecutorConfig;
@@ -40,11 +45,13 @@ impl ClusterDirectory {
         read_text(&if path.exists() { path } else { self.layout.get_ca_certificate_path() })
     }
 
-    /// Adds the host of `previous` to the hosts of replaced machines, and returns them.
+    /// Adds the host and the machine name of `previous` to those of replaced machines, and returns them.
     pub(super) fn add_replaced_host(&self, previous: &ExecutorConfig) -> Result<BTreeSet<String>, ConfigError> {
         let path = self.layout.get_replaced_hosts_path();
         let mut hosts = BTreeSet::from_iter(read_optional_text(&path)?.lines().map(str::to_owned));
-        if previous.api_tls.is_some() && hosts.insert(get_api_host(previous)?) {
+        if previous.api_tls.is_some() {
+            let peer_key = previous.executors[previous.get_own_index()].peer_public_key;
+            hosts.extend([get_api_host(previous)?, format_machine_name(peer_key)]);
             write_text(&path, &String::from_iter(hosts.iter().map(|host| format!("{host}\n"))))?;
         }
         Ok(hosts)
@@ -72,7 +79,9 @@ impl ClusterDirectory {
             excluded_hosts.extend(names.is_empty().then_some(host));
             dependent_names.extend(names);
         }
-        let (ca_pem, strict_pem) = (full_pem, create_pem(&excluded_hosts)?);
+        let strict_pem = create_pem(&excluded_hosts)?;
+        excluded_hosts.retain(|host| is_machine_name(host));
+        let ca_pem = create_pem(&excluded_hosts)?;
         write_text(&self.layout.get_client_ca_path(), &ca_pem)?;
         write_text(&self.layout.get_strict_ca_path(), &strict_pem)?;
         for config_path in self.layout.list_client_config_paths() {

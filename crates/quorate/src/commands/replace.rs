@@ -40,7 +40,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ))?;
     print_line("4. Give each bot its updated clients/NAME/client.toml and ca.pem, and restart it.")?;
     print_line(
-        "   To reject the old machine, it needs authority/ca-strict.pem as its ca.pem; see docs/security.md. \
+        "   To reject an old machine whose certificate is from an earlier release, it needs authority/ca-strict.pem as its ca.pem; see docs/security.md. \
          A bot with an earlier ca-strict.pem may reject the new machine until this step.",
     )?;
     if !dependent_names.is_empty() {
