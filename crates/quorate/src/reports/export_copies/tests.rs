@@ -168,3 +168,11 @@ fn known_issue_period_between_the_remaining_copies_lacks_the_outcome() {
     let read_ms = request.since_ms.unwrap_or(0)..request.until_ms.unwrap_or(u64::MAX);
     assert!(remaining_times_ms.iter().any(|time_ms| read_ms.contains(time_ms)), "no stream lists the outcome");
 }
+
+/// Two executors have sent the landing at once, so its copies have two times, and the lost one has decided the period.
+#[test]
+#[should_panic(expected = "the period is uncertain for good")]
+fn known_issue_one_replaced_disk_leaves_a_bound_between_two_shared_times_uncertain() {
+    let membership = merge_times(&[99, 99, 120, 120], &[99]).match_period(&(0..100), 5);
+    assert!(membership != Uncertain, "the period is uncertain for good");
+}
