@@ -40,3 +40,7 @@ from one restart to the next, and then block a cold start that works today.
 
 **Tests:** `empty_disk_recovers_from_a_source_with_over_256_damaged_outcomes`, `restart_forgets_no_hash_that_the_log_lacks`,
 `restart_copies_the_repaired_landings_whose_hashes_the_log_lacks`.
+
+**Open.** An independent tester (a model) showed that cost as `inherited_hashes_block_cold_start`: after a restart, the refilled disk waits while two peers are down. Before the fix it did not recover at all. A file for the hashes would
+end that, and was not tried. The wait's message also advised deleting `location`, which it now does only for a directory that was logged as moved.
+**Expected failure:** `known_issue_refilled_disk_with_unlogged_hashes_does_not_count_in_a_cold_start`.

@@ -45,7 +45,8 @@ impl RecoveryWait {
             Self::Replies { failing, .. } => format!("the copies from {} keep failing", join_names(failing)),
             Self::EveryPeer { missing } => format!(
                 "the data directory is a copy or may be stale, and needs a quorum of active peers or a reply from {}. \
-                 If it was only moved and no other copy is in use, delete its file `location` and restart the executor",
+                 If the start has logged \"copied or moved\", and it was only moved and no other copy is in use, delete \
+                 its file `location` and restart the executor",
                 join_names(missing)
             ),
             Self::Blocks { followed_slot, end_slot } => format!(

@@ -286,6 +286,15 @@ fn restart_forgets_no_hash_that_the_log_lacks() {
 }
 
 #[test]
+#[should_panic(expected = "the refilled disk waits")]
+fn known_issue_refilled_disk_with_unlogged_hashes_does_not_count_in_a_cold_start() {
+    let (mut world, _) = inherit_unlogged_hashes(true);
+    world.apply_fault(FaultKind::Kill.with_targets([A]));
+    restart_executor(&mut world, B, FaultKind::PowerLoss);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_active_executors().contains(B)), "the refilled disk waits");
+}
+
+#[test]
 fn restart_copies_the_repaired_landings_whose_hashes_the_log_lacks() {
     let (mut world, triggers) = inherit_unlogged_hashes(false);
     world.undo_all_faults();
