@@ -27,7 +27,8 @@ It also read the named blocks one at a time, which took 88 s instead of 18 s wit
 **A theft escaped the index.** A tester (a model) read that a transaction which a stolen key only cosigns changes none of its balances. On a validator, three executors whose indexes omitted one raised no alarm.
 With two such indexes, which the fault model permits, the third raised it. Nothing but the blocks shows such a transaction, so the executor stores the skipped range in `skipped-blocks`, and reads it after its recovery.
 The alarm then came 13 s after the start. It costs one `getBlock` for each block of the downtime, at five per second. A crash between an alarm and the write of the range repeats that alarm.
-Tests: `test_theft_in_a_downtime_raises_an_alarm_although_every_address_index_omits_it`, and the unit test of `block_audit.rs`.
+Tests: `theft_that_the_index_omits_is_in_the_skipped_blocks`, `theft_in_a_skipped_block_raises_its_alarm_after_the_recovery` and the unit test of `block_audit.rs`. None covers the scanner's call that stores the range.
+A test on a validator did, and was removed because its Python proxy stalled on a busy machine.
 
 **Fewer full scans.** Only a fee payer's balance says anything about landings, so a funded authority without a recent transaction no longer fails the checks. The limit of 4,096 named blocks is now 256,000, or under 100 MB by estimate.
 A failed attempt delays the next by four times its duration, so attempts add at most a quarter to a full scan. Tests: `funded_authority_without_a_listed_transaction_forces_no_full_scan` and `recovery_skips_the_blocks_between_thousands_with_landings`.

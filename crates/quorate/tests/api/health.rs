@@ -5,6 +5,7 @@ use std::fs;
 use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
 use quorate_config::ExecutorConfig;
+use quorate_storage::DataDirectory;
 use quorate_transaction::programs::{MEMO_PROGRAM, SYSTEM_PROGRAM};
 use quorate_transaction::{Action, FeePayer, Hash, Instruction, encode_intent_address};
 use quorate_types::IntentKey;
@@ -239,6 +240,29 @@ async fn plain_transfer_of_the_fee_payer_raises_an_alarm_that_survives_a_restart
     assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
     restart_executors().await;
     assert_eq!(list_executors(&cluster.run_json_command(&["status"]).1, "alarm"), [""; 0]);
+}
+
+#[tokio::test]
+async fn theft_in_a_skipped_block_raises_its_alarm_after_the_recovery() {
+    let cluster = TestCluster::start().await;
+    let get_status = async || cluster.get(0, "/v1/status").await.1;
+    let first_slot = get_status().await["followed_slot"].as_u64().unwrap();
+    let signature = send_transfer(&cluster, None, [7; 32]).await;
+    wait_for_problem(&cluster, 0, "alarm", EXECUTOR_COUNT).await;
+    assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
+
+    // Only a Solana cold start skips blocks, so the test supplies the file that one leaves.
+    let ranges = [first_slot..=get_status().await["newest_slot"].as_u64().unwrap() + 2];
+    let source = tempfile::tempdir().unwrap();
+    DataDirectory::open(source.path(), [1; 16], 0).unwrap().write_skipped_blocks(&ranges).unwrap();
+    let path = cluster.cluster.get_executor_config(0).data_dir.join("skipped-blocks");
+    let fault_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
+    let first_size = fs::copy(source.path().join("skipped-blocks"), &path).unwrap();
+    cluster.cluster.undo_fault(fault_id).unwrap();
+    cluster.cluster.wait_until_ready(TIMEOUT).unwrap();
+    wait_until(async || fs::metadata(&path).unwrap().len() < first_size).await;
+    let status = get_status().await;
+    assert!(status["alarm_count"] == 1 && status["last_alarm"].to_string().contains(&signature), "{status}");
 }
 
 #[tokio::test]
