@@ -10,7 +10,6 @@
 | In seed 27016993, one executor's presumed amounts spread to all five. | The counters included them, and a separate record said what to subtract. A gap took that record. | The counters no longer include them. | `gap_in_the_log_does_not_make_a_presumed_landing_one_that_peers_adopt` |
 | A landing that a node omits counted more than once, and the reports spread that. | An adoption subtracts only the reservation, which can be a rival's: smaller, or pinned after the report's slot. The outcome then added the whole charge. | The outcome adds at most what the adoption subtracted. | `landing_that_a_report_includes_counts_once_beside_the_reservation_of_a_rival` |
 | One executor with an earlier, longer `period_s` made all five refuse. | Its sum carried over into the short period, and peers adopted it from reports and in recoveries. | The log and the recovery name the period's length. A sum that began before the present period is not passed on. | `no_peer_adopts_the_sum_of_a_period_that_began_before_its_own` |
-| After a wrong clock, a cap stayed spent until the time that it had shown (`wrong_clock_at_start_freezes_cap`). | A counter's time never fell. | Each checkpoint moves a counter that is over 60 s ahead into the present period, as a sum that no peer adopts. | `counter_that_a_wrong_clock_has_dated_ahead_ends_with_the_present_period` |
 
 The first refund compared a peer's confirmed sum with the own total. In seed 32008351 an unconfirmed landing at every executor hid a presumed one, which was then refunded
 although it had landed. Reports now carry their unconfirmed part too (`presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount`).
@@ -25,6 +24,10 @@ The checker no longer excuses a voter that lacked an outcome. It waits for the r
 a refusal needs three of them (`presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down`). And the reports are sums: a presumed landing is
 refunded wrongly if every peer that has counted it lacks as much of this executor's other landings. With two peers down, the one executor is enough for a refusal
 (`known_issue_presumed_landing_refuses_an_intent_while_two_peers_are_down`). No rule avoids that: the three see the same if the other two have landed the intent with its vote, and its node has omitted the landing.
+
+**A sum that is dated ahead** (`wrong_clock_at_start_freezes_cap`) counts until that time. One wrong clock no longer causes it, but a majority of them can. Moving such a sum into the present period was tried and
+undone: an executor cannot tell it from clocks that have stepped back, and their return then reopened the period, so twice the cap landed (`clock_step_back_resets_cap`, by an independent tester, a model). The tests are
+`clocks_that_step_far_back_and_return_do_not_open_a_period_again` and `known_issue_sum_that_wrong_clocks_have_dated_ahead_outlasts_its_period`.
 
 **Cost.** Two new kinds of log record, in version 5. An executor with a cap sends its reports also while it has spent nothing.
 

@@ -31,7 +31,7 @@ The topology is `global`, the cap 300, and about 65 intents arrive per second. A
 | Pauses, up to 0.7 s | 1 | 302 | 0 | 300 |
 | Partitions, with a power loss of all at every eighth | 16 | 387 | 1 | 303 |
 
-With windows of 300 ms, a burst of several times the cap fills 88 to 100% of it with up to two executors down, and 71% at worst if us-east dies at that moment.
+With windows of 300 ms, a burst of several times the cap fills 88 to 100% of it with up to two executors down, and 71% at worst if us-east dies at that moment. Real processes ran only on an overloaded machine, where such bursts filled anything from 0 to 100% before and after.
 
 **Cost.** An intent is near a cap if it and the open reservations take over 1/16 of the remainder. Its votes then wait up to one more delay between regions, and the sequencer sends
 one more message. With a cap, a shard keeps its last 1,024 charges, and sends a returning peer at most 2,048 notices, twice. Near a cap, an intent with a short window misses if the sequencer fails

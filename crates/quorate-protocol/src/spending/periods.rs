@@ -1,11 +1,7 @@
-//! Sums from periods of another length, or from a wrong time. One that may hold landings from before the present period stays
-//! at its executor.
+//! Sums from periods of another length. One that may hold landings from before the present period stays at its executor.
 
 use super::{Counter, Counters, SpendingMeter, State};
 use crate::wire::LogRecord;
-
-/// A counter may be this far ahead of the time, so that a small step back does not open a period again.
-const MAX_LEAD_S: u64 = 60;
 
 /// Returns whether the period of `counter`, which lasts `counted_period_s`, began before the one of `period_s`.
 fn has_earlier_start(counter: &Counter, counted_period_s: u64, period_s: u64) -> bool {
@@ -32,26 +28,6 @@ impl SpendingMeter {
 }
 
 impl State {
-    /// Moves the counters that a wrong clock has dated far ahead into the present period, which then ends them. Their amounts
-    /// may be from any earlier one.
-    pub(super) fn redate_future_counters(&mut self) {
-        let (now_s, is_time_known) = (self.now_s, self.is_time_known);
-        let redate = |counter: &mut Counter| {
-            let is_ahead = is_time_known && counter.updated_s > now_s + MAX_LEAD_S;
-            counter.updated_s = if is_ahead { now_s } else { counter.updated_s };
-            is_ahead
-        };
-        self.unconfirmed
-            .values_mut()
-            .chain(self.presumed.counters.values_mut())
-            .for_each(|counter| _ = redate(counter));
-        for (&budget, counter) in &mut self.counters {
-            if redate(counter) {
-                self.unconfirmed.insert(budget, *counter);
-            }
-        }
-    }
-
     /// Marks the sums that carry over into a period of `period_s` as unconfirmed.
     pub(super) fn change_period(&mut self, period_s: u64) {
         let Some(counted_period_s) = self.counted_period_s.replace(period_s).filter(|&old_s| old_s != period_s) else {

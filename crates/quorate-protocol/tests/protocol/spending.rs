@@ -519,15 +519,28 @@ fn landing_that_is_counted_before_the_clocks_agree_belongs_to_the_period_of_its_
     assert_eq!(list_amounts(&meter)[1], (10, 0));
 }
 
-#[test]
-fn counter_that_a_wrong_clock_has_dated_ahead_ends_with_the_present_period() {
-    let meter = create_meter(86_400);
+/// Spends the whole cap `small` at `spent_s`, and returns the meter after a checkpoint at `checkpoint_s`.
+fn step_back_after_spending(spent_s: u64, checkpoint_s: u64) -> SpendingMeter {
+    let meter = create_meter(spent_s);
     check_reservations(&meter, &[("a", "small", 100, true)]);
     land_transfer(&meter, "a", 100);
-    for (now_s, expected) in [(61, false), (119, false), (120, true)] {
-        meter.set_time(Some(now_s));
-        meter.queue_checkpoint();
-        check_reservations(&meter, &[("b", "small", 100, expected)]);
-        assert!(meter.get_counters().values().all(|counter| counter.spent == 0), "now_s={now_s}");
-    }
+    meter.set_time(Some(checkpoint_s));
+    meter.queue_checkpoint();
+    meter
+}
+
+#[test]
+fn clocks_that_step_far_back_and_return_do_not_open_a_period_again() {
+    let meter = step_back_after_spending(600, 480);
+    meter.set_time(Some(605));
+    check_reservations(&meter, &[("b", "small", 1, false)]);
+}
+
+/// See `bug-cap-counts-too-much.md`.
+#[test]
+#[should_panic(expected = "the cap counts too much")]
+fn known_issue_sum_that_wrong_clocks_have_dated_ahead_outlasts_its_period() {
+    let meter = step_back_after_spending(86_400, 61);
+    meter.set_time(Some(120));
+    assert_eq!(list_amounts(&meter)[1], (0, 0), "the cap counts too much");
 }
