@@ -11,3 +11,4 @@
 **Test:** `alarms_are_stored_without_a_new_file`.
 
 **Limit.** The list of landings that await a verdict has no fixed size, and still needs free blocks. On a full disk, an exit in the seconds before the verdict loses that alarm.
+**Expected failure:** `known_issue_landings_that_await_a_verdict_are_stored_without_a_new_file`.

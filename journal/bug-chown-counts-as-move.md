@@ -12,7 +12,8 @@ number, and each start replaces it, so an older one differs even if it is writte
 within 100 ms, and the end of a recovery does not record them. The comparison precedes any upgrade of the format, which replaces the control files.
 
 **Cost.** 768 KiB of disk, and two more syncs per start. A file system without `fallocate` first kept the change time, so there a `chown` of a stopped executor counted. Each start now sets the modification
-time of `identity` instead, which shows any backup from before that start, and `location` shows any later one. Only a file system without birth times too keeps the change time.
+time of `identity` instead, which shows any backup from before that start, and `location` shows any later one. Only a file system without birth times too keeps the change time
+(`known_issue_change_of_metadata_is_no_move_without_birth_times`).
 A directory that 7eb1caa has left, and whose owner changes before the upgrade, counts as moved once.
 
 **Found in the fix,** by an independent tester (a model), on real processes:

@@ -76,3 +76,14 @@ fn alarms_are_stored_without_a_new_file() {
         assert_eq!(AlarmRecord::read(&directory).unwrap(), record);
     }
 }
+
+/// See `bug-alarm-lost-on-full-disk.md`.
+#[test]
+#[should_panic(expected = "the landings need a new file")]
+fn known_issue_landings_that_await_a_verdict_are_stored_without_a_new_file() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
+    directory.write_unknown_landings(&[]).unwrap();
+    fs::create_dir(root.path().join("unknown-landings.tmp")).unwrap();
+    directory.write_unknown_landings(&[(quorate_types::IntentKey([1; 16]), 5)]).expect("the landings need a new file");
+}

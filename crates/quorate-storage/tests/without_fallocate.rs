@@ -3,8 +3,6 @@
 mod common;
 
 use std::ffi::c_int;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -13,16 +11,6 @@ use common::*;
 #[unsafe(no_mangle)]
 extern "C" fn fallocate(_descriptor: c_int, _mode: c_int, _offset: i64, _length: i64) -> c_int {
     -1
-}
-
-fn change_metadata(path: &Path) {
-    let get_change_time = || path.metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec())).unwrap();
-    let change_time = get_change_time();
-    // The kernel's file times have a resolution of several milliseconds.
-    wait_until(|| {
-        fs::set_permissions(path, path.metadata().unwrap().permissions()).unwrap();
-        get_change_time() != change_time
-    });
 }
 
 #[test]

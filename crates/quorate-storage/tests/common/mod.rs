@@ -5,6 +5,7 @@
 pub mod log;
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -92,4 +93,15 @@ pub fn copy_directory(source: &Path, destination: &Path, seed: u64) {
             assert_eq!(error.kind(), std::io::ErrorKind::NotFound);
         }
     }
+}
+
+/// Sets the mode that `path` has, until its change time differs.
+pub fn change_metadata(path: &Path) {
+    let get_change_time = || path.metadata().map(|metadata| (metadata.ctime(), metadata.ctime_nsec())).unwrap();
+    let change_time = get_change_time();
+    // The kernel's file times have a resolution of several milliseconds.
+    wait_until(|| {
+        fs::set_permissions(path, path.metadata().unwrap().permissions()).unwrap();
+        get_change_time() != change_time
+    });
 }
