@@ -12,3 +12,6 @@ Node has no clock that a slew leaves alone, so no SDK uses one.
 **Limit.** A slew shows only once it has outgrown the round trip to the nearest executor. Until then a correction can be too high by half of that round trip and 10 ms.
 
 **Test.** `slew_extends_no_deadline_and_costs_little_of_a_window` in each SDK.
+
+**A regression of this fix: backward_slew_extends_deadline.** Another tester (a model) landed expired triggers with a window of 20 s. The SDKs kept an earlier bound only if one sample raised it by 10 ms, which
+frequent samples never do. They now compare with the lowest bound since the last one that they kept, and keep 1,024. The test is `backward_slew_extends_no_deadline_of_an_old_stamp`.

@@ -67,6 +67,14 @@ def test_slew_extends_no_deadline_and_costs_little_of_a_window(direction) -> Non
         assert time_ms < 1_500 or -70 <= excess_ms <= 0, time_ms
 
 
+@pytest.mark.parametrize("slew_divisor", [10, 50])
+def test_backward_slew_extends_no_deadline_of_an_old_stamp(slew_divisor) -> None:
+    clock = ClockOffset(3)
+    for time_ms in range(0, 60_001, 100):
+        record_round(clock, time_ms, [time_ms // slew_divisor - 10_000] * 3)
+    assert -10_050 <= clock.get_correction_ms(TIME_MS + 100, 100) <= -10_000
+
+
 @pytest.mark.parametrize("is_ping_under_way", [False, True])
 def test_pings_restart_at_once_after_a_step(is_ping_under_way) -> None:
     link = Link(0, ServerState(), 1, has_datagrams=False)

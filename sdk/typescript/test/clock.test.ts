@@ -64,6 +64,17 @@ test("a slew extends no deadline and costs little of a window", () => {
   }
 });
 
+test("a backward slew extends no deadline of an old stamp", () => {
+  for (const slewDivisor of [10, 50]) {
+    const clock = new ClockOffset(3);
+    for (let timeMs = 0; timeMs <= 60_000; timeMs += 100) {
+      recordRound(clock, timeMs, Array<number>(3).fill(timeMs / slewDivisor - 10_000));
+    }
+    const correctionMs = clock.getCorrectionMs(TIME_MS + 100, 100);
+    assert.ok(correctionMs >= -10_050 && correctionMs <= -10_000, `correctionMs=${correctionMs}`);
+  }
+});
+
 test("pings restart at once after a step", () => {
   const link = new Link(0, 1, false);
   const exchangePing = (now: number) => link.takeBatch(now) && link.recordPong(0, 2_000, now);

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 const TOLERANCE_US: i64 = 10_000;
 /// Bounds widen by one microsecond per this many, because clocks drift and are slewed.
 const DRIFT_DIVISOR: u64 = 1_000;
-const MAX_EARLIER_BOUNDS_COUNT: usize = 64;
+/// Enough for the longest window under the fastest slew.
+const MAX_EARLIER_BOUNDS_COUNT: usize = 1_024;
 /// A time daemon slews the monotonic clock together with a wrong wall clock, by up to one microsecond per this many.
 const SLEW_DIVISOR: i64 = 10;
 /// A slew counts as under way for this long after a sample has shown it.
@@ -29,9 +30,11 @@ pub(super) struct ClockOffset {
     widened_at_us: u64,
     /// Each of these bounds holds for a majority of the executors, and never for only one.
     cluster: Bounds,
-    /// Values of `cluster` with the time at which its lower bound jumped ahead, the newest first. A pause of the bot's
-    /// machine that its clocks do not count causes such a jump.
+    /// Values of `cluster` with the time at which its lower bound had risen above them, the newest first. It rises during
+    /// a backward slew, and after a pause of the bot's machine that its clocks do not count.
     earlier: VecDeque<(i64, Bounds)>,
+    /// The lowest value of `cluster` since the newest of those.
+    lowest: Bounds,
     /// For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the monotonic time 0.
     slewed_lowers_us: Vec<i64>,
     slewed_lower_us: i64,
@@ -46,6 +49,7 @@ impl ClockOffset {
             widened_at_us: 0,
             cluster: UNBOUNDED,
             earlier: VecDeque::new(),
+            lowest: UNBOUNDED,
             slewed_lowers_us: vec![i64::MIN; endpoint_count],
             slewed_lower_us: i64::MIN,
             slewed_until_us: i64::MIN,
@@ -82,17 +86,20 @@ impl ClockOffset {
             *bounds = sample;
         }
         let (endpoint_count, majority_count) = (self.executors.len(), self.executors.len() / 2 + 1);
-        let previous = self.cluster;
         if majority_count > 1 {
             self.cluster.lower_us = self.sort_bounds(|bounds| bounds.lower_us)[endpoint_count - majority_count];
             self.cluster.upper_us = self.sort_bounds(|bounds| bounds.upper_us)[majority_count - 1];
             self.slewed_lower_us =
                 *self.slewed_lowers_us.clone().select_nth_unstable(endpoint_count - majority_count).1;
         }
+        let has_risen = self.cluster.lower_us > self.lowest.lower_us + TOLERANCE_US;
         // Widening leaves an unknown bound at `i64::MIN`.
-        if previous.lower_us != i64::MIN && self.cluster.lower_us > previous.lower_us + TOLERANCE_US {
+        if has_risen && self.lowest.lower_us != i64::MIN {
             self.earlier.truncate(MAX_EARLIER_BOUNDS_COUNT - 1);
-            self.earlier.push_front((now_us as i64, previous));
+            self.earlier.push_front((now_us as i64, self.lowest));
+        }
+        if has_risen || self.cluster.lower_us <= self.lowest.lower_us {
+            self.lowest = self.cluster;
         }
     }
 
@@ -200,6 +207,18 @@ mod tests {
                 // The slew shows once it has outgrown the round trip.
                 assert!(time_ms < 1_500 || (-70..=0).contains(&excess_ms), "time_ms={time_ms}, excess_ms={excess_ms}");
             }
+        }
+    }
+
+    #[test]
+    fn backward_slew_extends_no_deadline_of_an_old_stamp() {
+        for slew_divisor in [10, 50] {
+            let mut clock = ClockOffset::new(3);
+            for time_ms in (0..=60_000).step_by(100) {
+                record_round(&mut clock, time_ms, &[time_ms as i64 / slew_divisor - 10_000; 3]);
+            }
+            let correction_ms = clock.get_correction_ms((TIME_MS + 100) * 1_000, 100_000);
+            assert!((-10_050..=-10_000).contains(&correction_ms), "correction_ms={correction_ms}");
         }
     }
 

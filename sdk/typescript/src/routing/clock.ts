@@ -4,7 +4,8 @@
 const TOLERANCE_MS = 10;
 /** Bounds widen by one millisecond per this many, because clocks drift and are slewed. */
 const DRIFT_DIVISOR = 1_000;
-const MAX_EARLIER_BOUNDS_COUNT = 64;
+/** Enough for the longest window under the fastest slew. */
+const MAX_EARLIER_BOUNDS_COUNT = 1_024;
 /** A time daemon slews the monotonic clock together with a wrong wall clock, by up to one millisecond per this many. */
 const SLEW_DIVISOR = 10;
 /** A slew counts as under way for this long after a sample has shown it. */
@@ -30,10 +31,12 @@ export class ClockOffset {
   /** Each of these bounds holds for a majority of the executors, and never for only one. */
   readonly #cluster: Bounds = { lowerMs: -Infinity, upperMs: Infinity };
   /**
-   * Earlier values of `#cluster` with the time at which its lower bound jumped ahead, the newest first. A pause of the
-   * bot's machine that its clocks do not count causes such a jump.
+   * Earlier values of `#cluster` with the time at which its lower bound had risen above them, the newest first. It
+   * rises during a backward slew, and after a pause of the bot's machine that its clocks do not count.
    */
   #earlier: (Bounds & { end: number })[] = [];
+  /** The lowest value of `#cluster` since the newest of those. */
+  #lowest: Bounds = { ...this.#cluster };
   /** For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the time 0. */
   readonly #slewedLowersMs: Float64Array;
   #slewedLowerMs = -Infinity;
@@ -72,15 +75,16 @@ export class ClockOffset {
     const upperMs = Math.min(this.#executors[index]!.upperMs, sample.upperMs);
     this.#executors[index] = lowerMs <= upperMs ? { lowerMs, upperMs } : sample;
     const majorityCount = Math.floor(this.#executors.length / 2) + 1;
-    const previous = { ...this.#cluster, end: now };
     if (majorityCount > 1) {
       this.#cluster.lowerMs = this.#sortBounds("lowerMs").at(-majorityCount)!;
       this.#cluster.upperMs = this.#sortBounds("upperMs")[majorityCount - 1]!;
       this.#slewedLowerMs = this.#slewedLowersMs.slice().sort().at(-majorityCount)!;
     }
-    if (previous.lowerMs !== -Infinity && this.#cluster.lowerMs > previous.lowerMs + TOLERANCE_MS) {
-      this.#earlier = [previous, ...this.#earlier].slice(0, MAX_EARLIER_BOUNDS_COUNT);
+    const hasRisen = this.#cluster.lowerMs > this.#lowest.lowerMs + TOLERANCE_MS;
+    if (hasRisen && this.#lowest.lowerMs !== -Infinity) {
+      this.#earlier = [{ ...this.#lowest, end: now }, ...this.#earlier].slice(0, MAX_EARLIER_BOUNDS_COUNT);
     }
+    if (hasRisen || this.#cluster.lowerMs <= this.#lowest.lowerMs) this.#lowest = { ...this.#cluster };
   }
 
   /**

@@ -7,7 +7,8 @@ from math import floor, inf
 TOLERANCE_MS = 10
 # Bounds widen by one millisecond per this many, because clocks drift and are slewed.
 DRIFT_DIVISOR = 1_000
-MAX_EARLIER_BOUNDS_COUNT = 64
+# Enough for the longest window under the fastest slew.
+MAX_EARLIER_BOUNDS_COUNT = 1_024
 # A time daemon slews the monotonic clock together with a wrong wall clock, by up to one millisecond per this many.
 SLEW_DIVISOR = 10
 # A slew counts as under way for this long after a sample has shown it.
@@ -24,9 +25,11 @@ class ClockOffset:
         self._widened_at = 0.0
         # Each of these bounds holds for a majority of the executors, and never for only one.
         self._lower_ms, self._upper_ms = -inf, inf
-        # Earlier bounds, each after the time at which the lower one jumped ahead, the newest first. A pause of the
-        # bot's machine that its clocks do not count causes such a jump.
+        # Earlier bounds, each after the time at which the lower one had risen above it, the newest first. It rises
+        # during a backward slew, and after a pause of the bot's machine that its clocks do not count.
         self._earlier: deque[tuple[float, float, float]] = deque(maxlen=MAX_EARLIER_BOUNDS_COUNT)
+        # The lowest bounds since the newest of those.
+        self._lowest_ms = -inf, inf
         # For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the time 0.
         self._slewed_lowers_ms, self._slewed_lower_ms = [-inf] * endpoint_count, -inf
         self._slewed_until = -inf
@@ -56,13 +59,14 @@ class ClockOffset:
         bounds_ms[index] = (lower_ms, upper_ms) if lower_ms <= upper_ms else sample_ms
         self._executor_bounds_ms, self._widened_at = bounds_ms, now
         majority_count = len(bounds_ms) // 2 + 1
-        previous_lower_ms, previous_upper_ms = self._lower_ms, self._upper_ms
         if majority_count > 1:
             self._lower_ms = sorted(lower for lower, _ in bounds_ms)[-majority_count]
             self._upper_ms = sorted(upper for _, upper in bounds_ms)[majority_count - 1]
             self._slewed_lower_ms = sorted(self._slewed_lowers_ms)[-majority_count]
-        if -inf < previous_lower_ms < self._lower_ms - TOLERANCE_MS:
-            self._earlier.appendleft((now, previous_lower_ms, previous_upper_ms))
+        if -inf < self._lowest_ms[0] < self._lower_ms - TOLERANCE_MS:
+            self._earlier.appendleft((now, *self._lowest_ms))
+        if not self._lower_ms - TOLERANCE_MS <= self._lowest_ms[0] < self._lower_ms:
+            self._lowest_ms = self._lower_ms, self._upper_ms
 
     def get_correction_ms(self, stamp_ms: float, stamped_at: float) -> int:
         """Returns what to add to `stamp_ms`, which the wall clock showed at the monotonic time `stamped_at`.
