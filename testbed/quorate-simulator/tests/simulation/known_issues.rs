@@ -111,10 +111,10 @@ fn known_issue_tie_directly_after_a_crash_is_refused() {
 
 #[test]
 #[should_panic(expected = "missed without a rejection")]
-fn known_issue_start_of_a_link_overload_uses_up_ids() {
-    let report = run_overloaded_links();
+fn known_issue_capped_uplinks_with_deep_buffers_use_up_ids() {
+    let report = run_overloaded_links("'us-east', 'eu-central'");
     let figures = report.sum_figures();
-    assert_eq!(figures.rejected_count, figures.get_missed_count(), "missed without a rejection:\n{report}");
+    assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "missed without a rejection:\n{report}");
 }
 
 #[test]

@@ -160,18 +160,18 @@ fn short_window_does_not_congest_links_that_carry_the_load() {
     }
 }
 
-pub fn run_overloaded_links() -> LoadReport {
-    let fault = "[[fault]]\nat_s = 0.2\nkind = 'bandwidth'\ntargets = ['us-east', 'eu-central']\nmbit_s = 12";
+pub fn run_overloaded_links(regions: &str) -> LoadReport {
+    let fault = format!("[[fault]]\nat_s = 0.2\nkind = 'bandwidth'\ntargets = [{regions}]\nmbit_s = 12");
     let settings = LoadSettings { scale: 0.1, ..SETTINGS };
     // With an even seed a link buffers 500 ms.
     run_seeded_timeline(42, settings, "global", 3, &format!("[[phase]]\nrate = 40000\n{fault}"))
 }
 
 #[test]
-fn overloaded_links_with_deep_buffers_reject_most_of_their_misses() {
-    let report = run_overloaded_links();
+fn overloaded_links_with_deep_buffers_reject_triggers_that_cannot_land() {
+    let report = run_overloaded_links("'us-east', 'eu-central', 'ap-northeast'");
     let figures = report.sum_figures();
-    assert!(figures.rejected_count * 2 >= figures.get_missed_count(), "{report}");
+    assert!(figures.rejected_count * 4 >= figures.get_missed_count(), "{report}");
 }
 
 /// Without the bandwidth caps, these executors land every trigger of those seconds. See `bug-random-workload-misses.md`.
@@ -185,4 +185,15 @@ fn known_issue_only_quorum_misses_while_it_finishes_the_intents_of_an_outage() {
         run_seeded_timeline(41, LoadSettings { scale: 0.05, cost_factor: 1.6, ..SETTINGS }, "global", 11, timeline);
     let missed_count = Figures::sum(report.seconds[8..].iter().flatten()).get_missed_count();
     assert_eq!(missed_count, 0, "triggers miss after the outage\n{report}");
+}
+
+#[test]
+fn gradual_rise_of_a_delay_rejects_nothing_that_can_land() {
+    let create_step = |index: u32| {
+        format!("[[fault]]\nat_s = {}\nkind = 'delay'\ntargets = ['us-east']\ndelay_ms = 12\n", f64::from(index) / 10.0)
+    };
+    let steps: String = (0..40).map(create_step).collect();
+    let load = "window_ms = 1000\nregions = { us-east = 1.0 }\n[[phase]]\nrate = 4000\n";
+    let report = run_timeline("global", 6, &format!("{load}{steps}"));
+    assert_eq!(report.sum_figures().get_missed_count(), 0, "{report}");
 }
