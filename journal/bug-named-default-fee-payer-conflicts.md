@@ -5,6 +5,7 @@
 **Cause.** The action's hash includes the option, so an absent one differed from every key.
 
 **Fix.** Before it reports a conflict, the gateway hashes the other form of the request. It drops a named fee payer that the outcome records as the one that ran, and names the one that an unnamed request
-would have had at the outcome's pin. Stored hashes are unchanged.
+would have now. Stored hashes are unchanged.
+The first version took the default at the outcome's pin, and another tester (a model) showed in `conflict_changes_after_retirement` that a retirement changes it. That has no test of its own.
 
 **Test.** `naming_the_fee_payer_that_ran_is_no_conflict`.

@@ -165,6 +165,11 @@ impl Engine for ExecutorEngine {
         self.node.get_max_timestamp_lead_us() / 1000
     }
 
+    fn get_max_time_lag_ms(&self) -> u64 {
+        let view = self.node.get_view();
+        view.clock_offset_us.abs_diff(view.timestamp_offset_us) / 1000
+    }
+
     fn get_time_ms(&self) -> u64 {
         self.node.get_timestamp_us() / 1000
     }

@@ -47,7 +47,7 @@ impl RejectedIntent {
             }
             Reply::Answer(Answer::Final { outcome, .. }) => {
                 let is_conflict = outcome.action_hash.is_some_and(|hash| !self.action_hashes.contains(&hash))
-                    && !service.engine.load_validator().differs_only_by_named_fee_payer(&self.body, &outcome);
+                    && !service.differs_only_by_named_fee_payer(&self.body, &outcome);
                 IntentStatus::from_answer(Answer::Final { outcome, is_conflict }).map(Ok)
             }
             _ => None,

@@ -105,6 +105,11 @@ impl Service {
         *self.engine_state.borrow()
     }
 
+    /// Applies the present default fee payer, because a retirement removes the earlier ones from the schedule.
+    pub fn differs_only_by_named_fee_payer(&self, body: &[u8], outcome: &quorate_protocol::Outcome) -> bool {
+        self.engine.load_validator().differs_only_by_named_fee_payer(body, self.get_engine_state().pin_slot, outcome)
+    }
+
     pub fn create_validator(&self) -> RequestValidator<'_> {
         RequestValidator {
             actions: self.engine.load_validator(),
@@ -112,6 +117,7 @@ impl Service {
             state: self.get_engine_state(),
             time_ms: self.engine.get_time_ms(),
             max_time_lead_ms: self.engine.get_max_time_lead_ms(),
+            max_time_lag_ms: self.engine.get_max_time_lag_ms(),
         }
     }
 

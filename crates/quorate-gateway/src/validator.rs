@@ -61,6 +61,8 @@ pub(crate) struct RequestValidator<'a> {
     pub time_ms: u64,
     /// How far `time_ms` may be ahead of the cluster's clock.
     pub max_time_lead_ms: u64,
+    /// How far it may be behind.
+    pub max_time_lag_ms: u64,
     pub slot_clock: &'a SlotClock,
 }
 
@@ -86,7 +88,7 @@ impl RequestValidator<'_> {
         Ok(Request {
             key,
             pinned_slot,
-            deadline_ms: triggered_at_ms.min(self.time_ms) + u64::from(intent.window_ms),
+            deadline_ms: triggered_at_ms.min(self.time_ms + self.max_time_lag_ms) + u64::from(intent.window_ms),
             flags: RequestFlags { is_slot_bound: bound_slot.is_some(), is_dry_run: intent.is_dry_run },
             token: Some(token),
             body,
@@ -120,7 +122,7 @@ impl RequestValidator<'_> {
     }
 
     fn check_trigger_time(&self, triggered_at_ms: u64) -> Result<(), ApiError> {
-        let time_ms = self.time_ms;
+        let time_ms = self.time_ms + self.max_time_lag_ms;
         // Seconds are a thousand times smaller than the present, and microseconds a thousand times larger.
         if !(MIN_TRIGGERED_AT_MS..MIN_TRIGGERED_AT_MS * 100).contains(&triggered_at_ms) {
             return Err(ErrorCode::InvalidTimestamp.with_message(format_args!(

@@ -108,7 +108,7 @@ impl WaitingCall {
                 if let (CallKind::Submit { body, .. }, Answer::Final { outcome, is_conflict: is_conflict @ true }) =
                     (kind, &mut answer)
                 {
-                    *is_conflict = !service.engine.load_validator().differs_only_by_named_fee_payer(body, outcome);
+                    *is_conflict = !service.differs_only_by_named_fee_payer(body, outcome);
                 }
                 let mut status = IntentStatus::from_answer(answer).ok_or_else(|| {
                     ErrorCode::UnknownIntent.with_message(format_args!("a quorum has no record of intent key {key}"))

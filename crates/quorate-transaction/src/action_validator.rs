@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use bytes::Bytes;
-use quorate_types::{ActionHash, FeePayerId, IntentKey, Outcome, TokenId};
+use quorate_types::{ActionHash, FeePayerId, IntentKey, Outcome, Slot, TokenId};
 use solana_address::Address;
 
 use crate::body::{BodyView, compute_action_hash};
@@ -54,14 +54,15 @@ impl ActionValidator {
     }
 
     /// Returns whether `outcome` ran the action of `body` with the same fee payer, which only one of the two requests named.
-    pub fn differs_only_by_named_fee_payer(&self, body: &[u8], outcome: &Outcome) -> bool {
+    /// If `body` names none, it has the default at `pin_slot`.
+    pub fn differs_only_by_named_fee_payer(&self, body: &[u8], pin_slot: Slot, outcome: &Outcome) -> bool {
         let compute_other_hash = || {
             let mut view = BodyView::parse(body).ok()?;
             view.options.fee_payer = match view.options.fee_payer {
                 Some(named) if outcome.details.fee_payer == Some(FeePayerId::from_address(named.as_array())) => None,
                 Some(_) => return None,
                 None => {
-                    let default = self.message_builder.get_default_fee_payer(outcome.pinned_slot?);
+                    let default = self.message_builder.get_default_fee_payer(pin_slot);
                     Some(self.message_builder.find_signing_fee_payer(&view).unwrap_or(default))
                 }
             };

@@ -66,6 +66,15 @@ async fn window_without_a_trigger_time_starts_at_the_lower_bound_of_cluster_time
 }
 
 #[tokio::test]
+async fn trigger_time_is_clamped_to_the_latest_possible_time() {
+    let fixture = Fixture::start();
+    *fixture.engine.max_time_lag_ms.lock() = 60_000;
+    let triggered_at_ms = fixture.engine.get_time_ms() + 60_000;
+    assert_eq!(fixture.submit(&Intent { triggered_at_ms: Some(triggered_at_ms), ..create_intent("a") }).await.0, 200);
+    assert_eq!(fixture.engine.list_requests()[0].deadline_ms, triggered_at_ms + 300);
+}
+
+#[tokio::test]
 async fn defaults_and_clamping_reach_the_engine() {
     let fixture = Fixture::start();
     let start_ms = fixture.engine.get_time_ms();
