@@ -37,12 +37,9 @@ def service(cluster: Cluster, watched_account: Pubkey) -> Iterator[Service]:
             failure = None if self.headers["x-api-key"] == API_KEY else (401, "no key")
             failure = (503, "down") if state.is_down else failure
             if call["method"] == "sendTransaction" and call["params"]:
-                failure = failure or state.failure
-                # The signature of a probe is zeros.
-                if any(base64.b64decode(call["params"][0])[1:65]):
-                    state.copy_times.append(time.time())
-                    if not failure:
-                        cluster.node.send_bytes(call["params"][0])
+                state.copy_times.append(time.time())
+                if not (failure := failure or state.failure):
+                    cluster.node.send_bytes(call["params"][0])
             self.send_response(failure[0] if failure else 200)
             self.end_headers()
             self.wfile.write(json.dumps({"error": {"message": failure[1]}} if failure else {"result": ""}).encode())

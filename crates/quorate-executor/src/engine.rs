@@ -55,8 +55,8 @@ impl ExecutorEngine {
 
     /// Returns whether a new intent would be accepted, and then wait for a quorum.
     fn lacks_only_quorum(&self) -> bool {
-        let NodeState { has_quorum, is_slow, is_stopped, .. } = *self.state_sender.borrow();
-        !(has_quorum || is_slow || is_stopped)
+        let NodeState { has_quorum, is_stopped, .. } = *self.state_sender.borrow();
+        !(has_quorum || is_stopped)
             && self.health.find_status(get_monotonic_us()).is_some_and(|health| !health.is_ledger_unavailable)
     }
 
