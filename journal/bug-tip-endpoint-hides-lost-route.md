@@ -33,4 +33,4 @@ With `max_requests_per_s = 1`, an idle probe blocks an executor's copies for 750
 **readonly_tip_goes_to_leaders.** Another independent tester (a model) named a tip account as a read-only entry of a table, and the transaction went to the leaders. The sender resolved only writable entries
 (`tip_account_counts_also_as_a_read_only_entry_of_a_table`).
 
-[A later fix](bug-endpoint-trials-use-up-ids.md) tests an endpoint without a real transaction.
+[A later fix](bug-endpoint-trials-use-up-ids.md) changed the trials and the timeouts.

@@ -55,7 +55,7 @@ def service(cluster: Cluster, watched_account: Pubkey) -> Iterator[Service]:
             headers = {{ x-api-key = "{API_KEY}" }}
             tip_accounts = ["{TIP_ACCOUNT}", "{watched_account}"]
         """
-        with cluster.override_config(lambda text: text + table):
+        with cluster.override_config(lambda text: text + table + "\n"):
             yield state
         server.shutdown()
 

@@ -1,8 +1,7 @@
 //! Decides from the replies to transactions and probes whether an endpoint is up, and how to probe it.
 //!
-//! An endpoint can answer a probe and fail every transaction. After a failed transaction, an answered probe is therefore
-//! followed by an unsigned transaction, which must not fail in the same way. Even that only starts a trial, which the next
-//! failed transaction ends at once.
+//! An endpoint can answer a probe and fail every transaction. After a failed transaction, a probe therefore only starts a
+//! trial, which the next failed transaction ends at once.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -18,22 +17,8 @@ pub(super) const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_DURATION_RANGE: Range<Duration> = Duration::from_secs(7)..Duration::from_secs(14);
 /// The delay of the next trial, by the number of trials that have failed before the last one.
 const TRIAL_DELAYS_S: [u64; 4] = [1, 3, 9, 30];
-/// How long an unsigned transaction can prevent a trial, by the number of failed trials. An endpoint that works may fail
-/// it too.
-const SUSPICION_DURATIONS_S: [u64; 3] = [60, 240, 960];
-/// A transaction without a reply has usually landed after this long, if the endpoint has forwarded it.
-const LANDING_DELAY: Duration = Duration::from_secs(1);
 /// Probes that are answered for this long end the outage for good.
 const TRIAL_DURATION: Duration = Duration::from_secs(60);
-
-/// How a transaction has failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Symptom {
-    NoReply,
-    ConnectionError,
-    /// The HTTP status and the JSON-RPC error code.
-    Response(u16, Option<i64>),
-}
 
 #[derive(Default)]
 pub(super) struct EndpointStatus {
@@ -50,14 +35,8 @@ pub(super) struct EndpointStatus {
     failed_trial_count: usize,
     /// No trial starts before this time.
     next_trial_at: Option<Instant>,
-    /// The symptom of the last transaction, and the period in which an unsigned one tests for it.
-    suspicion: Option<(Symptom, Range<Instant>)>,
     /// The endpoint has turned the last call away or left it unanswered, so an answer to `getHealth` would prove nothing.
     pub needs_send_probe: bool,
-}
-
-fn get_duration(durations_s: &[u64], index: usize) -> Duration {
-    Duration::from_secs(durations_s[index.min(durations_s.len() - 1)])
 }
 
 impl EndpointStatus {
@@ -74,35 +53,12 @@ impl EndpointStatus {
         let interval = if self.is_outage_short(now) && !self.is_up(now) { MIN_PROBE_INTERVAL } else { PROBE_INTERVAL };
         let is_needed = self.needs_send_probe
             || self.failing_since.is_some()
-            || self.find_suspected_symptom(now).is_some()
             || self.idle_probe_at.is_none_or(|idle_probe_at| now > idle_probe_at);
         is_needed && self.probed_at.is_none_or(|probed_at| now >= probed_at + interval)
     }
 
     pub fn record_probe_end(&mut self, now: Instant) {
         self.probed_at = Some(now);
-    }
-
-    /// Returns the symptom that an unsigned transaction must not show before a probe counts as answered.
-    pub fn find_suspected_symptom(&self, now: Instant) -> Option<Symptom> {
-        self.suspicion.as_ref().filter(|(_, period)| period.contains(&now)).map(|(symptom, _)| *symptom)
-    }
-
-    fn start_suspicion(&mut self, symptom: Symptom, start: Instant) {
-        self.suspicion = Some((symptom, start..start + get_duration(&SUSPICION_DURATIONS_S, self.failed_trial_count)));
-    }
-
-    /// Records a transaction that has no reply yet or any more. It may have been about to succeed, so probes decide.
-    pub fn record_silence(&mut self, now: Instant) {
-        self.needs_send_probe = true;
-        if self.suspicion.as_ref().is_none_or(|(_, period)| now >= period.end) {
-            self.start_suspicion(Symptom::NoReply, now + LANDING_DELAY);
-        }
-    }
-
-    /// Records the landing of a transaction that the endpoint got. Some endpoints reply only after that.
-    pub fn record_landing(&mut self) {
-        self.suspicion.take_if(|(symptom, _)| *symptom == Symptom::NoReply);
     }
 
     pub fn record_transaction_answer(&mut self, now: Instant) {
@@ -112,42 +68,20 @@ impl EndpointStatus {
 
     pub fn record_probe_answer(&mut self, now: Instant) {
         if self.failed_transaction_count == 0 || now >= *self.answered_since.get_or_insert(now) + TRIAL_DURATION {
-            let suspicion = self.suspicion.take();
             self.record_transaction_answer(now);
-            self.suspicion = suspicion;
         }
-    }
-
-    /// Records whether an unsigned transaction has shown `symptom`, after an answered probe. Returns whether that is the
-    /// first failure of an outage.
-    pub fn record_unsigned_result(&mut self, now: Instant, symptom: Symptom, has_symptom: bool) -> bool {
-        if self.suspicion.as_ref().is_none_or(|(suspected, _)| *suspected != symptom) {
-            return false;
-        }
-        if !has_symptom {
-            self.suspicion = None;
-            self.record_probe_answer(now);
-            return false;
-        }
-        self.count_failed_transaction(now);
-        self.has_lost_transaction |= symptom == Symptom::NoReply;
-        self.record_probe_failure(now)
     }
 
     /// Returns whether it is the first failure of an outage. `is_last_copy`: the window has no time for a repeat.
-    pub fn record_transaction_failure(&mut self, now: Instant, symptom: Symptom, is_last_copy: bool) -> bool {
+    pub fn record_transaction_failure(&mut self, now: Instant, is_last_copy: bool) -> bool {
         self.has_lost_transaction |= is_last_copy && self.failed_transaction_count > 0;
-        self.count_failed_transaction(now);
-        self.start_suspicion(symptom, now);
-        self.record_probe_failure(now)
-    }
-
-    fn count_failed_transaction(&mut self, now: Instant) {
         self.failed_transaction_count += 1;
         if self.answered_since.is_some() && self.is_up(now) {
-            self.next_trial_at = Some(now + get_duration(&TRIAL_DELAYS_S, self.failed_trial_count));
+            let delay_s = TRIAL_DELAYS_S[self.failed_trial_count.min(TRIAL_DELAYS_S.len() - 1)];
+            self.next_trial_at = Some(now + Duration::from_secs(delay_s));
             self.failed_trial_count += 1;
         }
+        self.record_probe_failure(now)
     }
 
     /// Returns whether it is the first failure of an outage.
@@ -163,22 +97,22 @@ impl EndpointStatus {
 mod tests {
     use super::*;
 
-    const FAILURE: Symptom = Symptom::Response(503, None);
+    /// Fails the copies of one transaction, through the last of its window.
+    fn fail_transaction(status: &mut EndpointStatus, now: Instant) {
+        for is_last_copy in [false, true] {
+            status.record_transaction_failure(now, is_last_copy);
+        }
+    }
 
     /// Returns the seconds at which an endpoint that answers every probe gets a transaction, and fails it.
-    fn list_trial_times_s(duration_s: u64, fails_unsigned: bool) -> Vec<u64> {
+    fn list_trial_times_s(duration_s: u64) -> Vec<u64> {
         let (mut status, start, mut times_s) = (EndpointStatus::default(), Instant::now(), Vec::new());
         for time_s in 0..duration_s {
             let now = start + Duration::from_secs(time_s);
-            match status.find_suspected_symptom(now) {
-                Some(symptom) => _ = status.record_unsigned_result(now, symptom, fails_unsigned),
-                None => status.record_probe_answer(now),
-            }
+            status.record_probe_answer(now);
             if status.is_up(now) {
                 times_s.push(time_s);
-                [false, true]
-                    .into_iter()
-                    .for_each(|is_last| _ = status.record_transaction_failure(now, FAILURE, is_last));
+                fail_transaction(&mut status, now);
             }
         }
         let now = start + Duration::from_secs(duration_s);
@@ -189,15 +123,14 @@ mod tests {
 
     #[test]
     fn endpoint_that_answers_only_probes_is_up_for_ever_rarer_trials() {
-        assert_eq!(list_trial_times_s(130, false), [0, 1, 2, 5, 14, 44, 74, 104]);
-        assert_eq!(list_trial_times_s(3000, true), [0, 60, 300, 1260, 2220]);
+        assert_eq!(list_trial_times_s(130), [0, 1, 2, 5, 14, 44, 74, 104]);
     }
 
-    /// Only a transaction that can land shows that such an endpoint works again.
+    /// Only a transaction shows that such an endpoint works again. See `bug-endpoint-trials-use-up-ids.md`.
     #[test]
     #[should_panic(expected = "a trial has used up an id")]
-    fn known_issue_endpoint_that_fails_only_signed_transactions_gets_no_second_one() {
-        assert!(list_trial_times_s(60, false).len() == 1, "a trial has used up an id");
+    fn known_issue_endpoint_that_fails_every_transaction_gets_no_second_one() {
+        assert!(list_trial_times_s(60).len() == 1, "a trial has used up an id");
     }
 
     #[test]
@@ -205,28 +138,10 @@ mod tests {
         let (mut status, start) = (EndpointStatus::default(), Instant::now());
         for time_s in [0, 20] {
             let [failed_at, probed_at] = [time_s, time_s + 1].map(|time_s| start + Duration::from_secs(time_s));
-            [false, false, true]
-                .into_iter()
-                .for_each(|is_last| _ = status.record_transaction_failure(failed_at, FAILURE, is_last));
+            fail_transaction(&mut status, failed_at);
             assert!(!status.is_up(failed_at));
-            status.record_unsigned_result(probed_at, FAILURE, false);
+            status.record_probe_answer(probed_at);
             assert!(status.is_up(probed_at), "time_s={time_s}");
-        }
-    }
-
-    #[test]
-    fn landing_voids_the_test_of_an_endpoint_that_replies_late() {
-        for has_landed in [false, true] {
-            let (mut status, start) = (EndpointStatus::default(), Instant::now());
-            status.record_silence(start);
-            status.record_probe_answer(start);
-            assert_eq!(status.find_suspected_symptom(start), None);
-            assert_eq!(status.find_suspected_symptom(start + LANDING_DELAY), Some(Symptom::NoReply));
-            if has_landed {
-                status.record_landing();
-            }
-            status.record_unsigned_result(start + LANDING_DELAY, Symptom::NoReply, true);
-            assert_eq!(status.is_up(start + LANDING_DELAY), has_landed);
         }
     }
 
@@ -234,10 +149,10 @@ mod tests {
     fn first_answered_probe_ends_a_complete_outage() {
         let (mut status, start) = (EndpointStatus::default(), Instant::now());
         let add_seconds = |time_s| start + Duration::from_secs(time_s);
-        (0..3).for_each(|time_s| _ = status.record_transaction_failure(add_seconds(time_s), FAILURE, false));
+        (0..3).for_each(|time_s| _ = status.record_transaction_failure(add_seconds(time_s), false));
         (3..10).for_each(|time_s| _ = status.record_probe_failure(add_seconds(time_s)));
         assert!(!status.is_up(add_seconds(10)));
-        status.record_unsigned_result(add_seconds(10), FAILURE, false);
+        status.record_probe_answer(add_seconds(10));
         assert!(status.is_up(add_seconds(10)));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use base64::Engine;
@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use super::abortable_http::AbortableClient;
-use super::endpoint_status::{EndpointStatus, MIN_PROBE_INTERVAL, Symptom};
+use super::endpoint_status::{EndpointStatus, MIN_PROBE_INTERVAL};
 use super::rate_limiter::{Priority, RateLimiter};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::CallError;
@@ -29,11 +29,8 @@ const MAX_REQUEST_COUNT: usize = 256;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slow endpoint may drop a transaction whose connection is reset.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
-const UNSIGNED_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The caller offers a transaction every 100 ms, so a copy that fails with less time left is its last.
 const LAST_COPY_TIME: Duration = Duration::from_millis(100);
-/// Sending services reject a smaller tip before they forward a transaction.
-const UNSIGNED_TIP_LAMPORTS: u64 = 1_000_000;
 /// The JSON-RPC errors that describe the endpoint instead of the call: a rate limit (two forms), an unhealthy node and an
 /// internal error.
 const OUTAGE_CODES: [i64; 4] = [429, -32429, -32005, -32603];
@@ -64,35 +61,16 @@ pub(super) struct EndpointSender {
     limiter: Option<RateLimiter>,
     permits: Arc<Semaphore>,
     status: Mutex<EndpointStatus>,
-    is_stopped: AtomicBool,
     lost_count: Arc<AtomicU64>,
 }
 
 type Response = Result<(StatusCode, String), CallError>;
 
-fn create_parameters(transaction: &[u8]) -> Value {
-    // Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
-    json!([BASE64_STANDARD.encode(transaction), {"encoding": "base64", "skipPreflight": true, "maxRetries": 0}])
-}
-
-/// Returns a legacy transaction with one System transfer. It cannot land: its signature and blockhash are zeros, and its
-/// fee payer is no key of the cluster.
-fn create_unsigned_transaction(tip_account: Option<&Address>) -> Vec<u8> {
-    let (signature, header, blockhash) = ([0; 64], [1, 0, 1], [0; 32]);
-    let (fee_payer, recipient, program) = ([1; 32], tip_account.map_or([2; 32], Address::to_bytes), [0; 32]);
-    let keys = [&[3][..], &fee_payer, &recipient, &program].concat();
-    let instruction = [&[2, 2, 0, 1, 12][..], &2_u32.to_le_bytes(), &UNSIGNED_TIP_LAMPORTS.to_le_bytes()].concat();
-    [&[1][..], &signature, &header, &keys, &blockhash, &[1], &instruction].concat()
-}
-
-fn find_symptom(response: &Response) -> Symptom {
-    match response {
-        Ok((status, body)) => {
-            let reply: Value = serde_json::from_str(body).unwrap_or_default();
-            Symptom::Response(status.as_u16(), reply["error"]["code"].as_i64())
-        }
-        Err(CallError::Timeout(_)) => Symptom::NoReply,
-        Err(_) => Symptom::ConnectionError,
+/// A server that breaks on a call without parameters must not stay down because of that probe.
+fn needs_send_probe(failure: &Response, is_transaction: bool) -> bool {
+    match failure {
+        Ok((status, _)) => is_transaction || *status != StatusCode::BAD_GATEWAY,
+        Err(error) => matches!(error, CallError::Timeout(_)),
     }
 }
 
@@ -115,7 +93,6 @@ impl EndpointSender {
             limiter: settings.max_requests_per_s.map(RateLimiter::new),
             permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
             status: Mutex::default(),
-            is_stopped: false.into(),
             lost_count,
         });
         tokio::spawn(Arc::clone(&sender).probe_continuously());
@@ -148,10 +125,16 @@ impl EndpointSender {
     ) -> Result<(), SendFailure> {
         let permit = Arc::clone(&self.permits).try_acquire_owned().ok().filter(|_| self.try_acquire(priority));
         let permit = permit.ok_or(SendFailure::NoCapacity)?;
-        let (sender, parameters) = (Arc::clone(self), create_parameters(bytes));
+        // Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
+        let options = json!({"encoding": "base64", "skipPreflight": true, "maxRetries": 0});
+        let parameters = json!([BASE64_STANDARD.encode(bytes), options]);
+        let (sender, started_at) = (Arc::clone(self), Instant::now());
         tokio::spawn(async move {
             let response = send_permit.run_transmission(sender.post_transaction(parameters)).await;
-            let is_last_copy = send_permit.get_remaining_time() < LAST_COPY_TIME;
+            let is_last_copy = response.is_some() && send_permit.get_remaining_time() < LAST_COPY_TIME;
+            // A request that the deadline or a stop ends sooner may have been about to succeed, so a probe decides.
+            let is_overdue = started_at.elapsed() >= PROBE_TIMEOUT;
+            let response = response.or_else(|| is_overdue.then_some(Err(CallError::Timeout(PROBE_TIMEOUT))));
             drop((permit, send_permit));
             match response.map(|response| sender.record_transaction_response(&response, is_last_copy)) {
                 Some(Ok(())) => {}
@@ -160,7 +143,7 @@ impl EndpointSender {
                     handle_error(error);
                 }
                 None => {
-                    sender.status.lock().record_silence(Instant::now());
+                    sender.status.lock().needs_send_probe = true;
                     sender.replace_connection().await;
                 }
             }
@@ -168,21 +151,12 @@ impl EndpointSender {
         Ok(())
     }
 
-    pub fn record_landing(&self) {
-        self.status.lock().record_landing();
-    }
-
-    /// During an emergency stop the endpoint gets no transaction, not even an unsigned one.
-    pub fn set_stopped(&self, is_stopped: bool) {
-        self.is_stopped.store(is_stopped, Ordering::Relaxed);
-    }
-
     async fn post_transaction(&self, parameters: Value) -> Response {
         let mut request = std::pin::pin!(self.post_call("sendTransaction", parameters, TRANSACTION_TIMEOUT));
         if let Ok(response) = tokio::time::timeout(PROBE_TIMEOUT, &mut request).await {
             return response;
         }
-        self.status.lock().record_silence(Instant::now());
+        self.status.lock().needs_send_probe = true;
         request.await
     }
 
@@ -215,36 +189,14 @@ impl EndpointSender {
         if method == "getHealth" && is_forbidden(&response) && self.try_acquire(Priority::Live) {
             response = self.post_probe("sendTransaction").await;
         }
-        let symptom = self.status.lock().find_suspected_symptom(Instant::now());
-        match (self.interpret_response(&response, false), symptom) {
-            (Err(SendError::Unavailable(message)), _) => {
-                let mut status = self.status.lock();
-                // A server that breaks on a call without parameters must not stay down because of that probe.
-                status.needs_send_probe =
-                    !matches!(find_symptom(&response), Symptom::ConnectionError | Symptom::Response(502, _));
-                if status.record_probe_failure(Instant::now()) {
-                    tracing::warn!("{message}");
-                }
+        let (mut status, now) = (self.status.lock(), Instant::now());
+        if let Err(SendError::Unavailable(message)) = self.interpret_response(&response, false) {
+            status.needs_send_probe = needs_send_probe(&response, false);
+            if status.record_probe_failure(now) {
+                tracing::warn!("{message}");
             }
-            (_, Some(symptom)) => self.probe_with_unsigned_transaction(symptom).await,
-            (_, None) => self.status.lock().record_probe_answer(Instant::now()),
-        }
-    }
-
-    async fn probe_with_unsigned_transaction(&self, symptom: Symptom) {
-        if let Some(limiter) = &self.limiter {
-            // This limiter is never paused.
-            let _ = limiter.acquire(1, Priority::Bulk).await;
-        }
-        if self.is_stopped.load(Ordering::Relaxed) {
-            return;
-        }
-        let parameters = create_parameters(&create_unsigned_transaction(self.tip_accounts.first()));
-        let response = self.post_call("sendTransaction", parameters, UNSIGNED_TRANSACTION_TIMEOUT).await;
-        let is_outage = matches!(self.interpret_response(&response, true), Err(SendError::Unavailable(_)));
-        let has_symptom = is_outage && find_symptom(&response) == symptom;
-        if self.status.lock().record_unsigned_result(Instant::now(), symptom, has_symptom) {
-            tracing::warn!("{} answers probes, but no transaction", self.get_name());
+        } else {
+            status.record_probe_answer(now);
         }
     }
 
@@ -261,9 +213,8 @@ impl EndpointSender {
         let result = self.interpret_response(response, true);
         let (mut status, now) = (self.status.lock(), Instant::now());
         if let Err(SendError::Unavailable(message)) = &result {
-            let symptom = find_symptom(response);
-            status.needs_send_probe = symptom != Symptom::ConnectionError;
-            if status.record_transaction_failure(now, symptom, is_last_copy) {
+            status.needs_send_probe = needs_send_probe(response, true);
+            if status.record_transaction_failure(now, is_last_copy) {
                 tracing::warn!("{message}");
             }
         } else {

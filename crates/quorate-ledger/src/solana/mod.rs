@@ -244,7 +244,7 @@ impl LedgerConnection for SolanaConnection {
     }
 
     fn set_stopped(&self, is_stopped: bool) {
-        self.sender.set_stopped(is_stopped);
+        self.sender.gate.set_stopped(is_stopped);
     }
 
     fn set_recovering(&self, is_recovering: bool) {

@@ -53,7 +53,7 @@ struct Delivery {
 type SharedDelivery = Arc<Mutex<Delivery>>;
 
 pub(super) struct TransactionSender {
-    gate: SendGate,
+    pub gate: SendGate,
     leaders: Option<LeaderSender>,
     endpoints: Vec<Arc<EndpointSender>>,
     tables: Arc<TableCache>,
@@ -78,12 +78,6 @@ impl TransactionSender {
             deliveries: Mutex::default(),
             saturated_until: Mutex::new(Instant::now()),
         }
-    }
-
-    /// See [`crate::LedgerConnection::set_stopped`].
-    pub fn set_stopped(&self, is_stopped: bool) {
-        self.endpoints.iter().for_each(|endpoint| endpoint.set_stopped(is_stopped));
-        self.gate.set_stopped(is_stopped);
     }
 
     /// Returns whether a transaction without a tip has a target that is up. If the configuration has no such target at
@@ -143,14 +137,7 @@ impl TransactionSender {
         for entry in &block.transactions {
             if let Some(delivery) = entry.intent_key.and_then(|key| self.find_delivery(key)) {
                 let mut delivery = delivery.lock();
-                if delivery.signature != entry.signature || std::mem::replace(&mut delivery.is_confirmed, true) {
-                    continue;
-                }
-                for &(target, _) in &delivery.copies {
-                    if let Target::Endpoint(index) = target {
-                        self.endpoints[index].record_landing();
-                    }
-                }
+                delivery.is_confirmed |= delivery.signature == entry.signature;
             }
         }
     }

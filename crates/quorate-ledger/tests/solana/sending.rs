@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, Router};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
 use quorate_ledger::{EndpointSettings, LedgerConnection, Route, SendFailure, Submission};
 use quorate_transaction::Address;
@@ -34,18 +32,13 @@ struct EndpointState {
 
 type SharedState = Arc<Mutex<EndpointState>>;
 
-/// A probe has no transaction, or one whose signature is zeros.
-fn is_signed_transaction(call: &Value) -> bool {
-    call["params"][0].as_str().is_some_and(|text| BASE64_STANDARD.decode(text).unwrap()[1..65] != [0; 64])
-}
-
 async fn answer_call(
     State(state): State<SharedState>,
     headers: HeaderMap,
     Json(call): Json<Value>,
 ) -> (StatusCode, Json<Value>) {
     let (mut state, mut response) = (state.lock(), None);
-    if is_signed_transaction(&call) {
+    if call["method"] == "sendTransaction" {
         state.copies.push(headers);
         response = state.responses.pop_front();
     }
@@ -151,7 +144,7 @@ fn tipped_transaction_goes_only_to_its_service_also_through_a_table() {
     let fixture = Fixture::start_with(|own| own.send_endpoints = vec![plain_settings, service_settings]);
     store_table(&fixture, &[Address::default(), TIP_ACCOUNT], 0, 100);
     let cases: [(_, &[u8], _); 3] = [(TIP_ACCOUNT, &[], [0, 1]), (TABLE, &[1], [0, 2]), (TABLE, &[0], [1, 2])];
-    for (index, (recipient, table_indexes, expected_counts)) in (1..).zip(cases) {
+    for (index, (recipient, table_indexes, expected_counts)) in (0..).zip(cases) {
         let bytes = create_transaction(index, recipient, table_indexes);
         wait_until(|| offer_copy(&fixture, IntentKey([index; 16]), &bytes, 0).is_none());
         wait_until(|| [&plain, &service].map(|endpoint| endpoint.lock().copies.len()) == expected_counts);
@@ -295,37 +288,20 @@ fn copies_stay_inside_the_rate_limit_of_an_endpoint_and_a_backlog_is_reported() 
 }
 
 #[test]
-fn endpoint_that_fails_or_holds_only_transactions_gets_no_trial_until_it_takes_an_unsigned_one() {
+fn endpoint_that_holds_transactions_for_over_a_second_is_down_although_it_answers_probes() {
     let runtime = create_runtime();
-    for is_holding in [false, true] {
-        let (unsigned_count, is_failing) = (Arc::<AtomicUsize>::default(), Arc::new(AtomicBool::new(true)));
-        let (counter, has_fault) = (Arc::clone(&unsigned_count), Arc::clone(&is_failing));
-        let answer_call = async move |Json(call): Json<Value>| {
-            let Some(text) = call["params"][0].as_str() else { return StatusCode::OK };
-            quorate_transaction::parse_transaction(&BASE64_STANDARD.decode(text).unwrap()).unwrap();
-            counter.fetch_add((!is_signed_transaction(&call)).into(), Ordering::SeqCst);
-            match has_fault.load(Ordering::SeqCst) {
-                true if is_holding => std::future::pending().await,
-                true => StatusCode::SERVICE_UNAVAILABLE,
-                false => StatusCode::OK,
-            }
-        };
-        let url = start_server(&runtime, Router::new().fallback(answer_call));
-        let endpoint = EndpointSettings { url, ..Default::default() };
-        let fixture = Fixture::start_with(|own| own.send_endpoints = vec![endpoint]);
-        let is_up = || fixture.poll_link().unwrap().accepts_submissions;
-        wait_until(|| {
-            offer_copy(&fixture, KEY, &create_transaction(1, TABLE, &[]), DEADLINE_US - 300_000);
-            !is_up() && unsigned_count.load(Ordering::SeqCst) > 0
-        });
-        let first_count = unsigned_count.load(Ordering::SeqCst);
-        wait_until(|| {
-            assert!(!is_up(), "is_holding={is_holding}");
-            unsigned_count.load(Ordering::SeqCst) >= first_count + 2
-        });
-        is_failing.store(false, Ordering::SeqCst);
-        wait_until(is_up);
-    }
+    let answer_call = async |Json(call): Json<Value>| {
+        if call["params"][0].is_string() {
+            std::future::pending::<()>().await;
+        }
+    };
+    let url = start_server(&runtime, Router::new().fallback(answer_call));
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }]);
+    let mut keys = (0_u128..).map(|number| IntentKey(number.to_le_bytes()));
+    wait_until(|| {
+        offer_copy(&fixture, keys.next().unwrap(), &create_transaction(1, TABLE, &[]), DEADLINE_US - 1_500_000);
+        !fixture.poll_link().unwrap().accepts_submissions
+    });
 }
 
 #[test]
@@ -334,7 +310,7 @@ fn request_to_a_slow_endpoint_lasts_while_later_offers_renew_its_deadline() {
     let flag = Arc::clone(&is_forwarded);
     // The server drops this future if the client resets the connection.
     let answer_call = async move |Json(call): Json<Value>| {
-        if is_signed_transaction(&call) {
+        if call["params"][0].is_string() {
             tokio::time::sleep(Duration::from_millis(2_500)).await;
             flag.store(true, Ordering::SeqCst);
         }
