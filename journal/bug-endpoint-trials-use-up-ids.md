@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | Fails twice for 0.5 s, 15 s apart | A trial's delay was twice the time since the first failure. | Down for 30 s | Up at the first check, after 3 s |
 | Takes 2.2 s before it forwards, with a window of 5 s | A request ended after 1 s, and at the latest with the send lease of its offer, after 1.7 s. | 0 of 20 landed | 20 of 20 |
-| Answers probes, and fails every transaction for 45 s | Only real transactions test it, and it was down only after 2 s. | 14 of 225 refused | FAILING_RESULT |
+| Answers probes, and fails every transaction for 45 s | Only real transactions test it, and it was down only after 2 s. | 14 of 225 refused | 13 refused; open |
 | Answers probes, and holds every transaction for 20 s, with a window of 300 ms | A request that its deadline ends within 1 s is no failure. | 100 of 100 refused | Open |
 
 **Fix.** A trial's delay depends on the number of failed trials. An endpoint is down at once if a failure has outlasted a transaction's window. Each offer renews the deadline of the copies under way, so a request
