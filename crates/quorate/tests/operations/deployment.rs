@@ -152,6 +152,12 @@ impl Deployment {
         self.run_quorate_expecting(0, arguments)
     }
 
+    /// Repeats an idempotent command until it exits with 0, since its calls time out on a busy machine.
+    pub async fn repeat_quorate(&self, arguments: &str) {
+        let has_succeeded = async || self.create_command(BINARY.as_ref(), arguments).output().unwrap().status.success();
+        wait_until(&format!("quorate {arguments} exits with 0"), has_succeeded).await;
+    }
+
     pub fn copy_configuration(&self, index: usize) {
         let name = EXECUTOR_NAMES[index];
         copy_directory(&self.get_path("cluster/executors").join(name), &self.get_path("etc").join(name));

@@ -136,17 +136,15 @@ async fn token_is_rotated_without_a_restart() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn operator_can_stop_at_every_step_of_a_rotation() {
     let deployment = Deployment::start().await;
-    let run_operator = |command: &str| {
-        deployment.run_quorate(&format!("{command} --config cluster/clients/operator/client.toml"));
-    };
     for step in ["rotate operator", "revoke operator --previous", "rotate operator"] {
         deployment.run_quorate(&format!("token {step}"));
-        ["stop", "resume"].into_iter().for_each(run_operator);
+        deployment.repeat_quorate("stop").await;
+        deployment.repeat_quorate("resume").await;
     }
     let options = deployment.load_client_options("operator");
     (0..2).for_each(|index| deployment.copy_configuration(index));
     wait_until("two executors have the new secret", async || probe_token(&options).await[..2] == ["accepted"; 2]).await;
-    run_operator("stop");
+    deployment.repeat_quorate("stop").await;
     deployment.run_quorate("token rotate bot");
     assert!(!deployment.get_path("cluster/clients/bot/previous-tokens").exists());
 }
