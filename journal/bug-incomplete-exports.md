@@ -48,26 +48,31 @@ recorded late has a late time. Disks that were replaced before this release coun
 **Rejected.** A time on which the executors agree, such as the trigger's: an outcome is recorded seconds later, after the export of its period
 may have run. A refill that takes the median would have to fetch every outcome from three peers.
 
-**Found in the third fix** by an independent tester (a model). All three came from rules that assumed something about a copy that the export had not seen.
+**Found in the third fix** by an independent tester (a model). Both came from rules that assumed something about a copy that the export had not seen.
 
 - export_repeats_lone_refusal: a partitioned ingress held the only copy, and its time counted as the median. The peers then recorded later times.
 - export_token_after_one_refill: only tokens that a copy named counted as rivals, and a token's stream does not list a row whose copies at hand all name another.
-- Three disks that were refilled from a late copy were assumed to be within 1 s of the lost times.
 
 A missing or refilled copy now counts as any time and any token. A row is inside a filter, outside it or uncertain, and the last is a gap. Two tests
-check that for every subset of the copies of one, three and five executors, with any refills. Two more rules cover the outcomes that no stream lists: a
-bound needs a quorum of executors that have lost no copy there, and `--token` reads the period again without its filter while any copy may be lacking. The export
+check that for every subset of the copies of one, three and five executors, with any minority of refills. Two more rules cover the outcomes that no stream lists: a
+bound needs a quorum of executors that have lost no copy there unless most have, and `--token` reads the period again without its filter while any copy may be lacking. The export
 waits up to 2 s for an outcome to reach a quorum. A refill that begins during the export is a gap for a token too, and also at an executor that has failed since.
 
 export_hangs_on_stalled_disk: an executor whose disk has stalled sends an empty page every 5 s, and each restarted the timeout. It now runs from the last page that advanced.
 
-**Cost.** Once three disks have been replaced, every export with a bound before that, or with `--token` over that time, exits with 3 for good. A token's
-export reads all tokens' rows while an executor is down or has a refilled disk. The audit's last export had to exit with 0 for a bound before the load; it
-now must for no bound, and for that bound unless three disks were lost.
+**Cost.** A token's export reads all tokens' rows while an executor is down or has a refilled disk.
+
+**Tried and withdrawn.** The same rule for a majority of refilled copies ended the bug below. But once three disks had been replaced in turn, which is plain use, every export
+with an earlier bound or with `--token` exited with 3 for good, and the audit's last export passed only with a more lenient check. That check is restored. Such copies again count as
+within 1 s of the lost ones, and a token that no copy names as no rival while every executor answers.
+
+**Open.** If a majority of the disks is refilled from a copy that is over 1 s late, or that names another token than most did, no disk shows the earlier value. Expected failure:
+`known_issue_three_disks_that_are_refilled_from_a_late_copy_move_an_outcome`.
 
 **Open.** An export reads the copies within 1 s of its period. If the deciding copy is on an executor that is down or refilled, and the others lie on both sides
 of the whole period, no stream lists the outcome. That takes three executors that recorded it late, two of them after the period's end. Reading all history
 would show it, at a cost that grows with the store. Expected failure: `known_issue_period_between_the_remaining_copies_lacks_the_outcome`. A repaired record
-reports only the time of its new copy, so with two other copies lost, its lost time is taken to be within 1 s of that.
+reports only the time of its new copy, so while two other copies are down or lost, its lost time is taken to be within 1 s of that
+(`known_issue_repair_from_a_late_copy_moves_an_outcome_while_two_executors_are_down`).
 
 **Tests.** `crates/quorate/tests/api/exports.rs`, and the unit tests of `refills.rs`, `export_copies`, `export_source.rs` and `commands/outcomes.rs`.

@@ -42,14 +42,11 @@ def run_scenarios(audit: Audit, scenarios: Sequence[Scenario], intents_per_s: fl
     audit.repin_intents(ids)
     audit.stream_readers.wait_for_outcomes()
     if audit.history.retention is None:
-        # A lost copy may decide the period of an outcome near the bound, and those of most executors that of any.
-        lost_count = len({name for name, _ in audit.cluster.disk_losses})
-        for since, min_lost_count in ((loaded_at, 1), (loaded_at - 2, len(audit.names) // 2 + 1)):
-            export = audit.exporter.export_outcomes(since)
-            gaps = export.error_text.splitlines()
-            is_uncertain = export.exit_code == 3 and all(UNCERTAIN_PERIOD in gap for gap in gaps)
-            assert export.exit_code == 0 or (is_uncertain and lost_count >= min_lost_count), export.error_text
-        export = audit.exporter.export_outcomes(0)
+        # Once most disks have been replaced, the period of an outcome within 1 s of the bound is uncertain.
+        export = audit.exporter.export_outcomes(loaded_at)
+        is_uncertain = export.exit_code == 3 and all(UNCERTAIN_PERIOD in gap for gap in export.error_text.splitlines())
+        assert export.exit_code == 0 or (is_uncertain and audit.cluster.disk_losses), export.error_text
+        export = audit.exporter.export_outcomes(loaded_at - 2)
         # Only a lost disk may take a landing's token with it.
         assert export.exit_code == 0, f"a healthy cluster's export exited with {export.exit_code}: {export.error_text}"
 

@@ -176,10 +176,10 @@ async fn replaced_disks_move_no_outcome_across_a_bound_with_exit_code_0() {
     let bound_ms = (last_ms + 1).min(copies[0].0 + 900);
     assert_eq!([export("--until", bound_ms).0, export("--since", bound_ms).0], [3, 3], "copies={copies:?}");
     assert_eq!([export("--until", last_ms + 1).1, export("--since", last_ms + 1).1], [1, 0]);
-    // No stream lists the outcome near this bound, but the three lost copies might have been there.
-    assert_eq!(export("--until", copies[0].0 - 1_001), (3, 0));
-    let replaced_ms = cluster.get(0, "/v1/status").await.1["time_ms"].as_u64().unwrap();
-    wait_until(async || export("--until", replaced_ms + 2_000) == (0, 1)).await;
+    wait_until(async || export("--until", last_ms + 1_001) == (0, 1)).await;
+    wait_until(async || export("--since", copies[0].0 - 1_001) == (0, 1)).await;
+    let token = cluster.get(0, "/v1/outcomes").await.1["outcomes"][0]["token"].clone();
+    wait_until(async || cluster.run_command(&["outcomes", "--token", token.as_str().unwrap()]).0 == 0).await;
 
     let (_, closed_pipe) = std::io::pipe().unwrap();
     let (exit_code, text) = cluster.run_command_into(&["outcomes"], closed_pipe);

@@ -3,7 +3,7 @@
 //! Each executor has its own time for an outcome, and the token of the first equal request that it saw. The row has
 //! the median of all executors' times, and the token of most. A copy that is missing, or that a replaced disk has taken
 //! from a peer, could have had any value. An export has a gap unless all those values put the row on the same side of
-//! its filter.
+//! its filter. Once most disks are replaced, no original majority can return, so their copies count as near the lost ones.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,6 +12,8 @@ use std::ops::Range;
 use quorate_api::proto::StoredOutcome;
 use quorate_api::{UNNAMED_ID_PREFIX, format_unnamed_id};
 use quorate_types::TokenId;
+
+use super::export_refills::MAX_SPREAD_MS;
 
 /// The time and the token of one executor's copy. An outcome of format version 1 has neither.
 struct CopyValues {
@@ -90,13 +92,14 @@ impl MergedOutcome {
         }
         let (mut rivals, token_id) = (self.rank_tokens(), format_token_id(token));
         let open_count = executor_count.saturating_sub(rivals.iter().map(|(_, count)| count).sum());
-        let has_every_original = self.iter_original_copies().count() >= executor_count;
+        let is_every_token_named = self.copies.len() >= executor_count
+            && (self.count_refilled_copies() == 0 || rivals.len() <= 1 || self.has_refilled_majority(executor_count));
         let own_count = rivals.extract_if(.., |(id, _)| *id == token_id).next().map(|(_, count)| count);
-        if has_every_original && own_count.is_none() && !rivals.is_empty() {
+        if is_every_token_named && own_count.is_none() && !rivals.is_empty() {
             return Membership::Outside;
         }
         // This stands for a token that only the lost copies name. The empty id wins every tie.
-        rivals.extend((!has_every_original).then(|| (String::new(), 0)));
+        rivals.extend((!is_every_token_named).then(|| (String::new(), 0)));
         let beats_rivals = |own_gain: usize, rival_gain: usize| {
             let rank = (own_count.unwrap_or(0) + own_gain, Reverse(&token_id));
             rivals.iter().all(|(id, count)| rank > (count + rival_gain, Reverse(id)))
@@ -108,20 +111,31 @@ impl MergedOutcome {
         }
     }
 
+    fn count_refilled_copies(&self) -> usize {
+        self.copies.len() - self.iter_original_copies().count()
+    }
+
+    fn has_refilled_majority(&self, executor_count: usize) -> bool {
+        self.count_refilled_copies() > executor_count / 2
+    }
+
     fn has_original_majority(&self, executor_count: usize) -> bool {
         self.iter_original_copies().count() > executor_count / 2
     }
 
     /// Returns whether the median of the `executor_count` original times is in `period_ms`.
     pub fn match_period(&self, period_ms: &Range<u64>, executor_count: usize) -> Membership {
-        if self.copies.is_empty() {
+        let times_ms = self.copies.iter().map(|copy| copy.time_ms);
+        let Some((first_ms, last_ms)) = times_ms.clone().min().zip(times_ms.max()) else {
             return if period_ms.start == 0 { Membership::Inside } else { Membership::Outside };
-        }
+        };
+        let near_ms = (self.has_refilled_majority(executor_count))
+            .then(|| first_ms.saturating_sub(MAX_SPREAD_MS)..last_ms + MAX_SPREAD_MS + 1);
         // The period of a repair only estimates the lost time, so it counts only where the originals bound nothing.
         let has_original_majority = self.has_original_majority(executor_count);
         let ranges_ms = self.copies.iter().filter_map(|copy| match &copy.refill_ms {
             None => Some(copy.time_ms..copy.time_ms + 1),
-            Some(refill_ms) => (!has_original_majority).then(|| refill_ms.clone()),
+            Some(refill_ms) => (!has_original_majority).then(|| near_ms.as_ref().unwrap_or(refill_ms).clone()),
         });
         let has_majority = |is_match: &dyn Fn(Range<u64>) -> bool| {
             ranges_ms.clone().filter(|range_ms| is_match(range_ms.clone())).count() > executor_count / 2

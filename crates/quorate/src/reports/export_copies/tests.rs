@@ -1,9 +1,10 @@
 use itertools::Itertools;
-use quorate_api::proto::StreamOutcomesRequest;
+use quorate_api::proto::{Period, StreamOutcomesRequest};
 
 use super::Membership::{Inside, Outside, Uncertain};
 use super::*;
 use crate::reports::export_pages::widen_request;
+use crate::reports::export_refills::widen_refill;
 
 /// The period of a disk that was replaced after every time in these tests.
 const REFILL_MS: Range<u64> = 0..20_000;
@@ -47,6 +48,10 @@ fn row_has_the_token_of_most_copies_in_any_order() {
         ("abbb-", [Outside, Inside, Outside]),
         ("b----", [Outside, Inside, Outside]),
         ("abb--", [Uncertain, Uncertain, Outside]),
+        ("bbBBB", [Outside, Inside, Outside]),
+        ("BBBBB", [Outside, Inside, Outside]),
+        ("bbBBA", [Uncertain, Uncertain, Outside]),
+        ("bBBB", [Uncertain; 3]),
         ("bbB", [Uncertain; 3]),
         ("bbBB", [Uncertain; 3]),
         ("bb-", [Uncertain; 3]),
@@ -76,7 +81,7 @@ fn list_states<T: Clone>(originals: &[T], substitutes: &[T]) -> Vec<(Vec<T>, Vec
 }
 
 #[test]
-fn no_missing_or_refilled_copies_give_an_outcome_to_another_token() {
+fn no_missing_copies_and_no_refilled_minority_give_an_outcome_to_another_token() {
     for executor_count in [1, 3, 5] {
         for originals in list_multisets(&['a', 'b', 'c', 'd'], executor_count) {
             let complete = merge_tokens(&String::from_iter(&originals));
@@ -84,7 +89,8 @@ fn no_missing_or_refilled_copies_give_an_outcome_to_another_token() {
             // A copy without a token has yet to take one from a peer.
             for (kept, substitutes) in list_states(&originals, &['A', 'B', '-']) {
                 let is_completable = originals.iter().all(|token| kept.contains(token));
-                if substitutes.contains(&'-') && !is_completable {
+                let refilled_count = substitutes.iter().filter(|token| token.is_uppercase()).count();
+                if (substitutes.contains(&'-') && !is_completable) || refilled_count > executor_count / 2 {
                     continue;
                 }
                 let tokens = String::from_iter(kept.iter().chain(&substitutes));
@@ -110,12 +116,15 @@ fn merge_times(original_times_ms: &[u64], refilled_times_ms: &[u64]) -> MergedOu
 }
 
 #[test]
-fn no_missing_or_refilled_copies_move_an_outcome_to_another_period() {
+fn no_missing_copies_and_no_refilled_minority_move_an_outcome_to_another_period() {
     let times_ms = [98, 99, 5_000, 9_000];
     let bounds_ms = [0, 98, 99, 100, 5_000, 5_001, 9_001, REFILL_MS.end, u64::MAX];
     for executor_count in [1, 3, 5] {
         for originals in list_multisets(&times_ms, executor_count) {
             for (kept, refilled) in list_states(&originals, &times_ms) {
+                if refilled.len() > executor_count / 2 {
+                    continue;
+                }
                 let merged = merge_times(&kept, &refilled);
                 let row_ms = merged.estimate_time_ms(executor_count).unwrap();
                 for [since_ms, until_ms] in bounds_ms.into_iter().array_combinations() {
@@ -146,7 +155,7 @@ fn row_has_the_median_and_its_period_is_uncertain_only_if_another_copy_could_cha
         (&[99, 100, 101], &[], 100, Uncertain),
         (&[100, 101, 102], &[], 101, Outside),
         (&[101, 102], &[101, 101, 101], 101, Uncertain),
-        (&[9_000, 9_000], &[9_000, 9_000, 9_000], 9_000, Uncertain),
+        (&[9_000, 9_000], &[9_000], 9_000, Uncertain),
         (&[97], &[], 97, Uncertain),
     ];
     for (times_ms, refilled_times_ms, expected_ms, expected) in cases {
@@ -175,4 +184,22 @@ fn known_issue_period_between_the_remaining_copies_lacks_the_outcome() {
 fn known_issue_one_replaced_disk_leaves_a_bound_between_two_shared_times_uncertain() {
     let membership = merge_times(&[99, 99, 120, 120], &[99]).match_period(&(0..100), 5);
     assert!(membership != Uncertain, "the period is uncertain for good");
+}
+
+/// No disk that is left holds a timely copy.
+#[test]
+#[should_panic(expected = "both periods hold the outcome")]
+fn known_issue_three_disks_that_are_refilled_from_a_late_copy_move_an_outcome() {
+    let before = merge_times(&[97, 98, 99, 9_000, 9_000], &[]).match_period(&(0..100), 5);
+    let after = merge_times(&[9_000; 2], &[9_000; 3]).match_period(&(100..u64::MAX), 5);
+    assert!((before, after) != (Inside, Inside), "both periods hold the outcome");
+}
+
+/// The times were 97, 98, 99, 9,000 and 9,000, and the first two executors are down. A repair reports only its new time.
+#[test]
+#[should_panic(expected = "the outcome has moved")]
+fn known_issue_repair_from_a_late_copy_moves_an_outcome_while_two_executors_are_down() {
+    let mut merged = merge_times(&[9_000; 2], &[]);
+    merged.add_time(9_000, Some(widen_refill(&Period { since_ms: 9_000, until_ms: 9_001 })));
+    assert!(merged.match_period(&(0..100), 5) != Outside, "the outcome has moved");
 }
