@@ -9,7 +9,10 @@ The simulated ledger has the same fault.
 
 **Not built.** Holding a request past its call's wait: `pending` would no longer mean that the intent is recorded. Accepting older pins: a client that names a pin relies on its age limit.
 
-**Limit.** A request still keeps its first pin if it arrives before the executor notices the outage, if its wait ends first, or if 4,096 others are held.
+**Limit.** A request still keeps its first pin if it arrives before the executor notices the outage, if its wait ends first, or if 4,096 others are held. With the default wait, another independent tester (a model) lost 10 of 10 ids in an outage of 7 s
+(`known_issue_outage_that_outlasts_the_wait_leaves_the_pin_open`). A 503 at the end of the wait would keep the id, but an executor without a quorum promises `pending`.
+
+**One-way cuts.** That tester also found that the first version held nothing during a one-way cut, in which the executor counts as slow. It now holds whenever it has no quorum. Only the tester's script shows that.
 
 **Cost.** A held call on a stream gets no acknowledgement, so an SDK turns to another executor, as it does for any executor without a quorum.
 

@@ -105,4 +105,13 @@ mod tests {
         assert_eq!(release_calls(3000, false), [(20, 2000)]);
         assert_eq!(release_calls(3500, true), [(20, 1500)]);
     }
+
+    /// See `bug-stale-pin-after-quorum-returns.md`.
+    #[test]
+    #[should_panic(expected = "the request is pinned during the outage")]
+    fn known_issue_outage_that_outlasts_the_wait_leaves_the_pin_open() {
+        let held = HeldCalls::default();
+        assert!(held.hold_call(create_call(60_000, 5000, true), 0, 0).is_none());
+        assert!(held.release_calls(7_000_000, false, 20).is_empty(), "the request is pinned during the outage");
+    }
 }
