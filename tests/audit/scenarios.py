@@ -84,7 +84,11 @@ def step_clock(audit: Audit, offset_ms: int) -> None:
         statuses = json.loads(audit.cluster.run_command("status", "--json"))["executors"]
         entries = [entry for status in statuses for entry in (status, *status["peers"])]
         expected_ms = {name: offset_ms if name == target else 0 for name in audit.names}
-        return all(abs(entry["clock_offset_ms"] - expected_ms[entry["name"]]) < 50 for entry in entries)
+        # The offset is null while an executor's clock has no bound.
+        return all(
+            entry["clock_offset_ms"] is not None and abs(entry["clock_offset_ms"] - expected_ms[entry["name"]]) < 50
+            for entry in entries
+        )
 
     wait_until(f"`status` reports offset_ms={offset_ms} for {target} alone", is_reported)
     audit.cluster.heal_faults([target])

@@ -41,10 +41,13 @@ fn send_signal(pid: u32, signal: i32) {
     assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0, "pid={pid}");
 }
 
-/// Returns the state letter of `/proc/PID/stat`, or `None` if the process has exited.
+/// Returns the state letter of the first live thread, or `None` if the process has exited. A thread that waits for the disk
+/// outlives the main one, and keeps the process's locks.
 fn get_process_state(pid: u32) -> Option<char> {
-    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    text.rsplit_once(") ")?.1.chars().next().filter(|state| *state != 'Z')
+    std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.find_map(|task| {
+        let text = std::fs::read_to_string(task.ok()?.path().join("stat")).ok()?;
+        text.rsplit_once(") ")?.1.chars().next().filter(|state| *state != 'Z')
+    })
 }
 
 fn list_pids(description: &ClusterDescription) -> Vec<u32> {
@@ -168,9 +171,11 @@ impl DevCluster {
 impl Drop for DevCluster {
     fn drop(&mut self) {
         self.supervisor.kill().and_then(|()| self.supervisor.wait()).unwrap();
-        // The next start would take this cluster's file for its own while the ledger is alive.
+        // The next start would take this cluster's file for its own while the ledger is alive, and needs the executors' locks.
         if let Ok(description) = ClusterDescription::load(&self.data_dir) {
-            wait_until("the ledger exits", || get_process_state(description.ledger.pid).is_none().then_some(()));
+            for pid in list_pids(&description) {
+                wait_until("the processes exit", || get_process_state(pid).is_none().then_some(()));
+            }
         }
     }
 }
