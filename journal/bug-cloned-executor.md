@@ -55,7 +55,7 @@ The first version also dropped the acknowledgements of stored outcomes, so known
 
 The two quorums share only A, so this is the usual bound: three of five tolerate no voter that votes twice. Four of five would, but then two failures end the service.
 
-The proof needs no assumption about extra transactions, but it copies a running process. A clone that *starts* from a copied disk could announce its incarnation in a transaction, if every bare quorum sent only while its blocks were recent.
+The proof assumes that the ledger says nothing before its next block ([review](bug-proof-review.md)), and it copies a running process. A clone that *starts* from a copied disk could announce its incarnation in a transaction, if every bare quorum sent only while its blocks were recent.
 That submits bytes that no client asked for, and makes a lagging scanner cost actions. Without it, the same three runs apply until a side has scanned the other's landing, with a restart of A in run 2. The peers' memory does not help, because D and E
 have heard nothing that the copy lacks. A clone on the same machine is [detected](bug-rollback-without-a-trace.md).
 **Expected failure:** `known_issue_identical_clone_across_a_partition_lands_an_id_twice`.

@@ -13,7 +13,7 @@ drops that token's limits.
 earlier limits to compare with, and applied the file that the reload had rejected. A start and a reload now also fail if the file ends within a line that
 follows the topology. **Cost:** an operator who appends a table without a final line break must add one.
 
-**No fix exists** for a cut exactly between two lines: the bytes equal those of a file from which the operator has removed the limit, which
+**No fix exists in this file format** for a cut exactly between two lines: the bytes equal those of a file from which the operator has removed the limit, which
 must take effect. An end marker does not help, because an appended table follows it, and to forbid appended tables would reject working files. A start
 also accepts a cut just before the line break that ends the topology. A cap still holds unless a quorum has such a file, and `status` shows `configuration_differs` before that.
 Expected failure: `known_issue_file_that_is_cut_between_two_lines_lifts_no_limit`.

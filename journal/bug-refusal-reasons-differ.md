@@ -11,8 +11,8 @@ the same for every prover. Among those, `stopped` counts only without another ca
 **Cost.** A refusal with mixed reasons waits for the most remote healthy executor, for at most its round trip and the suspicion timeout, or twice that at an executor that did not ask.
 
 **What remains.** Two provers that cannot reach each other share one close, but neither knows which, and neither may wait for all five. So no function of their closes
-gives both the same reason, unless it ignores them. Agreeing on one is another consensus, in which a tie that one silent executor keeps open would withhold a proven
-refusal. Replacing a stored reason would change an answer that a client may have got.
+gives both the same reason, unless it ignores them. Agreeing on one is another consensus. It is possible with ballots, but would delay a proven
+refusal by a round trip, and was not built. Replacing a stored reason would change an answer that a client may have got.
 
 Two tokens that send equal requests can likewise each be stored as the landing's token, by different executors.
 

@@ -64,7 +64,7 @@ what an outcome that has crossed a segment's end leaves behind. That counts as a
 **Tests.** `three_unverified_stores_copy_a_landing_that_their_logs_claim`, `store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied`,
 `segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss`, `segments_of_two_histories_with_their_own_runs_repeat_a_key`.
 
-**Open, and no fix exists.** Three such disks without a repeated key land the id again while the other two are down. They look like three intact disks, which must serve.
+**Open.** No fix exists without a rescan of the blocks, which was not built. Three such disks without a repeated key land the id again while the other two are down. They look like three intact disks, which must serve.
 **Expected failure:** `known_issue_three_unverified_stores_without_their_peers_land_an_id_twice`.
 
 **Limit.** A landing that all five stores lack, without a repeated key, is outside the fault model and is not detected.

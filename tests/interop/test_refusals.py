@@ -62,11 +62,16 @@ def test_disabled_strategy_is_a_problem_and_a_transient_error(tmp_path: Path) ->
     binary = get_binary_path().parent / "examples/panicking_strategy"
     with run_cluster(binary, tmp_path) as cluster:
         action = {"kind": "custom", "strategy": "panicking", "parameters": "Aw=="}
-        # Each intent halts at least one call at its ingress, so the 17th is rejected at the latest.
-        with pytest.raises(urllib.error.HTTPError) as raised:
-            for index in range(17):
+        # Each intent that is built halts a call at its ingress, and 16 of those disable the version.
+        for index in range(40):
+            try:
                 cluster.submit_intent({"intent_id": f"recursive-{index}", "window_ms": 10_000, "action": action})
-        assert (raised.value.code, json.load(raised.value)["error"]["code"]) == (503, "strategy_disabled")
+            except urllib.error.HTTPError as error:
+                assert error.code == 503
+                if json.load(error)["error"]["code"] == "strategy_disabled":
+                    break
+        else:
+            pytest.fail("no intent got strategy_disabled")
         command, deadline = [str(binary), "status", "--data-dir", str(tmp_path)], time.monotonic() + 60
         while "strategy_disabled" not in (text := subprocess.run(command, capture_output=True, text=True).stdout):
             assert time.monotonic() < deadline, text

@@ -216,6 +216,8 @@ async fn executor_exits_when_a_refusal_keeps_waiting_for_a_renewal() {
     let cluster = TestCluster::start().await;
     let executor = &cluster.description.executors[1];
     wait_until(async || fs::create_dir(executor.data_dir.join("location.tmp")).is_ok()).await;
+    // The other executors could refuse the id without this one.
+    cluster.post(1, "/v1/settlements/unused?wait_ms=0").await;
     assert_eq!(cluster.post(0, "/v1/settlements/unused?wait_ms=30000").await.1["status"], "refused");
     wait_until(async || fs::read_to_string(&executor.log).unwrap().contains("timed out waiting for a renewal")).await;
 }

@@ -214,7 +214,7 @@ async fn stalled_disk_delays_an_export_only_for_a_timeout() {
     assert_eq!(cluster.submit(0, &create_intent("unsynced", 1)).await["status"], "submitted");
     wait_until(async || cluster.get(3, "/v1/status").await.1["outcome_count"] == 1).await;
     let (exit_code, text) = cluster.run_command(&["outcomes"]);
-    assert_eq!((exit_code, text.lines().count()), (0, 1), "{text}");
+    assert_eq!((exit_code, text.matches("\"signature\"").count()), (0, 1), "{text}");
 }
 
 #[tokio::test]
