@@ -10,12 +10,15 @@ drops that token's limits.
 **Fix.** A reload fails, with `reload_failed`, if the file has lost a limit and does not end with a line break. The docs say where to put new tables.
 
 **Found in that fix** by independent testers (models). A cut inside the last number loses no line, so it was reloaded. restart_applies_cut_file: a start has no
-earlier limits to compare with, and applied the file that the reload had rejected. A start and a reload now also fail if the file ends within a line that
+earlier limits to compare with, and applied the file that the reload had rejected. A reload now also fails if the file ends within a line that
 follows the topology. **Cost:** an operator who appends a table without a final line break must add one.
 
+**Withdrawn:** the same check at a start. It kept a cluster down whose valid files had worked in 2571404, as one of this project's own tests showed.
+Expected failure: `known_issue_start_rejects_a_file_that_is_cut_within_a_line`.
+
 **No fix exists in this file format** for a cut exactly between two lines: the bytes equal those of a file from which the operator has removed the limit, which
-must take effect. An end marker does not help, because an appended table follows it, and to forbid appended tables would reject working files. A start
-also accepts a cut just before the line break that ends the topology. A cap still holds unless a quorum has such a file, and `status` shows `configuration_differs` before that.
+must take effect. An end marker does not help, because an appended table follows it, and to forbid appended tables would reject working files.
+A cap still holds unless a quorum has such a file, and `status` shows `configuration_differs` before that.
 Expected failure: `known_issue_file_that_is_cut_between_two_lines_lifts_no_limit`.
 
 **Test.** `file_that_is_cut_within_a_line_lifts_no_limit`.

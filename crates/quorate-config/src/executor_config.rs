@@ -125,11 +125,12 @@ impl ExecutorConfig {
         Self::parse_file(path, &read_text(path)?)
     }
 
-    /// Reads a later version of this configuration. Fails if the file ends within a line and has lost a limit, as a copy
-    /// that is cut short does if the limits come last.
+    /// Reads a later version of this configuration. Fails if the file ends within a line of an appended table, or has
+    /// lost a limit and ends within any line, as a copy that is cut short does.
     pub fn load_newer(&self, path: &Path) -> Result<Self, ConfigError> {
         let text = read_text(path)?;
         let newer = Self::parse_file(path, &text)?;
+        check_last_line(&text).with_path(path)?;
         let count_lines = |config: &Self| toml::to_string(&config.limits).map_or(0, |text| text.lines().count());
         if !text.ends_with('\n') && count_lines(&newer) < count_lines(self) {
             let message = "the file has lost a limit and does not end with a line break, so it may be cut short";
@@ -139,9 +140,7 @@ impl ExecutorConfig {
     }
 
     fn parse_file(path: &Path, text: &str) -> Result<Self, ConfigError> {
-        let config = Self::parse(text).with_path(path)?;
-        check_last_line(text).with_path(path)?;
-        Ok(Self { base_directory: get_directory(path).to_owned(), ..config })
+        Ok(Self { base_directory: get_directory(path).to_owned(), ..Self::parse(text).with_path(path)? })
     }
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {

@@ -266,7 +266,7 @@ impl Coordinator {
 
     /// Handles a heartbeat from a packet that [`Coordinator::handle_packet`] accepted.
     pub fn handle_heartbeat(&mut self, now_us: u64, sender: ExecutorIndex, heartbeat: &Heartbeat) {
-        self.recovery.note_heartbeat(self.cluster.get_own_index(), sender, heartbeat);
+        self.recovery.note_heartbeat(sender, heartbeat);
         let peer = &mut self.peers[sender];
         // A starting process still uses its predecessor's incarnation, and may have another monotonic clock.
         if heartbeat.phase == Phase::Starting {

@@ -3,10 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::progress::MAX_START_COUNT;
-use super::{
-    Coordinator, Effect, HEARTBEAT_INTERVAL_US, Heartbeat, LogPosition, Phase, Progress, RecoveryWait, StopIds,
-    StorePosition,
-};
+use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase, Progress, RecoveryWait, StopIds, StorePosition};
 use crate::{
     ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus,
     Slot,
@@ -26,13 +23,6 @@ const BULK_PAGE_TIME_FACTOR: u64 = 16;
 const UNKNOWN_PAGE_TIME_US: u64 = 3_000_000;
 /// A cold start begins if the normal rule depends on a source whose copies have failed for this long.
 const SOURCE_TIMEOUT_US: u64 = 3_000_000;
-/// A peer whose newest heartbeat from this executor is older has missed several in a row.
-const MAX_ECHO_AGE_US: u64 = 3 * HEARTBEAT_INTERVAL_US;
-/// Each heartbeat that shows such a loss adds this to the score, and any other subtracts 1. The score therefore rises
-/// once about two thirds of the packets are lost, and a full cut reaches [`UNREACHABLE_LOSS_SCORE`] in 3 s.
-const LOSS_WEIGHT: u32 = 3;
-const UNREACHABLE_LOSS_SCORE: u32 = 900;
-const MAX_LOSS_SCORE: u32 = 1_000;
 /// A slot that is further ahead of the ledger nodes of a whole quorum is not from their ledger. It is an hour on Solana.
 const MAX_NODE_LAG_SLOTS: Slot = 9_000;
 /// TCP, TLS and the request take one round trip each.
@@ -100,8 +90,6 @@ pub(super) struct Source {
     first_attempt_us: Option<u64>,
     /// The last copy has failed.
     has_failed: bool,
-    /// It rises while the peer's heartbeats show that it misses this executor's, and falls otherwise.
-    loss_score: u32,
     /// The number of pages of keys that have arrived, and the sum of their transfer times.
     key_pages: (u64, u64),
     pub reply: Option<CatchUpReply>,
@@ -170,14 +158,7 @@ impl Recovery {
         page_time_us.min(BULK_TIMEOUT_US << MAX_BULK_DOUBLING_COUNT)
     }
 
-    pub fn note_heartbeat(&mut self, own_index: ExecutorIndex, sender: ExecutorIndex, heartbeat: &Heartbeat) {
-        let echo_age_us =
-            heartbeat.clock.echo.map(|(_, arrived_us)| heartbeat.clock.sent_us.saturating_sub(arrived_us));
-        let score = &mut self.sources[sender].loss_score;
-        *score = match heartbeat.silent.contains(own_index) || echo_age_us > Some(MAX_ECHO_AGE_US) {
-            true => MAX_LOSS_SCORE.min(*score + LOSS_WEIGHT),
-            false => score.saturating_sub(1),
-        };
+    pub fn note_heartbeat(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat) {
         self.ledger_ids[sender] = Some(heartbeat.ledger_id);
         self.incomplete_peers.remove(sender);
         if heartbeat.get_anomalies().is_disk_incomplete {
@@ -445,13 +426,8 @@ impl Coordinator {
                 true => missing,
                 false => missing - (reachable & self.recovery.incomplete_peers),
             };
-            // A peer that gets hardly anything from this executor is as unreachable as a silent one, although it is heard.
-            let unreachable = active.filter(|peer| {
-                let source = self.recovery.sources[peer];
-                source.loss_score >= UNREACHABLE_LOSS_SCORE && is_failing(source)
-            });
             // A stall of this process also begins a cold start, so two replies suffice only while no quorum is active.
-            let has_replies = (active - unreachable).len() < quorum_size || replied.len() >= quorum_size;
+            let has_replies = active.len() < quorum_size || replied.len() >= quorum_size;
             // Two sources may be unverified too, and lack the same outcome. Only a working peer is worth the wait.
             let is_working = |peer: ExecutorIndex| {
                 CatchUpScope::Outcomes.permits_source(self.peers[peer].heartbeat.phase)

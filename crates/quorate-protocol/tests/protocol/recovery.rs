@@ -14,13 +14,11 @@ struct Fixture {
     peer_ledger_id: u32,
     /// These peers run on an empty disk.
     empty_peers: ExecutorSet,
-    /// Peers 3 and 4 receive a heartbeat at this interval.
-    arrival_interval_us: u64,
 }
 
 impl Fixture {
     fn new(coordinator: Coordinator) -> Self {
-        Self { coordinator, now_us: 0, peer_ledger_id: 0, empty_peers: ExecutorSet::EMPTY, arrival_interval_us: 0 }
+        Self { coordinator, now_us: 0, peer_ledger_id: 0, empty_peers: ExecutorSet::EMPTY }
     }
 
     /// Returns an executor that found too few active peers, and has the replies of two.
@@ -47,8 +45,6 @@ impl Fixture {
                 let mut heartbeat =
                     Heartbeat { phase: peer_phase, ledger_id: self.peer_ledger_id, ..Heartbeat::default() };
                 (heartbeat.clock.sent_us, heartbeat.outcome_count, heartbeat.refusal_end) = (self.now_us, 1, 1);
-                let age_us = self.now_us.checked_rem(self.arrival_interval_us).filter(|_| peer >= 3);
-                heartbeat.clock.echo = age_us.map(|age_us| (0, self.now_us - age_us));
                 heartbeat.anomalies =
                     Some(Anomalies { is_disk_incomplete: self.empty_peers.contains(peer), ..Anomalies::default() });
                 self.coordinator.handle_heartbeat(self.now_us, peer, &heartbeat);
@@ -269,18 +265,4 @@ fn unverified_store_with_unlogged_hashes_logs_no_followed_slot() {
     };
     let checkpoint = progress.checkpoint.unwrap();
     assert_eq!((progress.followed_slot, checkpoint.followed_slot, checkpoint.scanned_slot), (0, 0, 90));
-}
-
-#[test]
-fn failing_sources_count_as_active_unless_they_lose_most_heartbeats() {
-    for (arrival_interval_us, expected) in [(20_000, Phase::Recovering), (200_000, Phase::Active)] {
-        let mut fixture = Fixture { arrival_interval_us, ..Fixture::new(create_coordinator(5)) };
-        fixture.run_for_one_second(Phase::Active);
-        [1, 2].into_iter().for_each(|peer| fixture.receive_reply(peer, Phase::Active));
-        for _ in 0..10 {
-            [3, 4].into_iter().for_each(|peer| fixture.coordinator.handle_catch_up_result(fixture.now_us, peer, None));
-            fixture.run_for_one_second(Phase::Active);
-        }
-        assert_eq!(fixture.coordinator.get_phase(), expected, "arrival_interval_us={arrival_interval_us}");
-    }
 }
