@@ -16,3 +16,6 @@
 
 **Tests.** `market_price_is_not_sustained_by_the_clusters_own_transactions`, which now sends transactions, `price_of_strangers_counts_although_it_equals_the_market_price`,
 `market_price_is_the_rounded_percentile_and_at_least_the_configured_price`, `peer_supplies_the_market_price_while_the_node_fails` and `test_request_without_a_price_pays_the_market_up_to_the_fee_limit`.
+
+**Open: restart_forgets_own_prices.** Another tester (a model) restarted an ingress after the cluster had paid a high price. It paid 424,431 lamports while the others paid 5,000, for 12 to 24 s.
+The own prices are only in memory, and only the executor's own sends add to them. No fix has been tried.
