@@ -12,7 +12,10 @@
 
 **Not built.** Leaving out every block with a landing of the cluster. A bot that lands in each block would then see no competitor, and its price would fall until it lost intents.
 
-**Cost.** The catch-up stream has two more frames. An executor that has just started knows no earlier transaction, so the price can rise by one step.
+**Cost.** The catch-up stream has two more frames.
+
+**Open.** An executor that has just started, or was cut off, knows no earlier transaction. Another independent tester (a model) restarted one while the cluster paid a high price of its own, and it charged 424,431 lamports
+instead of 5,000 for up to 24 s (`restart_forgets_own_prices`). Taking a peer's price for the first 150 blocks would end that for a restart, and has not been tried.
 
 **Tests.** `market_price_is_not_sustained_by_the_clusters_own_transactions`, which now sends transactions, `price_of_strangers_counts_although_it_equals_the_market_price`,
 `market_price_is_the_rounded_percentile_and_at_least_the_configured_price`, `peer_supplies_the_market_price_while_the_node_fails` and `test_request_without_a_price_pays_the_market_up_to_the_fee_limit`.

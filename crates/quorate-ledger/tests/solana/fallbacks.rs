@@ -240,6 +240,7 @@ fn node_that_has_throttled_once_precedes_a_fallback_that_is_dead_or_frozen() {
 #[test]
 fn confirmed_block_that_only_a_shared_fallback_calls_final_is_not_followed() {
     let fixture = Fixture::start_with_shared_fallback();
+    wait_for_probes(&fixture);
     let mut confirmed = fixture.connection.subscribe_confirmed_blocks().unwrap().messages;
     let mut blocks = fixture.connection.subscribe_blocks(301).unwrap().messages;
     assert_eq!(confirmed.next().unwrap().unwrap().slot, 301);
