@@ -213,3 +213,17 @@ fn peer_supplies_the_market_price_while_the_node_fails() {
     fixture.chain.lock().failure_period = None;
     wait_until(|| get_state() == (false, 1_024));
 }
+
+/// See `bug-market-price.md`.
+#[test]
+#[should_panic(expected = "the restart has raised the price")]
+fn known_issue_restarted_ingress_recognizes_the_clusters_own_price() {
+    let fees = vec![2_000_000, 2_000_000, 2_000_000, 64];
+    let fixture = Fixture::start();
+    offer_copy(&fixture, IntentKey([1; 16]), &create_priced_transaction(1, 1_000_000, 2_000_000), 0);
+    fixture.chain.lock().fees = fees.clone();
+    wait_until(|| fixture.connection.get_market_price() == 64);
+    let restarted = Fixture::start_with_chain(|chain| chain.fees = fees.clone());
+    wait_until(|| !restarted.connection.needs_peer_price());
+    assert!(restarted.connection.get_market_price() == 64, "the restart has raised the price");
+}
