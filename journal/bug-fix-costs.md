@@ -45,3 +45,16 @@ Each figure is one run on the same kind of machine, without a violation. The sen
 No workload has a cap or a custom strategy, so the costs of the order near a cap and of a strategy's thread are not in these figures.
 
 On a28e038, 10,000 fresh seeds from 48000000 passed. The 10,000 before them had found [one failure](bug-landing-counted-in-old-period.md). All 27 mutations were caught at 84067ac.
+
+## With peer protocol 6
+
+One run each at b47fb7c, on a quiet machine with 32 vCPUs. The shared times of outcomes and the last changes to the order near a cap came later. No run had a violation.
+
+| Workload | Missed with a quorum | Other figures |
+| --- | --- | --- |
+| `peak.toml` | 0 of 1,202,440 | Worst p99 of a second 87.8 ms; 66 µs of executor CPU and 609 bytes between regions per intent |
+| `all-disks-slow.toml`, `ledger-outage.toml` | 0 | |
+| `two-executors-fail.toml`, `quorum-returns.toml`, `gray-regions.toml` | 0 | 241, 1,156 and 11 contested misses |
+| Seconds 122 to 153 of the random workload 20270111 | 84,522 | Earlier runs missed 26,811 to 76,356 |
+
+At 73deae6, all 27 mutations were caught, and [2 of 10,000 fresh seeds](bug-unsynced-fee-payer-refuses-landing.md) failed. The only later change to the core withdrew [a fix](bug-one-way-cut-blocks-restart.md).

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
+use quorate_simulator::run_seed;
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
