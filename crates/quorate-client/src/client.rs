@@ -10,6 +10,7 @@ use quorate_types::{Address, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::clocks::{MAX_BACKUP_LEAD_MS, compute_remaining_window_us};
 use crate::datagrams::DatagramSockets;
 use crate::driver::{Completion, Driver};
 use crate::executor_client::{ExecutorClient, request_temporary_signer};
@@ -25,8 +26,6 @@ const READ_MARGIN: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// The longest encoding of `triggered_at_ms`.
 const MAX_TIME_FIELD_BYTES: usize = 11;
-/// A trigger time further ahead may be rejected, and a delayed backup could then still be accepted.
-const MAX_BACKUP_LEAD_MS: u64 = 500;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FireOptions {
@@ -193,7 +192,7 @@ impl Client {
             let triggered_at_ms = local_time_ms.saturating_add_signed(correction_ms);
             // Protobuf reads concatenated messages as one.
             proto::Intent { triggered_at_ms: Some(triggered_at_ms), ..Default::default() }.encode_raw(&mut bytes);
-            let deadline_us = now_us + (u64::from(intent.window_ms) * 1_000).saturating_sub(age_us);
+            let deadline_us = now_us + compute_remaining_window_us(intent.window_ms, local_time_ms, unix_time_us);
             let call = NewCall {
                 default_pin_slot: named_slot.is_none().then_some(pinned_slot),
                 pinned_slot: Some(pinned_slot).filter(|&slot| bound_slot.is_none_or(|bound_slot| bound_slot == slot)),

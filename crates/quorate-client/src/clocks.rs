@@ -15,11 +15,19 @@ const STEP_THRESHOLD_US: u64 = 10_000;
 /// The longest window. After a longer backward step, a stamp that would be older than this counts as a fresh one.
 const MAX_WINDOW_US: i64 = 60_000_000;
 const MAX_SEGMENT_COUNT: usize = 64;
+/// A trigger time further ahead may be rejected, and a delayed backup could then still be accepted.
+pub(crate) const MAX_BACKUP_LEAD_MS: u64 = 500;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     pub unix_time_us: u64,
     pub monotonic_us: u64,
+}
+
+/// Returns for how long after `unix_time_us` an executor may accept a backup of a trigger at `triggered_at_ms`.
+pub(crate) fn compute_remaining_window_us(window_ms: u32, triggered_at_ms: u64, unix_time_us: u64) -> u64 {
+    let start_us = triggered_at_ms.saturating_mul(1_000).min(unix_time_us + MAX_BACKUP_LEAD_MS * 1_000);
+    (start_us + u64::from(window_ms) * 1_000).saturating_sub(unix_time_us)
 }
 
 pub(crate) fn get_monotonic_us() -> u64 {
@@ -104,6 +112,13 @@ mod tests {
         clock.record_reading(create_reading(1_400, step_ms));
         clock.record_reading(create_reading(now_ms, step_ms));
         clock.find_offset_us(Some(TIME_MS.strict_add_signed(stamp_ms))) / 1_000 - TIME_MS as i64
+    }
+
+    #[test]
+    fn remaining_window_includes_the_lead_of_a_trigger_that_gets_a_backup() {
+        let compute_ms =
+            |lead_ms| compute_remaining_window_us(300, TIME_MS.strict_add_signed(lead_ms), TIME_MS * 1_000) / 1_000;
+        assert_eq!([-400, -100, 0, 490, 600_000].map(compute_ms), [0, 200, 300, 790, 800]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ from quorate.driver import get_time_ms
 from quorate.routing.clock import ClockOffset
 from quorate.routing.link import Link
 from quorate.v1.executor_pb2 import ServerState
-from quorate.wall_clock import WallClock
+from quorate.wall_clock import WallClock, compute_remaining_window_ms
 
 TIME_MS = 1_800_000_000_000
 
@@ -115,3 +115,8 @@ def test_stamp_gets_the_earliest_time_at_which_the_clock_showed_it(step_ms, stam
 def test_monotonic_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(time, "clock_gettime", {time.CLOCK_MONOTONIC: 1, time.CLOCK_BOOTTIME: 4}.get)
     assert get_time_ms() == 4_000
+
+
+def test_remaining_window_includes_the_lead_of_a_trigger_that_gets_a_backup() -> None:
+    windows_ms = [compute_remaining_window_ms(300, TIME_MS + lead_ms, TIME_MS) for lead_ms in (-100, 0, 490, 600_000)]
+    assert windows_ms == [200, 300, 790, 800]

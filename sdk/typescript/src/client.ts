@@ -3,7 +3,7 @@
 import { once } from "node:events";
 
 import type { Answer, FinalAnswer, Pending } from "./answers.js";
-import { MAX_WINDOW_MS, monotonicClock } from "./clocks.js";
+import { computeRemainingWindowMs, MAX_BACKUP_LEAD_MS, MAX_WINDOW_MS, monotonicClock } from "./clocks.js";
 import { addJsonMethod } from "./decoding.js";
 import { Driver } from "./driver.js";
 import { encodeRead, encodeSettle, encodeSubmit, INTENT_KEYS, parseIntentId } from "./encoding.js";
@@ -20,8 +20,6 @@ const CONNECT_GRACE_PERIOD_MS = 1_000;
 const DEFAULT_WINDOW_MS = 300;
 const DEFAULT_WAIT_MS = 5_000;
 const MAX_WAIT_MS = 60_000;
-/** A trigger time further ahead may be rejected, and a delayed backup could then still be accepted. */
-const MAX_BACKUP_LEAD_MS = 500;
 /** A read fails if its reply takes this much longer than its wait. */
 const READ_MARGIN_MS = 2_000;
 
@@ -89,7 +87,7 @@ export class Client {
       const namedSlot = intent.pinnedSlot ?? boundSlot;
       const encoded = encodeSubmit(tag, intent, triggeredAtMs, namedSlot === undefined ? table.pinSlot : undefined);
       const windowMs = intent.windowMs ?? DEFAULT_WINDOW_MS;
-      const deadline = now + windowMs - ageMs;
+      const deadline = now + computeRemainingWindowMs(windowMs, localTimeMs, unixTimeMs);
       // The router never ends an intent with `pending`.
       const onFinish = (result: Answer | Error) =>
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);

@@ -9,6 +9,13 @@ export const MAX_WINDOW_MS = 60_000;
 const MAX_SEGMENT_COUNT = 64;
 /** Two readings of the uptime, which has a resolution of 10 ms, may differ by this much without a suspension. */
 const UPTIME_ERROR_MS = 20;
+/** A trigger time further ahead may be rejected, and a delayed backup could then still be accepted. */
+export const MAX_BACKUP_LEAD_MS = 500;
+
+/** Returns for how long after `unixTimeMs` an executor may accept a backup of a trigger at `triggeredAtMs`. */
+export function computeRemainingWindowMs(windowMs: number, triggeredAtMs: number, unixTimeMs: number): number {
+  return windowMs + Math.min(triggeredAtMs - unixTimeMs, MAX_BACKUP_LEAD_MS);
+}
 
 /** A monotonic clock that counts the time for which the machine was suspended. On Linux, `performance.now` does not. */
 export class MonotonicClock {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { MonotonicClock, WallClock } from "../src/clocks.js";
+import { computeRemainingWindowMs, MonotonicClock, WallClock } from "../src/clocks.js";
 import { ClockOffset } from "../src/routing/clock.js";
 import { Link } from "../src/routing/link.js";
 
@@ -120,4 +120,9 @@ test("the monotonic clock counts a suspension, and no step of the wall clock", (
   assert.equal(clock.getTimeMs(), 100);
   [unixTimeMs, uptimeMs] = [unixTimeMs + 3_004, uptimeMs + 3_000];
   assert.equal(clock.getTimeMs(), 3_104);
+});
+
+test("the remaining window includes the lead of a trigger that gets a backup", () => {
+  const windowsMs = [-100, 0, 490, 600_000].map((leadMs) => computeRemainingWindowMs(300, TIME_MS + leadMs, TIME_MS));
+  assert.deepEqual(windowsMs, [200, 300, 790, 800]);
 });

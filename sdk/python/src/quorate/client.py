@@ -20,14 +20,12 @@ from .routing.call import Call, Kind
 from .routing.copies import Statistics
 from .v1.executor_pb2 import GetTemporarySignerRequest, TemporarySigner
 from .v1.preview_pb2 import Provisional
-from .wall_clock import MAX_WINDOW_MS
+from .wall_clock import MAX_BACKUP_LEAD_MS, MAX_WINDOW_MS, compute_remaining_window_ms
 
 # Once one executor is ready, `connect` waits at most this long in all for the others, to know the nearest.
 CONNECT_GRACE_PERIOD_MS = 1_000
 DEFAULT_WINDOW_MS = 300
 MAX_WAIT_MS = 60_000
-# A trigger time further ahead may be rejected, and a delayed backup could then still be accepted.
-MAX_BACKUP_LEAD_MS = 500
 # A read fails if its reply takes this much longer than its wait.
 READ_MARGIN_MS = 2_000
 
@@ -138,7 +136,7 @@ class Client:
         default_pin_slot = router.table.pin_slot if named_slot is None else None
         encoded = encode_submit(tag, intent, triggered_at_ms, default_pin_slot)
         window_ms = DEFAULT_WINDOW_MS if intent.window_ms is None else intent.window_ms
-        deadline = now + window_ms - age_ms
+        deadline = now + compute_remaining_window_ms(window_ms, local_time_ms, unix_time_ms)
         on_finish = partial(resolve_future, future)
         call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
         call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS and window_ms <= MAX_WINDOW_MS

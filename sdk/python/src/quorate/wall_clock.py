@@ -9,6 +9,13 @@ STEP_THRESHOLD_MS = 10
 # The longest window. After a longer backward step, a stamp that would be older than this counts as a fresh one.
 MAX_WINDOW_MS = 60_000
 MAX_SEGMENT_COUNT = 64
+# A trigger time further ahead may be rejected, and a delayed backup could then still be accepted.
+MAX_BACKUP_LEAD_MS = 500
+
+
+def compute_remaining_window_ms(window_ms: int, triggered_at_ms: int, unix_time_ms: float) -> float:
+    """Returns for how long after `unix_time_ms` an executor may accept a backup of a trigger at `triggered_at_ms`."""
+    return window_ms + min(triggered_at_ms - unix_time_ms, MAX_BACKUP_LEAD_MS)
 
 
 @dataclass(slots=True)
