@@ -29,6 +29,7 @@ const WIRE_TYPE_MASK = 7;
 export interface DecodedBatch {
   acknowledgedTags: number[];
   replies: (readonly [number, Answer | RejectedError])[];
+  rejectedBackupTags?: Set<number>;
   provisionalReplies?: ProvisionalReply[];
   state?: ServerState;
   hello?: Hello;
@@ -45,6 +46,7 @@ export class BatchDecoder {
     const batch: DecodedBatch = {
       acknowledgedTags: [],
       replies: [],
+      rejectedBackupTags: undefined,
       provisionalReplies: undefined,
       state: undefined,
       hello: undefined,
@@ -56,6 +58,9 @@ export class BatchDecoder {
       if (key === BATCH.replies) batch.replies.push(this.#readReply(reader));
       else if (key === BATCH.acknowledgedTags) {
         for (const end = readEnd(reader); reader.pos < end;) batch.acknowledgedTags.push(readNumber(reader));
+      } else if (key === BATCH.rejectedBackupTags) {
+        batch.rejectedBackupTags ??= new Set();
+        for (const end = readEnd(reader); reader.pos < end;) batch.rejectedBackupTags.add(readNumber(reader));
       } else if (key === BATCH.state) batch.state = fromBinary(ServerStateSchema, reader.bytes());
       else if (key === BATCH.timeMs) batch.timeMs = readNumber(reader);
       else if (key === BATCH.datagramSequence) batch.datagramSequence = readNumber(reader);

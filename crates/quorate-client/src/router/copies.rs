@@ -114,6 +114,9 @@ impl<C> Router<C> {
         call.waiting.insert(index);
         call.tried.insert(index);
         call.resend_at_us = None;
+        if now_us >= call.call.deadline_us {
+            call.late_calls.insert(index);
+        }
         if !link.prefers_datagrams(self.regions[index].len() == 1, now_us) || !fits_datagram(&call.call.operation) {
             call.counted.insert(index);
         }

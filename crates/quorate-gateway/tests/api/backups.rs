@@ -70,6 +70,19 @@ async fn only_a_promoted_or_rejected_backup_gets_a_reply_and_a_held_one_does_not
 }
 
 #[tokio::test]
+async fn error_of_a_backup_is_told_from_that_of_a_call() {
+    let fixture = Fixture::start();
+    let mut stream = OpenStream::open(&fixture, &fixture.token).await;
+    let calls = vec![Call { tag: 1, operation: Some(Operation::Submit(vec![0xff; 9].into())), ..Call::default() }];
+    let backups = CallBatch { backups: calls.clone(), ..CallBatch::default() };
+    for (batch, expected_tags) in [(backups, vec![1]), (CallBatch { calls, ..CallBatch::default() }, vec![])] {
+        stream.sender.unbounded_send(batch).unwrap();
+        let batch = stream.replies.message().await.unwrap().unwrap();
+        assert_eq!((batch.replies.len(), batch.rejected_backup_tags), (1, expected_tags));
+    }
+}
+
+#[tokio::test]
 async fn backup_needs_an_intent_with_a_trigger_time_and_is_validated_when_it_is_promoted() {
     let fixture = Fixture::start();
     let stream = OpenStream::open(&fixture, &fixture.token).await;

@@ -21,6 +21,8 @@ export class Call {
   backups: EndpointMask = 0;
   /** The endpoints that were in `backups` at the deadline. Each leaves the call in doubt until it rejects it. */
   expiredBackups: EndpointMask = 0;
+  /** The endpoints that got the call after its deadline, when no backup could be accepted any more. */
+  lateCalls: EndpointMask = 0;
   /** The endpoints that got the call or a backup since the last backoff. */
   tried: EndpointMask = 0;
   /** Those of `tried` whose copy counts toward those that a live intent needs. */

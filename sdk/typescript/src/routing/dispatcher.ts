@@ -120,6 +120,7 @@ export class Dispatcher {
     call.waiting |= link.mask;
     call.tried |= link.mask;
     call.resendAt = undefined;
+    if (now >= call.deadline) call.lateCalls |= link.mask;
     const isAlone = this.table.regions.includes(link.mask);
     if (!link.prefersDatagram(call, isAlone, now)) call.counted |= link.mask;
     call.reliesOnDatagrams ||= call.counted === 0;

@@ -104,7 +104,9 @@ export class Router {
     for (const reply of batch.provisionalReplies ?? []) this.#handleProvisional(link, reply);
     for (const [tag, reply] of batch.replies) {
       const call = this.scheduler.calls.get(tag);
-      if (call && (call.holders | call.expiredBackups) & link.mask) this.#handleReply(call, link, reply, now);
+      const isBackupError = reply instanceof RejectedError && batch.rejectedBackupTags?.delete(tag) === true;
+      if (call && (call.holders | call.expiredBackups) & link.mask)
+        this.#handleReply(call, link, reply, isBackupError, now);
     }
     if (link.health !== previousHealth) this.scheduler.handleHealthChange(now);
     else if (batch.state) this.table.updatePin();
@@ -130,9 +132,9 @@ export class Router {
     call.waiting |= link.mask;
   }
 
-  #handleReply(call: Call, link: Link, reply: Answer | RejectedError, now: number): void {
+  #handleReply(call: Call, link: Link, reply: Answer | RejectedError, isBackupError: boolean, now: number): void {
     // An executor that has both the call and a backup has rejected the intent only after two rejections.
-    if (call.waiting & link.mask) {
+    if (call.waiting & link.mask && (!isBackupError || call.indeterminateReason !== undefined)) {
       call.waiting &= ~link.mask;
     } else {
       call.backups &= ~link.mask;
@@ -174,10 +176,10 @@ export class Router {
     const mayHaveEffect = error.code === "unreachable" || call.indeterminateReason !== undefined;
     if (call.kind !== "read" && mayHaveEffect) call.indeterminateReason = error.message;
     call.lastError = error;
-    // The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance,
-    // and a trigger time in the future becomes valid.
+    // The executor has judged the backup's bytes alike, unless it accepted them after an earlier call and a reload.
+    // An error about the token may overtake the backup's acceptance, and a trigger time in the future becomes valid.
     const isVariable = ["missing_scope", "invalid_timestamp"].includes(error.code);
-    if ([400, 403, 413].includes(error.httpStatus) && !isVariable) call.expiredBackups &= ~link.mask;
+    if ([400, 403, 413].includes(error.httpStatus) && !isVariable) call.expiredBackups &= ~(link.mask & call.lateCalls);
     if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
     if (mayResend && this.#tryResend(call, error, now)) return;

@@ -39,6 +39,8 @@ class Call:
     """The endpoints that have a backup and have not acknowledged it. They may never reply."""
     expired_backups: int = 0
     """The endpoints that were in `backups` at the deadline. Each leaves the call in doubt until it rejects it."""
+    late_calls: int = 0
+    """The endpoints that got the call after its deadline, when no backup could be accepted any more."""
     tried: int = 0
     """The endpoints that got the call or a backup since the last backoff."""
     counted: int = 0

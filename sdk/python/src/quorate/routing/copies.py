@@ -115,6 +115,8 @@ class Dispatcher:
         call.waiting |= link.mask
         call.tried |= link.mask
         call.resend_at = None
+        if now >= call.deadline:
+            call.late_calls |= link.mask
         is_alone = self._table.regions[link.index] == link.mask
         if not link.prefers_datagrams(is_alone, now) or len(call.encoded) > MAX_DATAGRAM_BATCH_BYTES:
             call.counted |= link.mask

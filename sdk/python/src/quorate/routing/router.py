@@ -153,9 +153,12 @@ class Router:
         for entry in batch.provisional_replies:
             if (call := calls.get(entry.tag)) is not None and call.list_holders() & link.mask:
                 self._handle_provisional(call, link, entry.provisional)
+        backup_tags = set(batch.rejected_backup_tags)
         for tag, reply in replies:
+            if is_backup_error := tag in backup_tags and isinstance(reply, RejectedError):
+                backup_tags.remove(tag)
             if (call := calls.get(tag)) is not None and (call.list_holders() | call.expired_backups) & link.mask:
-                self._handle_reply(call, link, reply, now)
+                self._handle_reply(call, link, reply, is_backup_error, now)
         if link.health != previous_health:
             self._handle_health_change(now)
 
@@ -171,9 +174,11 @@ class Router:
         if batch.HasField("time_ms"):
             self.clock_offset.record_sample(link.index, batch.time_ms, sent_at, now)
 
-    def _handle_reply(self, call: Call, link: Link, reply: Answer | RejectedError, now: float) -> None:
+    def _handle_reply(
+        self, call: Call, link: Link, reply: Answer | RejectedError, is_backup_error: bool, now: float
+    ) -> None:
         # An executor that has both the call and a backup has rejected the intent only after two rejections.
-        if call.waiting & link.mask:
+        if call.waiting & link.mask and (not is_backup_error or call.indeterminate_reason):
             call.waiting &= ~link.mask
         else:
             call.backups &= ~link.mask
@@ -213,10 +218,10 @@ class Router:
         if call.kind != "read" and (error.code == "unreachable" or call.indeterminate_reason):
             call.indeterminate_reason = str(error)
         call.last_error = error
-        # The executor judges the backup's bytes alike. An error about the token may overtake the backup's acceptance,
-        # and a trigger time in the future becomes valid.
+        # The executor has judged the backup's bytes alike, unless it accepted them after an earlier call and a reload.
+        # An error about the token may overtake the backup's acceptance, and a trigger time in the future becomes valid.
         if error.http_status in (400, 403, 413) and error.code not in ("missing_scope", "invalid_timestamp"):
-            call.expired_backups &= ~link.mask
+            call.expired_backups &= ~(link.mask & call.late_calls)
         may_resend = error.is_transient and call.fixed_index is None
         if call.list_holders() or (may_resend and self._try_resend(call, error, now)):
             return
