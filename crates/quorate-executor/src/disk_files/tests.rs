@@ -1,6 +1,7 @@
 //! Starts on data directories that mix the files of several histories, or that are damaged.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -293,23 +294,50 @@ fn overwritten_sectors_in_both_copies_of_the_last_frame_are_not_a_torn_write() {
     }
 }
 
-#[test]
-fn copy_is_whole_if_the_segment_of_the_last_fingerprint_has_filled_and_expired() {
+/// Fills the segment in which the log's fingerprint ends, lets the retention run, and returns whether a copy is complete.
+/// The log's progress has `logged_floor`. With `merges_index`, the index no longer lists the dropped outcomes.
+fn check_copy_after_retention(logged_floor: u64, merges_index: bool) -> bool {
     let root = tempfile::tempdir().unwrap();
     let [original, copy] = ["original", "copy"].map(|name| root.path().join(name));
     extend_history(&original, &Vec::from_iter(0..300), 300, 0);
-    let (DiskFiles { log, store, fingerprints }, _) = open_files(&original).unwrap();
+    let (DiskFiles { log, store, fingerprints }, Replay { progress, .. }) = open_files(&original).unwrap();
+    let import_outcomes = |indexes: Range<u64>, entry_count| {
+        store.import(&Vec::from_iter(indexes.map(create_outcome))).unwrap();
+        store.sync().unwrap();
+        wait_until(|| {
+            let statistics = store.get_statistics();
+            (statistics.index_entry_count, statistics.run_count) == (entry_count, 1)
+        });
+    };
     fingerprints.permit_retention(&store, 0);
-    store.import(&Vec::from_iter((300..600).map(create_outcome))).unwrap();
-    store.sync().unwrap();
-    wait_until(|| store.get_statistics().index_entry_count == 512);
+    let (mut batch, progress) = (RecordBatch::new(), Progress { retention_floor: logged_floor, ..progress });
+    fingerprints.encode_records(&[LogRecord::Progress(Box::new(progress))], &mut batch);
+    log.append_mirrored(&batch);
+    log.sync().unwrap();
+    import_outcomes(300..600, 512);
     fingerprints.permit_retention(&store, RETENTION_FLOOR);
     wait_until(|| store.read(create_outcome(1).key).unwrap().is_none());
     // Without the limit, the second segment would follow at once.
     std::thread::sleep(Duration::from_millis(200));
+    if merges_index {
+        // The first segment has dropped 85 outcomes.
+        import_outcomes(600..800, 768 - 85);
+    }
     drop((log, store));
     copy_files(&original, &copy);
-    assert!(check_start(&copy).unwrap().is_complete);
+    check_start(&copy).unwrap().is_complete
+}
+
+#[test]
+fn copy_is_whole_if_the_segment_of_the_last_fingerprint_has_filled_and_expired() {
+    for merges_index in [false, true] {
+        assert!(check_copy_after_retention(RETENTION_FLOOR, merges_index), "merges_index={merges_index}");
+    }
+}
+
+#[test]
+fn store_that_has_dropped_outcomes_above_the_logged_floor_is_a_loss() {
+    assert!(!check_copy_after_retention(0, true));
 }
 
 /// See `bug-log-start-damage.md`.
