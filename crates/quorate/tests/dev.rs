@@ -483,6 +483,11 @@ fn cluster_that_commit_6ec0838_left_after_a_crash_resumes_with_every_answer() {
     check_upgrade("6ec0838", true);
 }
 
+#[test]
+fn cluster_that_commit_0a8c98f_left_after_a_crash_resumes_with_every_answer() {
+    check_upgrade("0a8c98f", true);
+}
+
 /// Resumes the directory that `tests/upgrade/record_fixture.py` has recorded with the binary of `commit`.
 fn check_upgrade(commit: &str, has_tokens: bool) {
     let directory = create_directory();
@@ -544,7 +549,7 @@ fn check_upgrade(commit: &str, has_tokens: bool) {
         let filtered = create_command(&cluster.data_dir, "outcomes --since 2020-01-01").output().unwrap();
         assert_eq!(String::from_utf8(filtered.stderr).unwrap().contains("outcomes of release 0.1.0"), !has_tokens);
         cluster.run_command("outcomes --since 2200-01-01");
-        if ["2571404", "7eb1caa", "6ec0838"].contains(&commit) {
+        if ["2571404", "7eb1caa", "6ec0838", "0a8c98f"].contains(&commit) {
             assert!(output.status.success(), "output={output:?}");
         } else {
             // These releases did not log the tokens of the intents that were in flight.
