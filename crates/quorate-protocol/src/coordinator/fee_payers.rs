@@ -1,4 +1,7 @@
 //! Exchanges the reports from which the [`FeePayerTable`](crate::FeePayerTable) follows.
+//!
+//! The configuration may lack a fee payer after a restart, so only the log keeps it watched. A new address is therefore
+//! appended before any vote can use it, and synced before a report names it.
 
 use super::{Coordinator, Effect, Phase};
 use crate::{ExecutorIndex, FeePayerAddress, FeePayerReport, Slot};
@@ -36,6 +39,7 @@ impl Coordinator {
         let peers = match self.phase {
             // A starting process still uses its predecessor's incarnation, and may have another monotonic clock.
             Phase::Starting => return,
+            _ if self.synced_sequence < self.fee_payer_sequence => return,
             Phase::Active if now_us < self.next_fee_payer_report_us => self.view.inactive,
             _ => {
                 self.next_fee_payer_report_us = now_us + REPORT_INTERVAL_US;
@@ -57,6 +61,10 @@ impl Coordinator {
     }
 
     fn publish_fee_payers(&mut self) {
+        // Without an incarnation there is no vote and no report, and the incarnation's record will have the table.
+        if self.incarnation.is_some() && !self.appended_fee_payers.covers_table(&self.progress.fee_payers) {
+            self.fee_payer_sequence = self.append_progress();
+        }
         let lists = self.progress.fee_payers.create_lists(self.cluster.get_own_index());
         if lists != self.fee_payer_lists {
             self.fee_payer_lists = lists.clone();

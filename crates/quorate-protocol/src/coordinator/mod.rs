@@ -42,8 +42,8 @@ use self::second_quorum::SecondQuorum;
 use self::send_lease::SendLease;
 use self::view::Peer;
 use crate::{
-    Cluster, ExecutorIndex, ExecutorSet, FeePayerLists, FeePayerReport, HealthReport, Incarnation, Incarnations,
-    LogSequence, MAX_EXECUTOR_COUNT, Slot,
+    Cluster, ExecutorIndex, ExecutorSet, FeePayerLists, FeePayerReport, FeePayerTable, HealthReport, Incarnation,
+    Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Slot,
 };
 
 const HEARTBEAT_INTERVAL_US: u64 = 10_000;
@@ -133,6 +133,10 @@ pub struct Coordinator {
     health: HealthReport,
     fee_payer_lists: FeePayerLists,
     next_fee_payer_report_us: u64,
+    /// The table of the newest progress record.
+    appended_fee_payers: FeePayerTable,
+    /// The record whose sync the next fee payer report waits for.
+    fee_payer_sequence: LogSequence,
     peers: [Peer; MAX_EXECUTOR_COUNT],
     silent: ExecutorSet,
     /// The peers with an emergency stop. A peer's silence or restart does not remove it.
@@ -184,6 +188,8 @@ impl Coordinator {
             newest_slot: (0, 0),
             refusal_copies: RefusalCopies::new(&progress),
             appended_incarnations: progress.incarnations,
+            appended_fee_payers: progress.fee_payers.clone(),
+            fee_payer_sequence: 0,
             progress,
             recovery: Recovery { nonce, initial_outcome_count, ..Recovery::default() },
             unlogged_damage: None,
@@ -348,6 +354,7 @@ impl Coordinator {
     pub fn append_progress(&mut self) -> LogSequence {
         self.appended_sequence += 1;
         self.appended_incarnations = self.progress.incarnations;
+        self.appended_fee_payers.clone_from(&self.progress.fee_payers);
         // Heartbeats report the synced sequence, so every record from the end of recovery on must hold its own.
         if self.recovery.completion_sequence.is_some() {
             self.progress.log_position.sequence = self.appended_sequence;

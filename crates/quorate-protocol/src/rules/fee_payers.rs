@@ -5,7 +5,7 @@
 //! peer is known not to watch it. The peers' reports are kept on the disk, so an unreachable peer still counts.
 //!
 //! That knowledge can be stale, so no refusal rests on it. A refusal rests on the voters: each watches the fee payer
-//! until its vote has expired, and every quorum includes one of them.
+//! until its vote has expired, and every quorum includes one of them. A voter's log has the fee payer before the vote.
 
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,7 @@ impl FeePayerTable {
     }
 
     /// Replaces what is known of `reporter`. A recovering executor also adopts the addresses that only have transactions
-    /// in flight; an active one has them already, and would otherwise renew them forever.
+    /// in flight, and discards their stored `last_slot`; an active one has them already, and would otherwise renew them forever.
     pub fn apply_report(&mut self, reporter: ExecutorIndex, report: &FeePayerReport, is_recovering: bool) {
         let watched = &report.watched;
         for &(address, is_configured) in watched {
@@ -69,6 +69,8 @@ impl FeePayerTable {
                 entry.watched_by.insert(reporter);
                 if is_configured {
                     entry.configured_by.insert(reporter);
+                }
+                if is_configured || is_recovering {
                     entry.last_slot = None;
                 }
             }
@@ -86,6 +88,14 @@ impl FeePayerTable {
         self.entries.retain_mut(|entry| {
             !entry.configured_by.is_empty() || followed_slot < *entry.last_slot.get_or_insert(expiry_slot)
         });
+    }
+
+    /// Returns whether this table watches every address of `other` for at least as long.
+    pub fn covers_table(&self, other: &Self) -> bool {
+        let get_last_slot = |entry: &WatchedFeePayer| entry.last_slot.unwrap_or(Slot::MAX);
+        other.entries.iter().all(|entry| {
+            self.entries.iter().any(|own| own.address == entry.address && get_last_slot(own) >= get_last_slot(entry))
+        })
     }
 
     pub fn create_report(&self, own_index: ExecutorIndex, now_us: u64) -> FeePayerReport {

@@ -78,3 +78,17 @@ fn removed_key_is_watched_until_nobody_has_it_and_its_transactions_have_expired(
     follow_blocks(&mut tables, 332);
     assert_eq!(list_watchers(&tables, OLD), [0; 0]);
 }
+
+/// The disk is from before the key was added again, and the key has been retired a second time.
+#[test]
+fn recovery_discards_the_last_slot_of_a_key_that_a_peer_still_watches() {
+    let mut tables = create_tables();
+    (0..5).for_each(|index| tables[index].set_configured(index, &[NEW]));
+    exchange_reports(&mut tables, 5);
+    tables[0].remove_expired(100, 116);
+    let (stored, report) = (tables[0].clone(), tables[1].create_report(1, 0));
+    tables[0].apply_report(1, &report, true);
+    assert!(!stored.covers_table(&tables[0]) && tables[0].covers_table(&stored));
+    tables[0].remove_expired(200, 216);
+    assert_eq!(list_watchers(&tables, OLD), [0, 1, 2, 3, 4]);
+}

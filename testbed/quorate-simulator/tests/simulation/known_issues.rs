@@ -144,13 +144,7 @@ fn known_issue_backups_do_not_stay_deferred_in_an_overload() {
     assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
 }
 
-/// See `bug-unsynced-fee-payer-refuses-landing.md`, also for the next test.
-#[test]
-#[should_panic(expected = "stored a refusal of landing")]
-fn known_issue_fee_payer_that_is_added_just_before_a_power_loss_and_retired_in_it_is_forgotten() {
-    assert_eq!(run_seed(91_006_175).violations, []);
-}
-
+/// See `bug-unsynced-fee-payer-refuses-landing.md`.
 #[test]
 #[should_panic(expected = "SpendingCaps")]
 fn known_issue_voter_with_omitted_landings_counts_too_little_after_a_power_loss() {

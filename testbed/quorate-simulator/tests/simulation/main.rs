@@ -11,6 +11,7 @@ mod collisions;
 mod copies;
 mod damage;
 mod emergency_stop;
+mod fee_payer_changes;
 mod fixture;
 mod known_issues;
 mod load;
