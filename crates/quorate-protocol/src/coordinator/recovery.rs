@@ -122,6 +122,8 @@ pub(super) struct Recovery {
     /// The log sequence that holds the chosen incarnation, and the time of the choice.
     pub incarnation_record: Option<(LogSequence, u64)>,
     pub sources: [Source; MAX_EXECUTOR_COUNT],
+    /// The peers that have sent a part of their state, and so have synced an incarnation of this process.
+    pub synced_peers: ExecutorSet,
     pub bulk: Option<Bulk>,
     pub expired_bulk_count: u32,
     /// The store's length at the previous step.
@@ -214,6 +216,7 @@ impl Coordinator {
             ..*source
         };
         if let Some(reply) = reply {
+            self.recovery.synced_peers.insert(peer);
             self.merge_incarnations(&reply.incarnations);
             self.check_seen_position(reply.seen_position);
             self.progress.retention_floor = self.progress.retention_floor.max(reply.retention_floor);
@@ -224,6 +227,7 @@ impl Coordinator {
     /// `position`. The next copy starts there, also after a restart.
     pub fn handle_copy_position(&mut self, peer: ExecutorIndex, position: StorePosition, outcome_count: u64) {
         self.raise_outcome_count(outcome_count);
+        self.recovery.synced_peers.insert(peer);
         if position > self.progress.copy_positions[peer] {
             self.progress.copy_positions[peer] = position;
             self.recovery.sources[peer].first_attempt_us = None;
@@ -232,6 +236,7 @@ impl Coordinator {
 
     /// Reports that a copy from `peer` has waited `wait_us` for a page of keys.
     pub fn handle_key_page(&mut self, now_us: u64, peer: ExecutorIndex, wait_us: u64) {
+        self.recovery.synced_peers.insert(peer);
         // The bulk has only a share of the link until the lists of keys wait for it.
         self.recovery.extend_bulk(now_us);
         let round_trip_us = 2 * self.cluster.get_delay_us(self.cluster.get_own_index(), peer);

@@ -54,12 +54,11 @@ impl Coordinator {
     }
 
     /// Returns whether the data directory may stand in for another, such as an unmounted volume, that could later start
-    /// without this one's stop. It cannot once a quorum of peers knows this incarnation.
+    /// without this one's stop. It cannot once a quorum of peers has synced this incarnation.
     pub(super) fn may_be_temporary_disk(&self) -> bool {
-        let informed = self.cluster.peers.filter(|peer| self.peers[peer].has_current_heartbeat);
         (!self.progress.is_complete || self.recovery.has_disk_moved)
             && self.recovery.completion_sequence.is_none()
-            && informed.len() < self.cluster.get_quorum_size()
+            && self.recovery.synced_peers.len() < self.cluster.get_quorum_size()
     }
 
     /// Reports that an operator has stopped or resumed this executor, and appends the progress. A stop gets a new id even

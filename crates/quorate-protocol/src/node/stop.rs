@@ -3,6 +3,7 @@
 use std::io;
 
 use super::{ControlInput, Driver, Node};
+use crate::View;
 use crate::coordinator::MAX_LEASE_US;
 use crate::wire::Message;
 
@@ -27,9 +28,9 @@ impl<D: Driver> Node<D> {
             self.driver.store_stop(true)?;
             self.driver.sync_log().await;
         }
-        while self.get_view().acknowledged_stop != Some(self.driver.is_stopped())
-            && self.driver.get_monotonic_us() < end_us
-        {
+        let is_settled =
+            |view: View| view.acknowledged_stop == Some(self.driver.is_stopped()) && !view.may_be_temporary_disk;
+        while !is_settled(self.get_view()) && self.driver.get_monotonic_us() < end_us {
             self.driver.sleep(POLL_INTERVAL_US).await;
         }
         if self.get_view().may_be_temporary_disk {

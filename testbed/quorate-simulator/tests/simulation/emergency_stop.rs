@@ -328,9 +328,35 @@ fn executor_without_its_data_volume_applies_a_stop_but_does_not_confirm_it() {
 #[test]
 fn executor_that_is_refilling_its_disk_confirms_a_stop() {
     let mut world = start_world(create_settings());
-    world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([A, B]));
+    let call = world.fire_trigger(&create_trigger(A));
+    await_outcome(&mut world, call);
     restart_executor(&mut world, E, FaultKind::Wipe);
-    world.run_for(SECOND);
+    let find_bulk_source = |world: &World| world.find_coordinator(E)?.get_bulk_source();
+    assert!(world.wait_until(TIMEOUT_US, |world| find_bulk_source(world).is_some()));
+    // The other sources' lists of keys wait for the bulk.
+    world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets(find_bulk_source(&world)));
     stop_executors(&mut world, &[E]);
     assert!(!world.find_active_executors().contains(E));
+}
+
+/// A and B know of the start on the empty directory only in memory, and forget it in a power loss.
+#[test]
+fn stop_on_an_empty_directory_is_confirmed_only_after_three_peers_have_synced_its_start() {
+    let mut world = start_world(create_settings());
+    let slow_disks = world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([A, B]));
+    let outage = world.apply_fault(FaultKind::Kill.with_targets([E]));
+    let disk = world.unmount_disk(E);
+    world.undo_fault(outage);
+    world.run_for(500 * MS);
+    world.set_stopped(to_set(&[C, D, E]), true);
+    world.run_for(2500 * MS);
+    let confirmations = world.get_history().stop_events.iter().filter(|event| event.2 == StopEvent::Confirmed);
+    let confirmed: ExecutorSet = confirmations.map(|event| event.1).collect();
+    world.apply_fault(FaultKind::Kill.with_targets([C, D]));
+    let outage = world.apply_fault(FaultKind::PowerLoss.with_targets([A, B, E]));
+    world.mount_disk(disk);
+    [slow_disks, outage].into_iter().for_each(|fault| world.undo_fault(fault));
+    await_activation(&mut world, E);
+    assert!(!world.find_stopped_executors().contains(E), "the real disk has no stop");
+    assert_eq!(confirmed, to_set(&[C, D]));
 }
