@@ -10,5 +10,12 @@
 
 **Test:** `alarms_are_stored_without_a_new_file`.
 
-**Limit.** The list of landings that await a verdict has no fixed size, and still needs free blocks. On a full disk, an exit in the seconds before the verdict loses that alarm.
-**Expected failure:** `known_issue_landings_that_await_a_verdict_are_stored_without_a_new_file`.
+## The landings that await a verdict
+
+**Found by** the first fix's author (a model). That list also needed a new file, so an exit in the seconds before the verdict lost the alarm of a theft with an intent address.
+
+**Fix.** A start allocates the file `pending-landings`, which holds two copies of the list. A write overwrites them in turn, and the one that counts last. The `unknown-landings` of an earlier release counts until the first write.
+
+**Cost.** 776 KiB, and two more syncs at the first start. A write takes two syncs, as before. On a copy-on-write file system it still needs free blocks, as the log does.
+
+**Tests:** `landings_that_await_a_verdict_are_stored_without_a_new_file_or_block`, `landings_that_await_a_verdict_survive_a_torn_copy`, `landings_of_an_earlier_release_count_until_the_next_write`.

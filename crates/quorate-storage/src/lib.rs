@@ -38,3 +38,4 @@ pub mod format {
         RECORD_BYTES, SEGMENT_HEADER_BYTES, decode_record, decode_segment_header, encode_record, encode_segment_header,
     };
 }
+pub use unknown_landings::MAX_UNKNOWN_LANDING_COUNT;

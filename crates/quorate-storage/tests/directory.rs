@@ -1,9 +1,13 @@
 //! The data directory's lock, identity and state.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use quorate_storage::format::ControlRecord;
-use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, StorageError};
+use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, MAX_UNKNOWN_LANDING_COUNT, StorageError};
+use quorate_types::IntentKey;
 
 const CLUSTER_ID: [u8; 16] = *b"0123456789abcdef";
 
@@ -77,13 +81,56 @@ fn alarms_are_stored_without_a_new_file() {
     }
 }
 
-/// See `bug-alarm-lost-on-full-disk.md`.
+fn create_landings(count: usize) -> Vec<(IntentKey, u64)> {
+    (0..count as u64).map(|slot| (IntentKey([count as u8; 16]), slot)).collect()
+}
+
+/// Returns the inode, the length and the allocated blocks of each entry of `path`.
+fn list_allocations(path: &Path) -> BTreeSet<[u64; 3]> {
+    let entries = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+    entries.map(|metadata| [metadata.ino(), metadata.len(), metadata.blocks()]).collect()
+}
+
 #[test]
-#[should_panic(expected = "the landings need a new file")]
-fn known_issue_landings_that_await_a_verdict_are_stored_without_a_new_file() {
+fn landings_that_await_a_verdict_are_stored_without_a_new_file_or_block() {
     let root = tempfile::tempdir().unwrap();
     let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
+    directory.reserve_unknown_landings().unwrap();
+    assert_eq!(directory.read_unknown_landings().unwrap(), []);
+    let allocations = list_allocations(root.path());
+    for count in [1, MAX_UNKNOWN_LANDING_COUNT, 0, 2] {
+        directory.write_unknown_landings(&create_landings(count)).unwrap();
+        assert_eq!(list_allocations(root.path()), allocations, "count={count}");
+        directory.reserve_unknown_landings().unwrap();
+        assert!(directory.read_unknown_landings().unwrap() == create_landings(count), "count={count}");
+    }
+}
+
+#[test]
+fn landings_that_await_a_verdict_survive_a_torn_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
+    for (copy_index, offset) in [(0, 3), (1, 3), (0, 30), (1, 30)] {
+        let landings = create_landings(copy_index + offset);
+        directory.write_unknown_landings(&landings).unwrap();
+        let path = root.path().join("pending-landings");
+        let mut bytes = fs::read(&path).unwrap();
+        let copy_bytes = bytes.len() / 2;
+        bytes[copy_index * copy_bytes + offset] ^= 0x80;
+        fs::write(path, bytes).unwrap();
+        assert_eq!(directory.read_unknown_landings().unwrap(), landings, "copy_index={copy_index}, offset={offset}");
+    }
+}
+
+#[test]
+fn landings_of_an_earlier_release_count_until_the_next_write() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(root.path(), CLUSTER_ID, 0).unwrap();
+    let entry = [&[1; 16][..], &[0; 8]].concat();
+    fs::write(root.path().join("unknown-landings"), [&entry[..], &crc32fast::hash(&entry).to_le_bytes()].concat())
+        .unwrap();
+    directory.reserve_unknown_landings().unwrap();
+    assert_eq!(directory.read_unknown_landings().unwrap(), create_landings(1));
     directory.write_unknown_landings(&[]).unwrap();
-    fs::create_dir(root.path().join("unknown-landings.tmp")).unwrap();
-    directory.write_unknown_landings(&[(quorate_types::IntentKey([1; 16]), 5)]).expect("the landings need a new file");
+    assert_eq!(directory.read_unknown_landings().unwrap(), []);
 }

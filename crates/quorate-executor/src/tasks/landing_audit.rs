@@ -14,7 +14,7 @@ use quorate_ledger::Block;
 use quorate_protocol::node::{CatchUpStream, ControlInput};
 use quorate_protocol::wire::CatchUpFrame;
 use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
-use quorate_storage::{DataDirectory, StorageError, compute_index_hash};
+use quorate_storage::{DataDirectory, MAX_UNKNOWN_LANDING_COUNT, StorageError, compute_index_hash};
 
 use super::Tasks;
 use crate::alarms::AlarmCause;
@@ -24,7 +24,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ROUND_LANDING_COUNT: usize = 8192;
 /// Only an executor that missed many requests has this many, and its peers then audit the same blocks.
 const MAX_LANDING_COUNT: usize = 1 << 20;
-const MAX_STORED_COUNT: usize = 16_384;
+const MAX_STORED_COUNT: usize = MAX_UNKNOWN_LANDING_COUNT;
 const STORE_INTERVAL: Duration = Duration::from_millis(50);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A voter's disk may have lost the hash, so a verdict waits this long for every active peer beyond the quorum.

@@ -287,8 +287,8 @@ async fn theft_raises_an_alarm_although_its_only_readers_crash_before_they_store
     let absent = apply_fault(&cluster, FaultKind::Kill, &ALL_REGIONS[1..]);
     let key = IntentKey([1; 16]);
     send_transfer(&cluster, None, encode_intent_address(key).to_bytes()).await;
-    let paths = [0, 1].map(|index| cluster.cluster.get_executor_config(index).data_dir.join("unknown-landings"));
-    wait_until(async || paths.iter().all(|path| path.exists())).await;
+    let paths = [0, 1].map(|index| cluster.cluster.get_executor_config(index).data_dir.join("pending-landings"));
+    wait_until(async || paths.iter().all(|path| fs::read(path).unwrap().windows(16).any(|bytes| bytes == key.0))).await;
     let slot = cluster.call_ledger("getSlot", json!([])).await.as_u64();
     for executor in [0, 1] {
         wait_until(async || cluster.get(executor, "/v1/status").await.1["followed_slot"].as_u64() > slot).await;
