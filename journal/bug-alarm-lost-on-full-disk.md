@@ -19,3 +19,9 @@
 **Cost.** 776 KiB, and two more syncs at the first start. A write takes two syncs, as before. On a copy-on-write file system it still needs free blocks, as the log does.
 
 **Tests:** `landings_that_await_a_verdict_are_stored_without_a_new_file_or_block`, `landings_that_await_a_verdict_survive_a_torn_copy`, `landings_of_an_earlier_release_count_until_the_next_write`.
+
+## A `clear-alarms` that failed
+
+**Found by** a model, by reading. It cleared the memory before its write. After a failed write it reported an error, but `status` showed no alarm until the next start.
+
+**Fix.** The memory is cleared after the write. **Test:** `failed_clearing_keeps_the_alarms`.

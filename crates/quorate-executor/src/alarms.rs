@@ -116,10 +116,17 @@ impl Alarms {
         self.sync().unwrap_or_else(|error| tracing::error!(%error, "cannot store the alarms"));
     }
 
-    /// Returns the number of alarms that were cleared.
+    /// Returns the number of alarms that were cleared. After an error they all stay.
     pub fn clear(&self) -> Result<u64, StorageError> {
-        let count = std::mem::take(&mut self.record.lock().count);
-        self.sync().map(|()| count)
+        let mut stored_record = self.stored_record.lock();
+        let record = self.get_record();
+        if record.count > 0 {
+            // A failed write may still reach the disk, so the next sync must store the alarms again.
+            *stored_record = AlarmRecord { count: 0, ..record };
+            stored_record.write(&self.directory)?;
+            self.record.lock().count -= record.count;
+        }
+        Ok(record.count)
     }
 }
 
@@ -147,6 +154,26 @@ mod tests {
 
         std::fs::write(path.path().join("alarms"), [0; 8192]).unwrap();
         assert_eq!(open().get_count(), 1);
+    }
+
+    #[test]
+    fn failed_clearing_keeps_the_alarms() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(path.path(), [1; 16], 0).unwrap();
+        let open = || Alarms::open(directory.clone()).unwrap();
+        let (alarms, blocking_path) = (open(), path.path().join("alarms.tmp"));
+        // As on a full disk without reserved space, the temporary file cannot be created.
+        std::fs::create_dir(&blocking_path).unwrap();
+        alarms.raise_for_block(5, &[Signature([7; 64])]);
+        for _ in 0..2 {
+            assert!(alarms.clear().is_err());
+            assert_eq!(alarms.get_count(), 1);
+        }
+        std::fs::remove_dir(blocking_path).unwrap();
+        alarms.sync().unwrap();
+        assert_eq!(open().get_count(), 1);
+        assert_eq!(alarms.clear().unwrap(), 1);
+        assert_eq!((alarms.get_count(), open().get_count()), (0, 0));
     }
 
     #[test]
