@@ -19,8 +19,21 @@ makes an intact disk look restored. The file's name has the cluster, the executo
 log now gives the witness a new random id, which `location` repeats. The test is `later_snapshot_has_moved_after_a_start_on_an_earlier_one`.
 
 Another (a model) found `backup_of_2571404_forgets_refusal`. Such a backup has no `location`, and its copy has another witness, so it passed for a first upgrade. An activation now leaves an empty file in `/dev/shm`
-that is named by the directory's path, and a log without a digest counts as restored beside it. After a reboot such a backup is a rollback like any other. The test is
+that is named by the directory's path, and a log without a digest counts as restored beside it. The test is
 `backup_of_an_earlier_release_has_moved_once_a_recovery_has_ended_at_its_path`.
+
+## A backup of 2571404 after a reboot
+
+The reboot removed that empty file, and the refused id landed again (one run on real processes, with an emptied `/dev/shm`).
+
+**Fix.** An active executor of those releases rewrites `log/control` every second, so its modification time is long after its birth time. A copy has an earlier one, or about the same. The first start
+marks such a directory as moved, before its upgrade writes to that file. A directory that was only formatted has no log segment, and is exempt.
+
+**Cost.** A directory that was copied just before the upgrade now needs three active peers or every peer's reply, as any other copy does. An upgrade in place is unchanged.
+
+**Limit.** A restore over the old files keeps their birth times. The newer `location` then shows it, unless the tool deletes that file or it precedes the upgrade. A file system without birth times shows nothing either.
+
+**Test:** `copy_of_a_directory_from_before_the_location_has_moved_once_that_has_run`.
 
 ## What remains: the machine's memory is lost too
 

@@ -13,12 +13,15 @@
 //! A snapshot of the block device reproduces all that, so it is detected only on a machine with another id, or by the
 //! [log's witness](crate::Log::start_witness).
 //!
+//! A directory of a release without `location` is a copy if `log/control` was not modified after its creation, because an
+//! active executor writes to it every second.
+//!
 //! The file also says how far the log was synced, which nothing in the log can show of its last frame.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -27,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::control::{ControlFile, ControlRecord, FORMAT_VERSION};
 use crate::directory::{CONTROL_FILE_PATHS, IDENTITY_MAGIC};
 use crate::error::{IoContext, Result, StorageError};
-use crate::file::{StorageFile, sync_tree};
+use crate::file::{StorageFile, list_file_names, sync_tree};
 use crate::{DataDirectory, Ticket};
 
 const FILE_NAME: &str = "location";
@@ -35,6 +38,10 @@ const MAGIC: [u8; 4] = *b"QRLO";
 const MACHINE_ID_PATH: &str = "/etc/machine-id";
 /// Far more than any file system allocates by itself for a control file.
 const PREALLOCATED_BYTES: u64 = 256 << 10;
+/// The first format version with a `location`.
+const FIRST_LOCATION_VERSION: u32 = 4;
+/// The longest time between the creation of a control file's copy and its last write.
+const MAX_COPY_DURATION: Duration = Duration::from_millis(100);
 
 /// The hashes of the machine id, of the three control files, and of `location` itself. The next value is 1 while the control
 /// files are being marked, and only their inodes count then. The log's position and the witness's history id follow. Earlier releases
@@ -121,10 +128,24 @@ fn hash_change_time(directory: &Path) -> Result<u64> {
     Ok(hash_values(&[identity.ino(), identity.ctime() as u64, identity.ctime_nsec() as u64]))
 }
 
-fn needs_upgrade(directory: &Path) -> bool {
+fn has_format_before(directory: &Path, version: u32) -> bool {
     let [path, ..] = list_control_paths(directory);
     let bytes = fs::read(path).unwrap_or_default();
-    ControlRecord::<0>::decode(&bytes, IDENTITY_MAGIC).is_ok_and(|record| record.version < FORMAT_VERSION)
+    ControlRecord::<0>::decode(&bytes, IDENTITY_MAGIC).is_ok_and(|record| record.version < version)
+}
+
+/// Returns whether `directory` is a copy of one that a release without `location` has run on, and has not run since.
+fn is_copy_without_location(directory: &Path) -> bool {
+    let [_, path, _] = list_control_paths(directory);
+    let is_unwritten = |metadata: fs::Metadata| {
+        let times = metadata.modified().and_then(|modified| Ok((modified, metadata.created()?)));
+        times.is_ok_and(|(modification_time, birth_time)| modification_time < birth_time + MAX_COPY_DURATION)
+    };
+    // The log of a directory that was only formatted has no segment.
+    let has_segment = |names: Vec<String>| names.iter().any(|name| name.ends_with(".segment"));
+    has_format_before(directory, FIRST_LOCATION_VERSION)
+        && fs::metadata(&path).is_ok_and(is_unwritten)
+        && list_file_names(&path.with_file_name("")).is_ok_and(has_segment)
 }
 
 impl LocationState {
@@ -132,9 +153,13 @@ impl LocationState {
     pub fn read(directory: &Path) -> Result<Self> {
         // A container may have no machine id.
         let machine_hash = xxh3_64(fs::read(MACHINE_ID_PATH).unwrap_or_default().trim_ascii());
+        // The upgrade ends the evidence, and this start may end before it records a location.
+        if !directory.join(FILE_NAME).exists() && is_copy_without_location(directory) {
+            ControlFile::create(&directory.join(FILE_NAME), MAGIC, MOVED_LOCATION)?;
+        }
         let (has_moved, recorded) = detect_move(directory, machine_hash)?;
         // The upgrade changes the times of `identity`, and this start may end before it records them.
-        if let Some(location) = recorded.filter(|_| !has_moved && needs_upgrade(directory)) {
+        if let Some(location) = recorded.filter(|_| !has_moved && has_format_before(directory, FORMAT_VERSION)) {
             let (files, [.., log_position, history_id]) = (read_control_files(directory)?, location);
             if !files[0].is_preallocated() {
                 Claim { machine_hash, files, log_position, history_id, location }.write_location(directory, true)?;
@@ -240,7 +265,8 @@ impl DataDirectory {
     }
 
     /// Returns whether the directory was copied, restored or moved to another machine between the last
-    /// [`DataDirectory::record_location`] and its opening. It is false without a record, and true if that is corrupt.
+    /// [`DataDirectory::record_location`] and its opening. It is true if the record is corrupt. Without one it is
+    /// true only for a copy of an earlier release's directory.
     pub fn has_moved(&self) -> bool {
         self.get_location_state().has_moved.load(Ordering::Relaxed)
     }
