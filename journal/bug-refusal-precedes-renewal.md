@@ -16,6 +16,7 @@ as on a full disk, confirms no refusal and logs that. No format changes: 6ec0838
 
 **Found in the fix,** by an independent tester (a model): `failed_renewal_holds_refusals`. Without free inodes, landings went on and refusals stayed `pending`, while `status` showed no problem. The process now exits
 after 15 s of that, as after any failed write. The test is `executor_exits_when_a_refusal_keeps_waiting_for_a_renewal`.
+In one run on ext4, three such executors exited after 15.2 s and failed to start until inodes were free. They then started without the other two, and kept every answer.
 
 **Undone.** The closes first waited instead of the outcome, which also covers the outcome stream. That delayed the refunds near a cap, and a simulated burst then filled 12 of 30.
 
@@ -26,3 +27,5 @@ after 15 s of that, as after any failed write. The test is `executor_exits_when_
 **Limits.** The outcome stream shows a refusal without waiting for the peers. If no call has got it, its closes have only the renewal that follows each at once, and the witness. On a file system without birth times, a later
 `location` can reuse the inode of the snapshot's, which can hide a restore without a truncation. A renewal can also replace a `location` that a restore under a running executor has just written. The log's frames after the restored
 ones then show the gap.
+
+**Expected failure:** `known_issue_outcome_stream_waits_for_the_renewals_of_a_refusal`.

@@ -211,6 +211,23 @@ async fn refusal_waits_for_a_renewal_of_the_location() {
     assert_eq!(cluster.post(1, "/v1/stop").await.0, 200);
 }
 
+/// Executor 1 could lose its close unnoticed, to a power loss and a restore. See `bug-refusal-precedes-renewal.md`.
+#[tokio::test]
+#[should_panic(expected = "the stream has a refusal that no call can get")]
+async fn known_issue_outcome_stream_waits_for_the_renewals_of_a_refusal() {
+    let cluster = TestCluster::start().await;
+    let targets = cluster.description.executors[3..].iter().map(|executor| executor.name.clone()).collect();
+    cluster.cluster.apply_fault(&Fault { kind: FaultKind::Kill, targets }).unwrap();
+    wait_until(async || fs::create_dir(cluster.description.executors[1].data_dir.join("location.tmp")).is_ok()).await;
+    wait_until(async || {
+        let status = cluster.post(0, "/v1/settlements/unused?wait_ms=1000").await.1["status"].take();
+        let page = cluster.get(0, "/v1/outcomes?cursor=earliest").await.1;
+        assert!(page["outcomes"][0]["status"] != "refused", "the stream has a refusal that no call can get");
+        status == "refused"
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn executor_exits_when_a_refusal_keeps_waiting_for_a_renewal() {
     let cluster = TestCluster::start().await;
