@@ -66,13 +66,26 @@ export_hangs_on_stalled_disk: an executor whose disk has stalled sends an empty 
 with an earlier bound or with `--token` exited with 3 for good, and the audit's last export passed only with a more lenient check. That check is restored. Such copies again count as
 within 1 s of the lost ones, and a token that no copy names as no rival while every executor answers.
 
-**Open.** If a majority of the disks is refilled from a copy that is over 1 s late, or that names another token than most did, no disk shows the earlier value. Expected failure:
+**Found in the fourth fix** by reading, by a reviewer and by its author (both models). Each was then shown on mock executors.
+
+- A last status call that failed counted as "no refill". An executor that was refilled during the export, answered look-ups and then failed had its copies count as originals.
+  That call is now repeated. If it fails for good or shows a new repair, the export has a gap unless the copies of every outcome agree and a quorum of the others has originals.
+- An export read only the copies within 1 s of its period. If the deciding copy was lacking and the others lay on both sides of the whole period, no stream listed the outcome.
+  While a copy may be lacking, it now also reads every later outcome. A quorum of originals outside the period always has one there, unless the median precedes the period.
+- A repair reports only the time of its new copy, and the lost time was taken to be within 1 s of that. It now counts as any time. A restore does too, because the status does not tell
+  them apart. While executors are down, the export reads those periods for outcomes without a quorum of originals.
+- An executor that hung was waited for at each check of its refills, and each time for 30 s once the quorum needed it. A tester (a model) saw an export take 152 s, and left no script.
+  With two executors down and a refilled third paused, 0a8c98f took 95 s. An executor is now left out after its first timeout, and the timeout is 8 s once the quorum is lost.
+
+**Cost.** With both bounds, and an executor down or a disk replaced, restored or repaired, the time of an export grows with the outcomes after its period. With two executors down and a third
+that has ever restored or repaired an outcome, every export with a bound exits with 3. An executor that fails during an export can give exit code 3.
+
+**Open.** If a majority of the disks is refilled from a copy that is over 1 s late, or that names another token than most did, no disk shows the earlier value. No rule of the export can fix that.
+Copies with the tokens (a, a, a, b, b) and (b, b, b, b, b) give the same five disks once the first three are refilled from the last. The second history must export the row for b with exit code 0,
+and the first has exported it for a. The same holds for two times. So too for a restored disk whose late copy is replaced by one from before its backup's last outcome, which then counts as its own.
+
+A refill cannot keep the result either: the four peers' copies (a, a, b, b) do not show what the fifth had. It could record that they differ, and pass that on to later refills. That needs the time and the
+token of every outcome from at least three peers, a new file and a new peer protocol, and leaves those periods at exit code 3 for good. It was not built. Expected failure:
 `known_issue_three_disks_that_are_refilled_from_a_late_copy_move_an_outcome`.
 
-**Open.** An export reads the copies within 1 s of its period. If the deciding copy is on an executor that is down or refilled, and the others lie on both sides
-of the whole period, no stream lists the outcome. That takes three executors that recorded it late, two of them after the period's end. Reading all history
-would show it, at a cost that grows with the store. Expected failure: `known_issue_period_between_the_remaining_copies_lacks_the_outcome`. A repaired record
-reports only the time of its new copy, so while two other copies are down or lost, its lost time is taken to be within 1 s of that
-(`known_issue_repair_from_a_late_copy_moves_an_outcome_while_two_executors_are_down`).
-
-**Tests.** `crates/quorate/tests/api/exports.rs`, and the unit tests of `refills.rs`, `export_copies`, `export_source.rs` and `commands/outcomes.rs`.
+**Tests.** `crates/quorate/tests/api/exports.rs`, `commands/outcomes/period_tests.rs`, and the unit tests of `refills.rs`, `export_copies`, `export_source.rs` and `commands/outcomes.rs`.

@@ -14,7 +14,7 @@ const OPEN_END_MS: u64 = u64::MAX;
 const SAMPLE_COUNT: usize = 1_000;
 /// A peer's time of the first lost outcome can precede the last one on this disk.
 const MARGIN_MS: u64 = 1_000;
-/// Beyond it, the two nearest periods are merged.
+/// Beyond it, the two nearest periods after the first are merged.
 const MAX_PERIOD_COUNT: usize = 64;
 
 pub struct Refills {
@@ -71,13 +71,18 @@ impl Refills {
         change(&mut periods_ms);
         periods_ms.sort_unstable_by_key(|period| period.start);
         periods_ms.dedup_by(|period, previous| {
+            // An export takes the end of a period that starts at 0 as a bound of the lost times, which a repair must not move.
+            if previous.start == 0 && period.start > 0 && period.end > previous.end {
+                period.start = period.start.max(previous.end);
+                return false;
+            }
             let has_overlap = period.start <= previous.end;
             previous.end = if has_overlap { previous.end.max(period.end) } else { previous.end };
             has_overlap
         });
         if periods_ms.len() > MAX_PERIOD_COUNT {
             let gap_ms = |&index: &usize| periods_ms[index].start - periods_ms[index - 1].end;
-            let index = (1..periods_ms.len()).min_by_key(gap_ms).expect("there are several periods");
+            let index = (2..periods_ms.len()).min_by_key(gap_ms).expect("there are several periods");
             periods_ms[index - 1].end = periods_ms.remove(index).end;
         }
         if periods_ms != self.list_periods_ms() {
@@ -131,8 +136,10 @@ mod tests {
         };
         [6_000, 9_000].into_iter().for_each(repair);
         assert_eq!(list_bounds(), [(0, 5_000), (6_000, 6_001), (9_000 - MARGIN_MS, 20_000)]);
-        (3..=MAX_PERIOD_COUNT as u64).for_each(|index| repair(index * 10_000));
-        assert_eq!((list_bounds().len(), list_bounds()[0]), (MAX_PERIOD_COUNT, (0, 6_001)));
+        [4_999, 5_000].into_iter().for_each(repair);
+        assert_eq!(list_bounds()[..3], [(0, 5_000), (5_000, 5_001), (6_000, 6_001)]);
+        (4..=MAX_PERIOD_COUNT as u64).for_each(|index| repair(index * 10_000));
+        assert_eq!((list_bounds().len(), &list_bounds()[..2]), (MAX_PERIOD_COUNT, &[(0, 5_000), (5_000, 6_001)][..]));
         std::fs::write(path.path().join("refills"), "damage").unwrap();
         assert_eq!(list_bounds(), [(0, OPEN_END_MS)]);
     }

@@ -13,7 +13,7 @@ use quorate_api::proto::StreamOutcomesRequest;
 use quorate_types::IntentKey;
 
 use super::client_arguments::ClientArguments;
-use crate::reports::{ComparedPages, ExportFormat, ExportSource, OutcomeWriter};
+use crate::reports::{ComparedPages, ExportFormat, ExportSource, OutcomeWriter, check_unlisted_outcomes};
 
 const INCOMPLETE_EXIT_CODE: u8 = 3;
 /// An id of `--ids` has no outcome.
@@ -108,12 +108,12 @@ async fn check_white_space(unused_ids: &[String], source: &mut ExportSource) -> 
 }
 
 async fn export_period(
-    Arguments { since: since_ms, until: until_ms, token, .. }: Arguments,
+    request: StreamOutcomesRequest,
     source: &mut ExportSource,
     writer: &mut OutcomeWriter<impl Write>,
 ) -> anyhow::Result<()> {
+    let StreamOutcomesRequest { since_ms, until_ms, token, .. } = request.clone();
     source.check_version_1_outcomes(since_ms).await;
-    let request = StreamOutcomesRequest { cursor: None, since_ms, until_ms, token: token.clone() };
     let (mut pages, mut row_count) = (ComparedPages::new(source, &request), 0);
     let period_ms = since_ms.unwrap_or(0)..until_ms.unwrap_or(u64::MAX);
     while let Some(outcomes) = pages.read_page(source).await {
@@ -122,14 +122,7 @@ async fn export_period(
             row_count += 1;
         }
     }
-    // The filter hides an outcome whose token only the lacking copies name.
-    if token.is_some() && source.list_gaps().is_empty() && source.lacks_original_copies(&period_ms).await {
-        let mut pages = ComparedPages::new(source, &StreamOutcomesRequest { token: None, ..request });
-        while let Some(outcomes) = pages.read_page(source).await {
-            outcomes.iter().for_each(|merged| _ = source.match_outcome(merged, &period_ms, token.as_deref()));
-        }
-    }
-    source.check_refills(&period_ms, token.is_some()).await?;
+    check_unlisted_outcomes(source, &period_ms, token.as_deref()).await?;
     source.check_retention(&period_ms).await?;
     if let Some(token) = token.filter(|_| row_count == 0) {
         let names = &source.token_names;
@@ -148,9 +141,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ExportSource::select(arguments.client.list_executors()?, arguments.executor.as_deref(), arguments.until)
             .await?;
     let mut writer = OutcomeWriter::new(BufWriter::new(std::io::stdout()), arguments.format)?;
+    let Arguments { since: since_ms, until: until_ms, token, .. } = arguments;
+    let request = StreamOutcomesRequest { cursor: None, since_ms, until_ms, token };
     let result = match intent_ids {
         Some(intent_ids) => export_ids(intent_ids, &mut source, &mut writer).await,
-        None => export_period(arguments, &mut source, &mut writer).await.map(|()| Vec::new()),
+        None => export_period(request, &mut source, &mut writer).await.map(|()| Vec::new()),
     };
     let unused_ids = match result.and_then(|unused_ids| Ok(writer.flush().map(|()| unused_ids)?)) {
         // The reader, such as `head`, has closed the pipe.
@@ -171,6 +166,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (true, true) => ExitCode::SUCCESS,
     })
 }
+
+#[cfg(test)]
+mod mock_executor;
+#[cfg(test)]
+mod period_tests;
 
 #[cfg(test)]
 mod tests {

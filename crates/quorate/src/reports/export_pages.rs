@@ -87,7 +87,7 @@ struct Listings {
 }
 
 /// Adds the outcomes just outside the period, whose side of a bound may be uncertain.
-pub(super) fn widen_request(request: &StreamOutcomesRequest) -> StreamOutcomesRequest {
+fn widen_request(request: &StreamOutcomesRequest) -> StreamOutcomesRequest {
     StreamOutcomesRequest {
         since_ms: request.since_ms.map(|time_ms| time_ms.saturating_sub(MAX_SPREAD_MS)),
         until_ms: request.until_ms.map(|time_ms| time_ms + MAX_SPREAD_MS),

@@ -7,6 +7,7 @@ mod export_copies;
 mod export_pages;
 mod export_refills;
 mod export_source;
+mod export_unlisted;
 mod status;
 mod stop;
 
@@ -19,6 +20,7 @@ pub use explanation::{MergedEvent, MergedExplanation, MergedMismatch, MergedVote
 pub use export::{ExportFormat, OutcomeWriter};
 pub(crate) use export_pages::ComparedPages;
 pub use export_source::ExportSource;
+pub(crate) use export_unlisted::check_unlisted_outcomes;
 use quorate_api::{ApiError, ErrorCode};
 use serde::Serialize;
 pub use status::ClusterStatus;

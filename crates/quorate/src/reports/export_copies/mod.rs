@@ -19,7 +19,7 @@ use super::export_refills::MAX_SPREAD_MS;
 struct CopyValues {
     time_ms: u64,
     token: Option<String>,
-    /// Set if the executor has taken the values from a peer: the period that held its own copy.
+    /// Set if the executor has taken the values from a peer: the times that its own copy may have had.
     refill_ms: Option<Range<u64>>,
 }
 
@@ -67,6 +67,20 @@ impl MergedOutcome {
 
     pub fn has_token(&self) -> bool {
         self.copies.iter().any(|copy| copy.token.is_some())
+    }
+
+    /// Returns whether some copies precede a bound of `period_ms` and others do not, or some name `token` and others do not.
+    pub fn is_split(&self, period_ms: &Range<u64>, token: Option<&str>) -> bool {
+        let token_id = token.map(format_token_id);
+        let classify_copy = |copy: &CopyValues| {
+            let has_token = token.is_some() && (copy.token.as_deref() == token || copy.token == token_id);
+            (copy.time_ms < period_ms.start, copy.time_ms < period_ms.end, has_token)
+        };
+        self.copies.windows(2).any(|pair| classify_copy(&pair[0]) != classify_copy(&pair[1]))
+    }
+
+    pub fn has_refilled_copy(&self) -> bool {
+        self.count_refilled_copies() > 0
     }
 
     fn iter_original_copies(&self) -> impl Iterator<Item = &CopyValues> {
@@ -131,7 +145,6 @@ impl MergedOutcome {
         };
         let near_ms = (self.has_refilled_majority(executor_count))
             .then(|| first_ms.saturating_sub(MAX_SPREAD_MS)..last_ms + MAX_SPREAD_MS + 1);
-        // The period of a repair only estimates the lost time, so it counts only where the originals bound nothing.
         let has_original_majority = self.has_original_majority(executor_count);
         let ranges_ms = self.copies.iter().filter_map(|copy| match &copy.refill_ms {
             None => Some(copy.time_ms..copy.time_ms + 1),

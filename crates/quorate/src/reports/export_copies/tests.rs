@@ -1,10 +1,7 @@
 use itertools::Itertools;
-use quorate_api::proto::{Period, StreamOutcomesRequest};
 
 use super::Membership::{Inside, Outside, Uncertain};
 use super::*;
-use crate::reports::export_pages::widen_request;
-use crate::reports::export_refills::widen_refill;
 
 /// The period of a disk that was replaced after every time in these tests.
 const REFILL_MS: Range<u64> = 0..20_000;
@@ -166,18 +163,6 @@ fn row_has_the_median_and_its_period_is_uncertain_only_if_another_copy_could_cha
     assert_eq!(merge_times(&[], &[97; 5]).match_period(&(0..REFILL_MS.end), 5), Inside);
 }
 
-/// An export reads only the copies within `MAX_SPREAD_MS` of its period.
-#[test]
-#[should_panic(expected = "no stream lists the outcome")]
-fn known_issue_period_between_the_remaining_copies_lacks_the_outcome() {
-    let (period_ms, remaining_times_ms) = (4_000..6_000, [97, 98, 9_000, 9_000]);
-    assert_eq!(merge_times(&remaining_times_ms, &[]).match_period(&period_ms, 5), Uncertain);
-    let (since_ms, until_ms) = (Some(period_ms.start), Some(period_ms.end));
-    let request = widen_request(&StreamOutcomesRequest { since_ms, until_ms, ..Default::default() });
-    let read_ms = request.since_ms.unwrap_or(0)..request.until_ms.unwrap_or(u64::MAX);
-    assert!(remaining_times_ms.iter().any(|time_ms| read_ms.contains(time_ms)), "no stream lists the outcome");
-}
-
 /// Two executors have sent the landing at once, so its copies have two times, and the lost one has decided the period.
 #[test]
 #[should_panic(expected = "the period is uncertain for good")]
@@ -193,13 +178,4 @@ fn known_issue_three_disks_that_are_refilled_from_a_late_copy_move_an_outcome() 
     let before = merge_times(&[97, 98, 99, 9_000, 9_000], &[]).match_period(&(0..100), 5);
     let after = merge_times(&[9_000; 2], &[9_000; 3]).match_period(&(100..u64::MAX), 5);
     assert!((before, after) != (Inside, Inside), "both periods hold the outcome");
-}
-
-/// The times were 97, 98, 99, 9,000 and 9,000, and the first two executors are down. A repair reports only its new time.
-#[test]
-#[should_panic(expected = "the outcome has moved")]
-fn known_issue_repair_from_a_late_copy_moves_an_outcome_while_two_executors_are_down() {
-    let mut merged = merge_times(&[9_000; 2], &[]);
-    merged.add_time(9_000, Some(widen_refill(&Period { since_ms: 9_000, until_ms: 9_001 })));
-    assert!(merged.match_period(&(0..100), 5) != Outside, "the outcome has moved");
 }
