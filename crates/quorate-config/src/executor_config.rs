@@ -20,6 +20,7 @@ use crate::settings::Settings;
 use crate::signers::KeyEntry;
 use crate::tokens::TokenSet;
 use crate::topology::Topology;
+use crate::truncation::check_truncation;
 
 const MAX_AUTHORITY_COUNT: usize = 64;
 
@@ -106,36 +107,17 @@ pub struct ExecutorConfig {
     pub base_directory: PathBuf,
 }
 
-/// Fails if `text` ends within a line that follows the topology, as a copy that is cut short does. A generated file ends
-/// with its topology, so a cut in any earlier table leaves no valid file.
-fn check_last_line(text: &str) -> Result<(), ConfigError> {
-    let last_header = text.lines().map(str::trim_start).rfind(|line| line.starts_with('[')).unwrap_or_default();
-    let last_line = text.lines().next_back().unwrap_or_default().trim_start();
-    let ends_in_topology = last_header.trim_start_matches(['[', ' ']).starts_with("topology")
-        && !last_line.is_empty()
-        && !last_line.starts_with('#');
-    if text.ends_with('\n') || ends_in_topology {
-        return Ok(());
-    }
-    Err(ConfigError::from_message("the file may be cut short; if it is complete, end it with a line break"))
-}
-
 impl ExecutorConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         Self::parse_file(path, &read_text(path)?)
     }
 
-    /// Reads a later version of this configuration. Fails if the file ends within a line of an appended table, or has
-    /// lost a limit and ends within any line, as a copy that is cut short does.
+    /// Reads a later version of this configuration. Fails if the file ends within a line and has lost a part of a
+    /// limit, as a copy that is cut short does.
     pub fn load_newer(&self, path: &Path) -> Result<Self, ConfigError> {
         let text = read_text(path)?;
         let newer = Self::parse_file(path, &text)?;
-        check_last_line(&text).with_path(path)?;
-        let count_lines = |config: &Self| toml::to_string(&config.limits).map_or(0, |text| text.lines().count());
-        if !text.ends_with('\n') && count_lines(&newer) < count_lines(self) {
-            let message = "the file has lost a limit and does not end with a line break, so it may be cut short";
-            return Err(ConfigError::from_message(message)).with_path(path);
-        }
+        check_truncation(&text, &self.limits, &newer.limits).with_path(path)?;
         Ok(newer)
     }
 

@@ -21,6 +21,7 @@ mod summary;
 mod tokens;
 mod toml_update;
 mod topology;
+mod truncation;
 
 pub use administration::ClusterDirectory;
 pub use certificates::{CertificateHash, TlsIdentity};

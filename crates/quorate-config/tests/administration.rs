@@ -392,7 +392,7 @@ fn file_that_is_cut_within_a_line_lifts_no_limit() {
     let text = format!("{first_text}\n[limits.token.liquidator]\n# A day's fees.\nmax_fee_lamports_per_period = 95\n");
     fs::write(&path, &text).unwrap();
     let config = ExecutorConfig::load(&path).unwrap();
-    for length in (0..text.len()).filter(|&length| !text[..length].ends_with('\n')) {
+    for length in (0..text.len() - 1).filter(|&length| !text[..length].ends_with('\n')) {
         fs::write(&path, &text[..length]).unwrap();
         assert!(config.load_newer(&path).is_err(), "length={length}");
     }
@@ -400,6 +400,28 @@ fn file_that_is_cut_within_a_line_lifts_no_limit() {
     assert_eq!(config.load_newer(&path).unwrap(), initialized.configs[0]);
     fs::write(&path, first_text.trim_end()).unwrap();
     assert_eq!(ExecutorConfig::load(&path).unwrap(), initialized.configs[0]);
+}
+
+#[test]
+fn appended_table_without_a_final_line_break_is_reloaded_unless_it_may_be_cut() {
+    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
+    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
+    let first_text = fs::read_to_string(&path).unwrap();
+    let write_table =
+        |lines: &str| fs::write(&path, format!("{first_text}[limits.token.liquidator]\n{lines}")).unwrap();
+    write_table("max_fee_lamports = 9_500\nmax_transfer_lamports = 700");
+    let config = initialized.configs[0].load_newer(&path).unwrap();
+    assert_ne!(config.limits, initialized.configs[0].limits);
+    for (lines, is_accepted) in [
+        ("max_fee_lamports = 9_500\nmax_transfer_lamports = 700", true),
+        ("max_fee_lamports = 9_500\nmax_transfer_lamports = 700\n# A comment", true),
+        ("max_fee_lamports = 950\nmax_transfer_lamports = 7000", true),
+        ("max_transfer_lamports = 700\nmax_fee_lamports = 9_50", false),
+        ("max_fee_lamports = 9_500\nmax_fee_lamports_per_period = 800", false),
+    ] {
+        write_table(lines);
+        assert_eq!(config.load_newer(&path).ok(), is_accepted.then(|| ExecutorConfig::load(&path).unwrap()), "{lines}");
+    }
 }
 
 /// The bytes are those of a complete file without a final line break.
