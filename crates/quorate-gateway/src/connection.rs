@@ -34,8 +34,6 @@ use crate::unadmitted::UnadmittedEntry;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long such a connection may take to finish a request that is in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
-/// The limit for HTTP/1.1 headers, an idle HTTP/1.1 connection, and the reply to an HTTP/2 ping.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// A stream produces no further response while this much waits for the client's flow control or the socket.
 const MAX_SEND_BUFFER_BYTES: usize = 64 << 10;
@@ -141,11 +139,11 @@ pub(crate) struct ConnectionHandler {
 
 impl ConnectionHandler {
     pub fn new(service: Arc<Service>, sessions: DatagramSessions, tls_acceptor: Option<TlsAcceptor>) -> Self {
-        let mut builder = Builder::new(TokioExecutor::new());
+        let (mut builder, idle_timeout) = (Builder::new(TokioExecutor::new()), service.settings.idle_timeout);
         builder
             .http1()
             .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
+            .header_read_timeout(idle_timeout)
             .max_buf_size(MAX_HEADER_BYTES as usize);
         builder
             .http2()
@@ -155,8 +153,8 @@ impl ConnectionHandler {
             .max_send_buf_size(MAX_SEND_BUFFER_BYTES)
             .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .keep_alive_interval(IDLE_TIMEOUT)
-            .keep_alive_timeout(IDLE_TIMEOUT);
+            .keep_alive_interval(idle_timeout)
+            .keep_alive_timeout(idle_timeout);
         let router = crate::http::create_router(service.clone())
             .merge(crate::grpc::create_router(service.clone(), sessions))
             .merge(crate::grpc_health::create_router(service.clone()))

@@ -21,11 +21,14 @@ pub struct GatewaySettings {
     pub slot_duration: Duration,
     /// How long a request's body, or a message of a stream, may take to arrive.
     pub body_timeout: Duration,
+    /// The limit for HTTP/1.1 headers, an idle HTTP/1.1 connection, and the reply to an HTTP/2 ping.
+    pub idle_timeout: Duration,
     pub thread_count: usize,
 }
 
 impl GatewaySettings {
     pub const DEFAULT_BODY_TIMEOUT: Duration = Duration::from_secs(5);
+    pub const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
     pub fn from_executor_config(config: &ExecutorConfig, thread_count: usize) -> Result<Self, ConfigError> {
         let executor_index = config.get_own_index();
@@ -39,6 +42,7 @@ impl GatewaySettings {
             region: config.get_region_name(executor_index).to_owned(),
             slot_duration: Duration::from_millis(config.settings.slot_ms),
             body_timeout: Self::DEFAULT_BODY_TIMEOUT,
+            idle_timeout: Self::DEFAULT_IDLE_TIMEOUT,
             thread_count,
         })
     }

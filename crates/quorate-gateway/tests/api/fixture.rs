@@ -34,6 +34,7 @@ pub struct Fixture {
     pub http_client: reqwest::Client,
     pub slot_duration: Duration,
     pub body_timeout: Duration,
+    pub idle_timeout: Duration,
     directory: TempDir,
 }
 
@@ -63,6 +64,7 @@ impl Fixture {
             // The scripted engine's slots do not advance.
             slot_duration: Duration::MAX,
             body_timeout: GatewaySettings::DEFAULT_BODY_TIMEOUT,
+            idle_timeout: GatewaySettings::DEFAULT_IDLE_TIMEOUT,
             directory: tempfile::tempdir().unwrap(),
         };
         fixture.token = fixture.issue_token("operator", &Scope::ALL, 10_000_000);
@@ -96,6 +98,7 @@ impl Fixture {
             region: "us-east".into(),
             slot_duration: self.slot_duration,
             body_timeout: self.body_timeout,
+            idle_timeout: self.idle_timeout,
             thread_count: 1,
         };
         let gateway = serve(settings, self.engine.clone())?;

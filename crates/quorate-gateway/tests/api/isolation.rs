@@ -37,6 +37,8 @@ async fn stop_and_other_tokens_get_through_while_one_token_holds_all_the_connect
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let mut fixture = Fixture::start();
+    // On a busy machine the first connections would time out before the last is open, and free the token's quota.
+    fixture.idle_timeout = Duration::from_secs(3_600);
     let token = fixture.issue_token("runaway", &Scope::ALL, 1_000_000);
     let mut sockets = Vec::new();
     for index in 0..8_300 {
