@@ -12,6 +12,8 @@ pub enum AlarmCause {
     NoIntentKey = 1,
     NoVotes = 2,
     Contradiction = 3,
+    /// Like `NoIntentKey`, in a block before that of an earlier alarm.
+    NoIntentKeyInEarlierBlock = 4,
 }
 
 pub struct Alarms {
@@ -57,13 +59,13 @@ impl Alarms {
     pub fn describe_last_alarm(&self) -> Option<String> {
         let AlarmRecord { count, highest_slot, cause, subject } = *self.record.lock();
         let key = IntentKey(*subject.first_chunk().expect("a subject has 64 bytes"));
+        let describe_transaction = |preposition| {
+            let (signature, slot) = (format_signature(&Signature(subject)), highest_slot);
+            format!("a key of the cluster signed transaction {signature} {preposition} slot {slot}, which is no intent")
+        };
         (count > 0).then(|| match cause {
-            cause if cause == AlarmCause::NoIntentKey as u64 => {
-                let signature = format_signature(&Signature(subject));
-                format!(
-                    "a key of the cluster signed transaction {signature} in slot {highest_slot}, which is no intent"
-                )
-            }
+            cause if cause == AlarmCause::NoIntentKey as u64 => describe_transaction("in"),
+            cause if cause == AlarmCause::NoIntentKeyInEarlierBlock as u64 => describe_transaction("before"),
             cause if cause == AlarmCause::NoVotes as u64 => {
                 format!("a transaction with intent key {key} landed, and no quorum voted for it")
             }
@@ -90,11 +92,16 @@ impl Alarms {
     }
 
     /// Like [`Self::raise_for_block`] for a block that the scanner has skipped, and that may precede an earlier alarm's.
+    /// The block of the last alarm raises none, because a crash can leave it among the skipped ones.
     pub fn raise_for_skipped_block(&self, slot: Slot, signatures: &[Signature]) {
         let mut record = self.record.lock();
         let Some(signature) = signatures.last() else { return };
-        let (count, cause) = (record.count + signatures.len() as u64, AlarmCause::NoIntentKey as u64);
-        *record = AlarmRecord { count, highest_slot: slot, cause, subject: signature.0 };
+        if signature.0 == record.subject && slot <= record.highest_slot {
+            return;
+        }
+        let (count, highest_slot) = (record.count + signatures.len() as u64, record.highest_slot.max(slot));
+        let cause = if slot < highest_slot { AlarmCause::NoIntentKeyInEarlierBlock } else { AlarmCause::NoIntentKey };
+        *record = AlarmRecord { count, highest_slot, cause: cause as u64, subject: signature.0 };
     }
 
     /// Logs and stores the alarms that were raised since the last call.

@@ -186,16 +186,8 @@ impl Tasks {
         }));
         let skip_blocks = |next_slot| self.skip_blocks(next_slot);
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |next_slot, block| {
-            // A new cluster skips the blocks before its first.
-            if next_slot > 1 && next_slot < block.slot {
-                self.skipped_blocks.add_range(next_slot..=block.slot - 1, driver.ledger.get_ledger_slot());
-            }
-            let signatures = self.list_foreign_signatures(&block);
-            driver.alarms.raise_for_block(block.slot, &signatures);
-            driver.alarms.try_sync();
-            if !signatures.is_empty() {
-                self.skipped_blocks.remove_range(block.slot..=block.slot);
-            }
+            let (slots, signatures) = (next_slot..=block.slot, self.list_foreign_signatures(&block));
+            self.skipped_blocks.record_scan(&driver.alarms, slots, &signatures, driver.ledger.get_ledger_slot());
             if !self.node.is_ready() {
                 self.queue_stored_landings(&block);
             }

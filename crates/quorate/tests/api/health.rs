@@ -249,10 +249,16 @@ async fn theft_in_a_skipped_block_raises_its_alarm_after_the_recovery() {
     let first_slot = get_status().await["followed_slot"].as_u64().unwrap();
     let signature = send_transfer(&cluster, None, [7; 32]).await;
     wait_for_problem(&cluster, 0, "alarm", EXECUTOR_COUNT).await;
+    // Only a Solana cold start skips blocks, so the test supplies the file that one leaves.
+    let ranges = [first_slot..=cluster.call_ledger("getSlot", json!([])).await.as_u64().unwrap()];
+    // The block of the last alarm raises no second one, so a later theft takes its place in the record.
+    wait_until(async || get_status().await["followed_slot"].as_u64() > Some(*ranges[0].end())).await;
+    send_transfer(&cluster, None, [8; 32]).await;
+    for executor in 0..EXECUTOR_COUNT {
+        wait_until(async || cluster.get(executor, "/v1/status").await.1["alarm_count"] == 2).await;
+    }
     assert_eq!(cluster.run_command(&["clear-alarms"]).0, 0);
 
-    // Only a Solana cold start skips blocks, so the test supplies the file that one leaves.
-    let ranges = [first_slot..=get_status().await["newest_slot"].as_u64().unwrap() + 2];
     let source = tempfile::tempdir().unwrap();
     DataDirectory::open(source.path(), [1; 16], 0).unwrap().write_skipped_blocks(&ranges).unwrap();
     let path = cluster.cluster.get_executor_config(0).data_dir.join("skipped-blocks");
