@@ -26,9 +26,21 @@ It also read the named blocks one at a time, which took 88 s instead of 18 s wit
 
 **A theft escaped the index.** A tester (a model) read that a transaction which a stolen key only cosigns changes none of its balances. On a validator, three executors whose indexes omitted one raised no alarm.
 With two such indexes, which the fault model permits, the third raised it. Nothing but the blocks shows such a transaction, so the executor stores the skipped range in `skipped-blocks`, and reads it after its recovery.
-The alarm then came 13 s after the start. It costs one `getBlock` for each block of the downtime, at five per second. A crash between an alarm and the write of the range repeats that alarm.
-Tests: `theft_that_the_index_omits_is_in_the_skipped_blocks`, `theft_in_a_skipped_block_raises_its_alarm_after_the_recovery` and the unit test of `block_audit.rs`. None covers the scanner's call that stores the range.
-A test on a validator did, and was removed because its Python proxy stalled on a busy machine.
+The alarm then came 13 s after the start. It costs one `getBlock` for each block of the downtime, at five per second.
+Tests: `theft_that_the_index_omits_is_in_the_skipped_blocks`, `theft_in_a_skipped_block_raises_its_alarm_after_the_recovery` and the unit tests of `block_audit.rs`.
+Those cover the step from the scanner's slots to the stored range, in place of a test on a validator whose Python proxy stalled on a busy machine.
+
+**The audit missed thefts and repeated alarms.** A model found these by reading.
+
+| effect | cause | fix |
+| --- | --- | --- |
+| A theft up to 255 blocks after a missing one raised no alarm, nor did one in a block that was missing only briefly. | The audit dropped 256 blocks after each missing one. | It drops none. A binary search finds the end of the gap, and later rounds try the rest again. |
+| A block that failed with any other error ended the audit for good. | Only a missing block was passed. | The same. |
+| A cleared alarm returned after a restart. | An alarm of a skipped block lowered the highest alarm slot, which guards the replay. | That slot never falls. Such an alarm says `before slot`. |
+| A crash between an alarm and the write of the ranges repeated the alarm. | They are two files. | The block of the last alarm raises none. |
+| A second cold start that read a skipped theft did not count it. | It took the block for a replay, because a later one had raised an alarm. | A block in the stored ranges always raises its alarms. |
+
+A range that no node keeps stays in the file, and costs one search and one warning per hour. A block between two gaps is found only in a round whose random pivot hits its run.
 
 **Fewer full scans.** Only a fee payer's balance says anything about landings, so a funded authority without a recent transaction no longer fails the checks. The limit of 4,096 named blocks is now 256,000, or under 100 MB by estimate.
 A failed attempt delays the next by four times its duration, so attempts add at most a quarter to a full scan. Tests: `funded_authority_without_a_listed_transaction_forces_no_full_scan` and `recovery_skips_the_blocks_between_thousands_with_landings`.
