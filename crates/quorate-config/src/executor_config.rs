@@ -229,6 +229,7 @@ impl ExecutorConfig {
             self.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
         let Settings { lifetime_slots, max_blockhash_age, .. } = self.settings;
         TransactionBuilder::new(fee_payers, lifetime_slots, max_blockhash_age, self.limits.clone(), registry)
+            .map(|builder| builder.with_memo_cost(matches!(self.ledger, LedgerConfig::Solana(_))))
             .and_then(|builder| builder.with_default_schedule(schedule.collect()))
             .and_then(|builder| builder.with_signer_secret(signer_secret).with_authorities(authorities))
             .map_err(ConfigError::from_message)

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::compiler::MessageCompiler;
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost};
 use super::intent_address::reject_intent_addresses;
+use super::memo_cost::check_memo_cost;
 use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
@@ -32,6 +33,8 @@ pub struct MessageBuilder {
     max_blockhash_age: Slot,
     policies: PolicyTable,
     registry: StrategyRegistry,
+    /// The ledger runs the Memo program, which the simulated one does not.
+    pub(crate) has_memo_cost: bool,
 }
 
 /// The choices that a request makes without ledger state.
@@ -66,7 +69,8 @@ impl MessageBuilder {
                 format!("lifetime_slots is {lifetime_slots}; expected 1 to max_blockhash_age={max_blockhash_age}");
             return Err(SettingsError(message));
         }
-        Ok(Self { signers, lifetime_slots, max_blockhash_age, policies: PolicyTable::new(limits)?, registry })
+        let policies = PolicyTable::new(limits)?;
+        Ok(Self { signers, lifetime_slots, max_blockhash_age, policies, registry, has_memo_cost: false })
     }
 
     /// Makes each entry's address the default fee payer from its pinned slot on. The earliest entry also covers the
@@ -124,6 +128,10 @@ impl MessageBuilder {
             let (compiler, budget) = self.prepare_message(&resolved, instructions, || 0)?;
             compiler.check_minimum_size(!lookup_tables.is_empty())?;
             self.check_limits(&resolved, instructions, &budget, compiler.count_signers())?;
+            // A build lacks this check, so it matches that of an earlier release whose ingress has taken the request.
+            if self.has_memo_cost {
+                check_memo_cost(instructions, budget.compute_unit_limit)?;
+            }
         } else {
             let (compute_unit_limit, compute_unit_price) =
                 (resolved.compute_unit_limit, options.compute_unit_price.unwrap_or(0));

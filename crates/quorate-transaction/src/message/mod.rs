@@ -6,6 +6,7 @@ mod compiler;
 pub(crate) mod compute_budget;
 mod intent_address;
 mod key_set;
+mod memo_cost;
 mod parser;
 mod signers;
 mod unsigned_transaction;

@@ -2,7 +2,7 @@
 
 use quorate_transaction::ErrorClass::{Invalid, TooLarge};
 use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LiquidationStrategy};
-use quorate_transaction::programs::build_transfer_instruction;
+use quorate_transaction::programs::{MEMO_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{
     AccountMeta, Action, Address, Instruction, Limits, MAX_TRANSACTION_BYTES, StrategyRegistry, TransactionBuilder,
     TransactionOptions,
@@ -101,4 +101,42 @@ fn invalid_settings_are_rejected() {
     }
     let error = StrategyRegistry::new().register(LiquidationStrategy).unwrap_err();
     assert_eq!(error.to_string(), "strategy \"liquidation\" version 1 is already registered");
+}
+
+fn create_memos(texts: &[String]) -> Action {
+    let create_memo =
+        |text: &String| Instruction { program_id: MEMO_PROGRAM, accounts: vec![], data: text.clone().into() };
+    wrap_instructions(texts.iter().map(create_memo).collect())
+}
+
+fn find_memo_error(has_memo_cost: bool, texts: &[String], compute_unit_limit: Option<u32>) -> Option<String> {
+    let options = TransactionOptions { compute_unit_limit, ..TransactionOptions::default() };
+    let builder = create_builder(Limits::default()).with_memo_cost(has_memo_cost);
+    let error = builder.validate(&create_memos(texts), &options).err()?;
+    assert_eq!(error.class, Invalid);
+    Some(error.message)
+}
+
+/// Each first count is the highest that succeeds on a validator.
+#[test]
+fn memo_that_is_certain_to_exceed_the_compute_unit_limit_is_rejected_on_solana_only() {
+    for (character, valid_count, invalid_count) in
+        [("한", 105, 107), ("漢", 126, 128), ("あ", 131, 134), ("😀", 80, 82)]
+    {
+        assert_eq!(find_memo_error(true, &[character.repeat(valid_count)], None), None);
+        let texts = [character.repeat(invalid_count)];
+        assert!(find_memo_error(true, &texts, None).unwrap().contains("limit is 1400000"), "character={character}");
+        assert_eq!(find_memo_error(false, &texts, None), None);
+    }
+    assert!(find_memo_error(true, &["한".repeat(60), "한".repeat(60)], None).unwrap().contains("instructions[1]"));
+    assert!(find_memo_error(true, &["한".repeat(20)], Some(200_000)).unwrap().contains("limit is 200000"));
+    // Combining marks and ideographs beyond U+1FFFF are cheap.
+    assert_eq!(find_memo_error(true, &["\u{3099}".repeat(150), "\u{20000}".repeat(100)], None), None);
+}
+
+/// See `bug-short-memo-runs-out-of-compute.md`.
+#[test]
+#[should_panic(expected = "a memo that fails is accepted")]
+fn known_issue_memo_just_above_the_compute_unit_limit_is_rejected() {
+    assert!(find_memo_error(true, &["한".repeat(106)], None).is_some(), "a memo that fails is accepted");
 }
