@@ -23,4 +23,7 @@ The scenario is `oversized_intent_with_a_lost_backup_is_rejected_after_its_windo
 
 The same tester showed it for 503 `lookup_table_unavailable`, which an executor gives only after another finalized block. The cause of both was that the SDKs discarded a backup's rejection after the deadline.
 They now count it. The scenario is `rejection_of_a_backup_counts_after_the_deadline`.
-The script's 8 of 8 calls in doubt became 1 of 8, so it still fails. A backup that is lost, or expires while it is held, has no reply, and a 503 for another copy does not show that it had no effect.
+That left 1 of 8 calls in doubt, because a backup that is lost, or expires while it is held, has no reply.
+
+After this error and the deadline, the call now goes to each executor whose backup has had no reply, and the same error from there ends the doubt. An executor accepts a backup only before the deadline and with its tables in the cache,
+and would then have those for the call too. Other 503s prove nothing of the kind. The scenarios are `missing_table_with_a_lost_backup_is_rejected_after_its_window` and `missing_table_does_not_end_an_intent_whose_backup_is_at_a_silent_executor`.

@@ -69,9 +69,10 @@ export class Call {
     return this.indeterminateReason !== undefined || this.expiredBackups !== 0;
   }
 
-  /** The endpoints whose expired backups alone keep a permanent error from ending the call. */
+  /** The endpoints whose expired backups alone keep a permanent error or a missing lookup table from ending the call. */
   get unconfirmedBackups(): EndpointMask {
-    return this.lastError?.isTransient === false && this.indeterminateReason === undefined ? this.expiredBackups : 0;
+    const isRejected = this.lastError?.isTransient === false || this.lastError?.code === "lookup_table_unavailable";
+    return isRejected && this.indeterminateReason === undefined ? this.expiredBackups : 0;
   }
 
   startBackoff(now: number): void {

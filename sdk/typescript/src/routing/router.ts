@@ -179,7 +179,9 @@ export class Router {
     // The executor has judged the backup's bytes alike, unless it accepted them after an earlier call and a reload.
     // An error about the token may overtake the backup's acceptance, and a trigger time in the future becomes valid.
     const isVariable = ["missing_scope", "invalid_timestamp"].includes(error.code);
-    if ([400, 403, 413].includes(error.httpStatus) && !isVariable) call.expiredBackups &= ~(link.mask & call.lateCalls);
+    const isInvalid = [400, 403, 413].includes(error.httpStatus) && !isVariable;
+    // An executor that had accepted the backup would have its lookup tables.
+    if (isInvalid || error.code === "lookup_table_unavailable") call.expiredBackups &= ~(link.mask & call.lateCalls);
     if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
     if (mayResend && this.#tryResend(call, error, now)) return;

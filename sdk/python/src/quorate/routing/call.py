@@ -71,8 +71,9 @@ class Call:
         return self.indeterminate_reason is not None or self.expired_backups != 0
 
     def list_unconfirmed_backups(self) -> int:
-        """Returns the endpoints whose expired backups alone keep a permanent error from ending the call."""
-        is_rejected = self.last_error is not None and not self.last_error.is_transient
+        """Returns the endpoints whose expired backups alone keep a permanent or table error from ending the call."""
+        error = self.last_error
+        is_rejected = error is not None and (not error.is_transient or error.code == "lookup_table_unavailable")
         return self.expired_backups if is_rejected and self.indeterminate_reason is None else 0
 
     def start_backoff(self, now: float) -> None:

@@ -220,7 +220,9 @@ class Router:
         call.last_error = error
         # The executor has judged the backup's bytes alike, unless it accepted them after an earlier call and a reload.
         # An error about the token may overtake the backup's acceptance, and a trigger time in the future becomes valid.
-        if error.http_status in (400, 403, 413) and error.code not in ("missing_scope", "invalid_timestamp"):
+        is_invalid = error.http_status in (400, 403, 413) and error.code not in ("missing_scope", "invalid_timestamp")
+        # An executor that had accepted the backup would have its lookup tables.
+        if is_invalid or error.code == "lookup_table_unavailable":
             call.expired_backups &= ~(link.mask & call.late_calls)
         may_resend = error.is_transient and call.fixed_index is None
         if call.list_holders() or (may_resend and self._try_resend(call, error, now)):
