@@ -2,9 +2,14 @@
 //!
 //! An endpoint can answer a probe and fail every transaction. After a failed transaction, a probe therefore only starts a
 //! trial, which the next failed transaction ends at once.
+//!
+//! A request that a short window ends has no reply, whether the endpoint holds transactions or only replies late. The
+//! blocks tell the two apart.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
+
+use quorate_types::Slot;
 
 /// An endpoint is down once it has only failed for this long, or for the whole window of a transaction. Repeats cover a
 /// shorter outage.
@@ -19,6 +24,20 @@ const IDLE_DURATION_RANGE: Range<Duration> = Duration::from_secs(7)..Duration::f
 const TRIAL_DELAYS_S: [u64; 4] = [1, 3, 9, 30];
 /// Probes that are answered for this long end the outage for good.
 const TRIAL_DURATION: Duration = Duration::from_secs(60);
+/// An endpoint holds transactions if this many requests in a row are abandoned...
+const MIN_ABANDONED_COUNT: u32 = 3;
+/// ...and nothing that it got lands in this many further blocks, which are the turns of four leaders.
+const MAX_LANDING_DELAY_BLOCKS: Slot = 16;
+
+/// The requests that were abandoned since an endpoint last replied to a transaction, or one of its transactions landed.
+#[derive(Clone, Copy, Default)]
+struct AbandonedRequests {
+    count: u32,
+    /// The confirmed height when `count` reached [`MIN_ABANDONED_COUNT`].
+    height: Option<Slot>,
+    /// Each further one is a failure.
+    are_lost: bool,
+}
 
 #[derive(Default)]
 pub(super) struct EndpointStatus {
@@ -35,6 +54,7 @@ pub(super) struct EndpointStatus {
     failed_trial_count: usize,
     /// No trial starts before this time.
     next_trial_at: Option<Instant>,
+    abandoned: AbandonedRequests,
     /// The endpoint has turned the last call away or left it unanswered, so an answer to `getHealth` would prove nothing.
     pub needs_send_probe: bool,
 }
@@ -67,7 +87,31 @@ impl EndpointStatus {
     }
 
     pub fn record_probe_answer(&mut self, now: Instant) {
-        if self.failed_transaction_count == 0 || now >= *self.answered_since.get_or_insert(now) + TRIAL_DURATION {
+        if self.failed_transaction_count == 0 {
+            let abandoned = self.abandoned;
+            self.record_transaction_answer(now);
+            self.abandoned = abandoned;
+        } else if now >= *self.answered_since.get_or_insert(now) + TRIAL_DURATION {
+            self.record_transaction_answer(now);
+        }
+    }
+
+    /// Records a request that its deadline or a stop has ended early, at the confirmed `height`. Returns whether it is a
+    /// failure.
+    pub fn record_abandoned_request(&mut self, height: Option<Slot>) -> bool {
+        self.needs_send_probe = true;
+        self.abandoned.count = self.abandoned.count.saturating_add(1);
+        self.abandoned.height =
+            self.abandoned.height.or(height.filter(|_| self.abandoned.count >= MIN_ABANDONED_COUNT));
+        self.abandoned.are_lost
+    }
+
+    /// `has_landing`: the confirmed block of `height` has a transaction that this endpoint got.
+    pub fn record_block(&mut self, now: Instant, height: Slot, has_landing: bool) {
+        if !has_landing {
+            self.abandoned.are_lost |=
+                self.abandoned.height.is_some_and(|start| height >= start + MAX_LANDING_DELAY_BLOCKS);
+        } else if std::mem::take(&mut self.abandoned).are_lost {
             self.record_transaction_answer(now);
         }
     }
@@ -131,6 +175,36 @@ mod tests {
     #[should_panic(expected = "a trial has used up an id")]
     fn known_issue_endpoint_that_fails_every_transaction_gets_no_second_one() {
         assert!(list_trial_times_s(60).len() == 1, "a trial has used up an id");
+    }
+
+    /// Offers a transaction in each block of 200 ms while the endpoint is up, and abandons its request. Returns the heights
+    /// of those that do not land.
+    fn list_lost_heights(is_forwarded: impl Fn(Slot) -> bool) -> Vec<Slot> {
+        let (mut status, start, mut heights) = (EndpointStatus::default(), Instant::now(), Vec::new());
+        for height in 0..600 {
+            let now = start + Duration::from_millis(200 * height);
+            status.record_probe_answer(now);
+            let is_sent = status.is_up(now);
+            assert!(is_sent || !is_forwarded(height.saturating_sub(150)), "the endpoint is down at height={height}");
+            if is_sent && status.record_abandoned_request(Some(height)) {
+                status.record_transaction_failure(now, true);
+            }
+            heights.extend((is_sent && !is_forwarded(height)).then_some(height));
+            status.record_block(now, height, is_sent && is_forwarded(height));
+        }
+        heights
+    }
+
+    #[test]
+    fn endpoint_that_holds_transactions_beyond_a_short_window_is_up_only_for_trials() {
+        let expected = Vec::from_iter((0..=20).chain([25, 40, 85, 235, 385, 535]));
+        assert_eq!(list_lost_heights(|_| false), expected);
+        assert_eq!(list_lost_heights(|height| height >= 100), expected[..24]);
+    }
+
+    #[test]
+    fn endpoint_that_never_replies_in_the_window_stays_up_while_some_transactions_land() {
+        assert_eq!(list_lost_heights(|height| height % 10 == 0).len(), 540);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
 use quorate_transaction::Address;
+use quorate_types::Slot;
 use reqwest::header::HeaderMap;
 use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
@@ -21,6 +22,7 @@ use super::rate_limiter::{Priority, RateLimiter};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::CallError;
 use super::send_gate::SendPermit;
+use super::tip::TipPoller;
 use crate::SendFailure;
 
 /// Over HTTP/1.1 each request in progress takes a connection.
@@ -61,6 +63,7 @@ pub(super) struct EndpointSender {
     limiter: Option<RateLimiter>,
     permits: Arc<Semaphore>,
     status: Mutex<EndpointStatus>,
+    tips: Arc<TipPoller>,
     lost_count: Arc<AtomicU64>,
 }
 
@@ -80,7 +83,11 @@ fn is_forbidden(response: &Response) -> bool {
 
 impl EndpointSender {
     /// Starts probing on the current runtime. `lost_count` counts the copies that fail or are rejected.
-    pub fn start(settings: &EndpointSettings, lost_count: Arc<AtomicU64>) -> io::Result<Arc<Self>> {
+    pub fn start(
+        settings: &EndpointSettings,
+        tips: Arc<TipPoller>,
+        lost_count: Arc<AtomicU64>,
+    ) -> io::Result<Arc<Self>> {
         let url = Url::parse(&settings.url).map_err(io::Error::other)?;
         let parse_header = |(name, value): (&String, &String)| Some((name.parse().ok()?, value.parse().ok()?));
         let headers: Option<HeaderMap> = settings.headers.iter().map(parse_header).collect();
@@ -93,6 +100,7 @@ impl EndpointSender {
             limiter: settings.max_requests_per_s.map(RateLimiter::new),
             permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
             status: Mutex::default(),
+            tips,
             lost_count,
         });
         tokio::spawn(Arc::clone(&sender).probe_continuously());
@@ -109,6 +117,11 @@ impl EndpointSender {
 
     pub fn is_up(&self) -> bool {
         self.status.lock().is_up(Instant::now())
+    }
+
+    /// See [`EndpointStatus::record_block`].
+    pub fn record_block(&self, height: Slot, has_landing: bool) {
+        self.status.lock().record_block(Instant::now(), height, has_landing);
     }
 
     fn try_acquire(&self, priority: Priority) -> bool {
@@ -143,12 +156,20 @@ impl EndpointSender {
                     handle_error(error);
                 }
                 None => {
-                    sender.status.lock().needs_send_probe = true;
+                    sender.record_abandoned_request();
                     sender.replace_connection().await;
                 }
             }
         });
         Ok(())
+    }
+
+    fn record_abandoned_request(&self) {
+        let height = self.tips.get_tip().confirmed.map(|bank| bank.position.height);
+        let mut status = self.status.lock();
+        if status.record_abandoned_request(height) && status.record_transaction_failure(Instant::now(), true) {
+            tracing::warn!("{}", self.describe_error("failed", "it replies to no transaction in time, and none lands"));
+        }
     }
 
     async fn post_transaction(&self, parameters: Value) -> Response {

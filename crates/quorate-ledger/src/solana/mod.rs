@@ -172,7 +172,10 @@ impl SolanaConnection {
         let start_leaders =
             |seed| LeaderSender::start((&pool, &tips), settings.slot_duration, seed, Arc::clone(&lost_count));
         let leaders = settings.tpu_identity_seed.as_ref().map(start_leaders).transpose()?;
-        let endpoints = settings.send_endpoints.iter().map(|each| EndpointSender::start(each, Arc::clone(&lost_count)));
+        let endpoints = settings
+            .send_endpoints
+            .iter()
+            .map(|each| EndpointSender::start(each, Arc::clone(&tips), Arc::clone(&lost_count)));
         let (endpoints, market_price) =
             (endpoints.collect::<io::Result<_>>()?, MarketPrice::start(Arc::clone(&pool), &settings));
         let sender =

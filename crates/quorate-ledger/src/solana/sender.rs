@@ -134,11 +134,20 @@ impl TransactionSender {
     }
 
     pub fn record_confirmed_block(&self, block: &Block) {
+        let mut has_landings = vec![false; self.endpoints.len()];
         for entry in &block.transactions {
-            if let Some(delivery) = entry.intent_key.and_then(|key| self.find_delivery(key)) {
-                let mut delivery = delivery.lock();
-                delivery.is_confirmed |= delivery.signature == entry.signature;
+            let Some(delivery) = entry.intent_key.and_then(|key| self.find_delivery(key)) else { continue };
+            let mut delivery = delivery.lock();
+            if delivery.signature == entry.signature && !std::mem::replace(&mut delivery.is_confirmed, true) {
+                for &(target, _) in &delivery.copies {
+                    if let Target::Endpoint(index) = target {
+                        has_landings[index] = true;
+                    }
+                }
             }
+        }
+        for (endpoint, has_landing) in self.endpoints.iter().zip(has_landings) {
+            endpoint.record_block(block.slot, has_landing);
         }
     }
 

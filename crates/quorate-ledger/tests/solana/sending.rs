@@ -287,16 +287,52 @@ fn copies_stay_inside_the_rate_limit_of_an_endpoint_and_a_backlog_is_reported() 
     wait_until(|| !fixture.connection.is_saturated());
 }
 
-#[test]
-fn endpoint_that_holds_transactions_for_over_a_second_is_down_although_it_answers_probes() {
-    let runtime = create_runtime();
+/// Returns a connection whose endpoint answers only calls without a transaction.
+fn start_holding_endpoint(runtime: &Runtime) -> Fixture {
     let answer_call = async |Json(call): Json<Value>| {
         if call["params"][0].is_string() {
             std::future::pending::<()>().await;
         }
     };
-    let url = start_server(&runtime, Router::new().fallback(answer_call));
-    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }]);
+    let url = start_server(runtime, Router::new().fallback(answer_call));
+    Fixture::start_with(|own| own.send_endpoints = vec![EndpointSettings { url, ..Default::default() }])
+}
+
+#[test]
+fn endpoint_that_holds_transactions_beyond_a_short_window_is_down_until_one_lands() {
+    let runtime = create_runtime();
+    let (fixture, bytes) = (start_holding_endpoint(&runtime), create_transaction(1, TABLE, &[]));
+    let mut blocks = fixture.connection.subscribe_blocks(300).unwrap().messages;
+    let mut add_block = |entries: Vec<Value>| {
+        let mut chain = fixture.chain.lock();
+        let height = chain.confirmed_height + 1;
+        chain.transactions.insert(height, entries);
+        (chain.confirmed_height, chain.finalized_height) = (height, height);
+        drop(chain);
+        assert!(blocks.any(|block| block.unwrap().slot == height));
+    };
+    let mut keys = (0_u128..).map(|number| IntentKey(number.to_le_bytes()));
+    let mut offer_new_copy = || {
+        let key = keys.next().unwrap();
+        wait_until(|| offer_copy(&fixture, key, &bytes, DEADLINE_US - 300_000).is_none());
+        key
+    };
+    let is_up = || fixture.poll_link().unwrap().accepts_submissions;
+    wait_until(|| {
+        offer_new_copy();
+        add_block(Vec::new());
+        !is_up()
+    });
+    wait_until(|| {
+        add_block(vec![create_entry(WATCHED, offer_new_copy(), [1; 64])]);
+        is_up()
+    });
+}
+
+#[test]
+fn endpoint_that_holds_transactions_for_over_a_second_is_down_although_it_answers_probes() {
+    let runtime = create_runtime();
+    let fixture = start_holding_endpoint(&runtime);
     let mut keys = (0_u128..).map(|number| IntentKey(number.to_le_bytes()));
     wait_until(|| {
         offer_copy(&fixture, keys.next().unwrap(), &create_transaction(1, TABLE, &[]), DEADLINE_US - 1_500_000);
