@@ -14,11 +14,21 @@
 
 **Cost.** The catch-up stream has two more frames.
 
-**Open.** An executor that has just started, or was cut off, knows no earlier transaction. Another independent tester (a model) restarted one while the cluster paid a high price of its own, and it charged 424,431 lamports
-instead of 5,000 for up to 24 s (`restart_forgets_own_prices`). Taking a peer's price for the first 150 blocks would end that for a restart, and has not been tried.
-
 **Tests.** `market_price_is_not_sustained_by_the_clusters_own_transactions`, which now sends transactions, `price_of_strangers_counts_although_it_equals_the_market_price`,
 `market_price_is_the_rounded_percentile_and_at_least_the_configured_price`, `peer_supplies_the_market_price_while_the_node_fails` and `test_request_without_a_price_pays_the_market_up_to_the_fee_limit`.
 
-**Open: restart_forgets_own_prices.** Another tester (a model) restarted an ingress after the cluster had paid a high price. It paid 424,431 lamports while the others paid 5,000, for 12 to 24 s.
-The own prices are only in memory, and only the executor's own sends add to them. No fix has been tried.
+## restart_forgets_own_prices
+
+Another independent tester (a model) restarted an ingress after the cluster had paid a high price. It paid 424,431 lamports while the others paid 5,000, for 12 to 24 s.
+
+**Cause.** The own prices were only in memory, and only the executor's own sends added to them. A pause, a partition or a failed node had the same effect.
+
+**Fix.** While its price is above the floor, an executor copies each peer's list every 4 s, and at once after a start. The file `own-prices` keeps the list through a restart of all. A list has at most 1,024 prices, first those that the node reports.
+Each copy adds 2 s to a price's age, so that passing it around cannot keep it.
+
+**Not chosen.** Taking a peer's market price for the first 150 blocks fails in a rolling restart, where no peer has run that long.
+
+**Cost.** Up to one catch-up connection per second and one small synced write per 2 s for each executor, and two more frames, which an earlier release rejects without harm. The file has no times, so after a long downtime
+its prices are ignored for 90 s too. An executor that returns from a pause can overpay until its next copy, which takes a few round trips.
+
+**Tests.** `restarted_ingress_recognizes_the_clusters_own_price_in_the_list_of_a_peer`, `copy_of_an_own_price_does_not_extend_its_life` and `test_restarted_ingress_does_not_take_the_clusters_price_for_the_market`.

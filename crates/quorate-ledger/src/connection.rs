@@ -52,6 +52,14 @@ pub struct PeerAnchor {
     pub independent_fallbacks: Vec<usize>,
 }
 
+/// A price that a node reports for one of the cluster's own transactions, in micro-lamports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnPrice {
+    pub price: u64,
+    /// The time since such a transaction was last sent.
+    pub age_ms: u32,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum LedgerError {
     /// A later attempt can succeed.
@@ -305,6 +313,19 @@ pub trait LedgerConnection: Send + Sync {
 
     /// Replaces the market price until a node supplies it again.
     fn set_peer_price(&self, _price: u64) {}
+
+    /// Returns a bounded number of the prices that the market price ignores, because the cluster has paid them.
+    fn list_own_prices(&self) -> Vec<OwnPrice> {
+        Vec::new()
+    }
+
+    /// Returns whether [`Self::add_own_prices`] could lower the market price.
+    fn needs_own_prices(&self) -> bool {
+        false
+    }
+
+    /// Takes the [`Self::list_own_prices`] of another connection of the cluster.
+    fn add_own_prices(&self, _prices: &[OwnPrice]) {}
 
     /// Returns `None` if the state of a slot holds every lookup table.
     fn get_table_cache(&self) -> Option<&Arc<TableCache>> {

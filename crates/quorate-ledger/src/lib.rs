@@ -8,7 +8,8 @@ mod solana;
 
 pub use connection::{
     Block, BlockEntry, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity,
-    LinkStatus, PeerAnchor, Route, SendFailure, SendReport, Simulation, SimulationHandler, Submission, Subscription,
+    LinkStatus, OwnPrice, PeerAnchor, Route, SendFailure, SendReport, Simulation, SimulationHandler, Submission,
+    Subscription,
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{

@@ -10,6 +10,7 @@ mod file;
 mod location;
 mod log;
 mod optional_file;
+mod own_prices;
 mod refills;
 mod skipped_blocks;
 mod spending;

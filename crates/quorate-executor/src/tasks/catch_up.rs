@@ -142,6 +142,7 @@ impl Tasks {
             CatchUpFrame::AnnotationRequest => self.serve_annotations(&mut stream)?,
             CatchUpFrame::HeightAnchorRequest => self.serve_height_anchor(&mut stream)?,
             CatchUpFrame::MarketPriceRequest => self.serve_market_price(&mut stream)?,
+            CatchUpFrame::OwnPriceRequest => self.serve_own_prices(&mut stream)?,
             frame => {
                 stream.peeked_frame = Some(frame);
                 match block_on(self.node.serve_catch_up(stream.stream.get_peer(), &mut stream)) {

@@ -5,6 +5,7 @@ mod block_audit;
 mod catch_up;
 mod height_anchors;
 mod landing_audit;
+mod own_prices;
 mod peer_prices;
 
 use std::collections::BTreeSet;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use futures::executor::block_on;
 use parking_lot::Mutex;
-use quorate_config::ExecutorConfig;
+use quorate_config::{ExecutorConfig, LedgerConfig};
 use quorate_ledger::Block;
 use quorate_protocol::Slot;
 use quorate_protocol::node::{BlockEntry, ShardInput, Task};
@@ -72,6 +73,10 @@ impl Tasks {
             });
         }
         tasks.spawn("peer-prices", Placement::Any, |tasks| tasks.copy_peer_prices());
+        if matches!(tasks.config.ledger, LedgerConfig::Solana(_)) {
+            tasks.spawn("own-price-copy", Placement::Any, |tasks| tasks.copy_own_prices());
+            tasks.spawn("own-price-store", Placement::Any, |tasks| tasks.store_own_prices());
+        }
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())

@@ -1,9 +1,10 @@
 //! Follows the priority fees that recent blocks have required.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use quorate_transaction::ParsedTransaction;
 use serde::Deserialize;
@@ -12,6 +13,7 @@ use serde_json::json;
 use super::SolanaSettings;
 use super::pool::NodePool;
 use super::rate_limiter::Priority;
+use crate::OwnPrice;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// This spans a transaction's lifetime and the 150 blocks of a reply, also with 400 ms slots.
@@ -22,6 +24,8 @@ const MAX_POLL_AGE: Duration = Duration::from_secs(5);
 const MAX_PRICE_AGE: Duration = Duration::from_secs(60);
 /// Nodes see slightly different fees. After rounding, two ingresses usually pin the same price and so do not collide.
 const SIGNIFICANT_BIT_COUNT: u32 = 3;
+/// A list of own prices has those of the last reply, and then the newest.
+const MAX_LISTED_PRICE_COUNT: usize = 1024;
 
 /// The lowest price with which a transaction that writes the given accounts got into one block.
 #[derive(Deserialize)]
@@ -35,8 +39,10 @@ pub(super) struct MarketPrice {
     min_price: u64,
     /// The last price from a node or a peer, and when it arrived.
     price: Mutex<Option<(u64, Instant)>>,
-    polled_at: Mutex<Option<Instant>>,
-    /// When this executor last sent a transaction for which a node reports each price. `None`: there is no market price.
+    percentile: u8,
+    /// The prices of a node's last reply, and when it arrived.
+    last_poll: Mutex<Option<(Vec<u64>, Instant)>>,
+    /// When the cluster last sent a transaction for which a node reports each price. `None`: there is no market price.
     own_prices: Option<Mutex<HashMap<u64, Instant>>>,
 }
 
@@ -47,7 +53,8 @@ impl MarketPrice {
         let market = Arc::new(Self {
             min_price,
             price: Mutex::default(),
-            polled_at: Mutex::default(),
+            percentile,
+            last_poll: Mutex::default(),
             own_prices: (percentile > 0).then(Mutex::default),
         });
         let addresses: Vec<_> = settings.price_accounts.iter().map(ToString::to_string).collect();
@@ -55,9 +62,9 @@ impl MarketPrice {
         tokio::spawn(async move {
             while let Some(own_prices) = &published.own_prices {
                 if let Ok(fees) = pool.call_method::<Vec<FeeJson>>(call.clone(), Priority::Bulk).await {
-                    let prices = remove_own_prices(fees.iter().map(|fee| fee.prioritization_fee), &own_prices.lock());
-                    published.store_price(compute_price(prices, percentile));
-                    *published.polled_at.lock() = Some(Instant::now());
+                    let prices = fees.iter().map(|fee| fee.prioritization_fee).collect();
+                    *published.last_poll.lock() = Some((prices, Instant::now()));
+                    published.update_price(&own_prices.lock());
                 }
                 own_prices.lock().retain(|_, sent_at| sent_at.elapsed() < OWN_PRICE_DURATION);
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -78,7 +85,46 @@ impl MarketPrice {
     }
 
     pub fn is_stale(&self) -> bool {
-        self.own_prices.is_some() && self.polled_at.lock().is_none_or(|polled_at| polled_at.elapsed() > MAX_POLL_AGE)
+        self.own_prices.is_some() && self.find_polled_prices().is_none()
+    }
+
+    /// Returns the prices of the last reply, unless a peer must supply the market price.
+    fn find_polled_prices(&self) -> Option<Vec<u64>> {
+        let (prices, _) = self.last_poll.lock().clone().filter(|(_, polled_at)| polled_at.elapsed() <= MAX_POLL_AGE)?;
+        Some(prices)
+    }
+
+    fn update_price(&self, own_prices: &HashMap<u64, Instant>) {
+        if let Some(prices) = self.find_polled_prices() {
+            self.store_price(compute_price(remove_own_prices(prices.into_iter(), own_prices), self.percentile));
+        }
+    }
+
+    pub fn list_own_prices(&self) -> Vec<OwnPrice> {
+        let polled_prices = HashSet::<_>::from_iter(self.find_polled_prices().unwrap_or_default());
+        // A send waits for this lock.
+        let own_prices = self.own_prices.as_ref().map(|own_prices| own_prices.lock().clone()).unwrap_or_default();
+        let now = Instant::now();
+        let convert_entry = |(price, sent_at): (u64, Instant)| OwnPrice {
+            price,
+            age_ms: (now - sent_at).as_millis().try_into().unwrap_or(u32::MAX),
+        };
+        let prices = own_prices.into_iter().map(convert_entry).filter(|own| own.price > 0);
+        prices
+            .k_smallest_by_key(MAX_LISTED_PRICE_COUNT, |own| (!polled_prices.contains(&own.price), own.age_ms))
+            .collect()
+    }
+
+    pub fn add_own_prices(&self, prices: &[OwnPrice]) {
+        let Some(mut own_prices) = self.own_prices.as_ref().map(Mutex::lock) else { return };
+        for OwnPrice { price, age_ms } in prices {
+            // An age omits the time of its transfer. Executors that pass a price back and forth would keep it for good.
+            let age = Duration::from_millis(u64::from(*age_ms)) + POLL_INTERVAL;
+            if let Some(sent_at) = Instant::now().checked_sub(age).filter(|_| age < OWN_PRICE_DURATION) {
+                own_prices.entry(*price).and_modify(|known| *known = sent_at.max(*known)).or_insert(sent_at);
+            }
+        }
+        self.update_price(&own_prices);
     }
 
     /// Records a transaction that this executor sends. A node reports its price, or else the one that follows from its fee

@@ -56,7 +56,7 @@ pub use self::tables::{TableCache, TableEntries};
 use self::tip::{PollIntervals, TipPoller};
 use crate::{
     Block, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
-    PeerAnchor, Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
+    OwnPrice, PeerAnchor, Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
 };
 
 /// A bank accepts a blockhash that is at most 150 blocks older than its parent. So the hash of height `h` lands up to and
@@ -387,6 +387,18 @@ impl LedgerConnection for SolanaConnection {
 
     fn set_peer_price(&self, price: u64) {
         self.market_price.store_price(price);
+    }
+
+    fn list_own_prices(&self) -> Vec<OwnPrice> {
+        self.market_price.list_own_prices()
+    }
+
+    fn needs_own_prices(&self) -> bool {
+        self.market_price.get_price() > self.settings.compute_unit_price
+    }
+
+    fn add_own_prices(&self, prices: &[OwnPrice]) {
+        self.market_price.add_own_prices(prices);
     }
 
     fn get_table_cache(&self) -> Option<&Arc<TableCache>> {

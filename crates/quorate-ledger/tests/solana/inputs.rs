@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_ledger::LedgerConnection;
+use quorate_ledger::{LedgerConnection, OwnPrice};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, LOOKUP_TABLE_PROGRAM};
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
 use quorate_types::{IntentKey, Slot};
@@ -214,16 +214,24 @@ fn peer_supplies_the_market_price_while_the_node_fails() {
     wait_until(|| get_state() == (false, 1_024));
 }
 
-/// See `bug-market-price.md`.
 #[test]
-#[should_panic(expected = "the restart has raised the price")]
-fn known_issue_restarted_ingress_recognizes_the_clusters_own_price() {
+fn restarted_ingress_recognizes_the_clusters_own_price_in_the_list_of_a_peer() {
     let fees = vec![2_000_000, 2_000_000, 2_000_000, 64];
-    let fixture = Fixture::start();
-    offer_copy(&fixture, IntentKey([1; 16]), &create_priced_transaction(1, 1_000_000, 2_000_000), 0);
-    fixture.chain.lock().fees = fees.clone();
-    wait_until(|| fixture.connection.get_market_price() == 64);
+    let peer = Fixture::start();
+    offer_copy(&peer, IntentKey([1; 16]), &create_priced_transaction(1, 1_000_000, 2_000_000), 0);
+    peer.chain.lock().fees = fees.clone();
+    wait_until(|| peer.connection.get_market_price() == 64);
     let restarted = Fixture::start_with_chain(|chain| chain.fees = fees.clone());
-    wait_until(|| !restarted.connection.needs_peer_price());
-    assert!(restarted.connection.get_market_price() == 64, "the restart has raised the price");
+    wait_until(|| restarted.connection.needs_own_prices());
+    restarted.connection.add_own_prices(&peer.connection.list_own_prices());
+    wait_until(|| restarted.connection.get_market_price() == 64);
+}
+
+#[test]
+fn copy_of_an_own_price_does_not_extend_its_life() {
+    let fixture = Fixture::start();
+    let prices = [OwnPrice { price: 5, age_ms: 10_000 }, OwnPrice { price: 6, age_ms: 90_000 }];
+    fixture.connection.add_own_prices(&prices);
+    let listed = fixture.connection.list_own_prices();
+    assert!(matches!(listed[..], [OwnPrice { price: 5, age_ms: 12_000.. }]), "listed={listed:?}");
 }

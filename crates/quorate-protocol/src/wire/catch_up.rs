@@ -69,6 +69,10 @@ pub enum CatchUpFrame {
     MarketPriceRequest,
     /// In micro-lamports, if a node of the peer has supplied it recently.
     MarketPrice(Option<u64>),
+    /// Instead of `Request`. The driver serves it.
+    OwnPriceRequest,
+    /// The prices of the cluster's recent transactions, each with the milliseconds since its last send.
+    OwnPrices(Vec<(u64, u32)>),
 }
 
 impl CatchUpFrame {
