@@ -50,6 +50,8 @@ pub struct Chain {
     pub genesis_hash: Hash,
     pub confirmed_height: Slot,
     pub finalized_height: Slot,
+    /// Each request for `WATCHED` adds a confirmed and a finalized block.
+    pub advances_with_polls: bool,
     /// `getLatestBlockhash` reports this finalized block instead.
     pub reported_final_height: Option<Slot>,
     /// The node calls these blocks skipped, as after a restart from a snapshot.
@@ -209,6 +211,10 @@ async fn answer_batch(
     }
     let mut chain = chain.lock();
     chain.request_count += 1;
+    if chain.advances_with_polls && calls[0]["params"][0][0] == WATCHED.to_string() {
+        chain.confirmed_height += 1;
+        chain.finalized_height += 1;
+    }
     if chain.failed_request == Some(chain.request_count)
         || chain.failure_period.is_some_and(|period| chain.request_count.is_multiple_of(period))
     {

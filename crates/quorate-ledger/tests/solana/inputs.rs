@@ -1,8 +1,10 @@
 //! The inputs that the ingress pins: lookup tables and the market price.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_ledger::{LedgerConnection, OwnPrice};
+use itertools::Itertools;
+use quorate_ledger::{LedgerConnection, OwnPrice, TableCache};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, LOOKUP_TABLE_PROGRAM};
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
 use quorate_types::{IntentKey, Slot};
@@ -155,28 +157,24 @@ fn read_of_a_table_takes_only_the_bytes_of_a_full_one() {
     assert!(reads.all(|call| call["params"][1]["dataSlice"]["length"] == 8249));
 }
 
+/// Starts each read on the connection's own thread as soon as the previous one ends.
+fn load_table_continuously(cache: Arc<TableCache>) {
+    Arc::clone(&cache).load_tables(vec![TABLE], |_| true, |_| load_table_continuously(cache));
+}
+
 #[test]
 fn tables_take_the_requests_of_the_polls_at_the_lowest_rate_limit() {
     let fixture = Fixture::start_with(|settings| settings.max_requests_per_s = 30);
     store_table(&fixture, &[WATCHED], 0, 100);
     wait_until(|| load_table(&fixture, 1).is_some());
-    let count_calls = |is_table_read: bool| {
-        let calls = &fixture.chain.lock().calls;
-        calls.iter().filter(|call| (call["params"][0][0] == TABLE.to_string()) == is_table_read).count()
-    };
+    fixture.chain.lock().advances_with_polls = true;
+    load_table_continuously(Arc::clone(fixture.connection.get_table_cache().unwrap()));
     // Without the precedence, each read comes with over three other calls.
+    let table_address = TABLE.to_string();
     wait_until(|| {
-        fixture.chain.lock().calls.clear();
-        wait_until(|| {
-            fixture.connection.get_table_cache().unwrap().load_tables(vec![TABLE], |_| true, |_| {});
-            let mut chain = fixture.chain.lock();
-            chain.confirmed_height +=
-                Slot::from(chain.calls.last().is_some_and(|call| call["params"][0][0] == WATCHED.to_string()));
-            chain.finalized_height = chain.confirmed_height - 32;
-            drop(chain);
-            count_calls(true) >= 50
-        });
-        count_calls(false) < 75
+        let read_indexes =
+            fixture.chain.lock().calls.iter().positions(|call| call["params"][0][0] == table_address).collect_vec();
+        read_indexes.windows(51).any(|indexes| indexes[50] - indexes[0] - 50 < 75)
     });
 }
 
