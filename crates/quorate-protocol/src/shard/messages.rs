@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::compact::{CompactContent, CompactMessage};
 use super::table::IntentIndex;
+use super::voting::Voting;
 use super::{Shard, SharedQueries};
 use crate::wire::{KeyHead, Message, TimeTag};
 use crate::{ExecutorIndex, KeyPrefix};
@@ -83,6 +84,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     }
                 })
             }
+            // The counters of a recovery's source may include a landing whose outcome it has dropped.
+            Message::ChargeNotice { terms, .. } if self.shared.coverage.is_outside_retention(terms.kind) => {}
             Message::ChargeNotice { terms, request } => {
                 self.load_and_update(terms.key, |intent, context| intent.handle_charge_notice(context, terms, request))
             }
@@ -95,10 +98,17 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                     self.load_intent(outcome.key);
                 }
                 self.update_by_key(outcome.key, |intent, context| {
-                    if intent.get_voting().is_none() {
-                        intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress);
-                    } else if is_ingress {
-                        intent.add_ingress_peer(sender);
+                    // An inquiry is for a charge that no outcome has replaced here.
+                    let is_awaited =
+                        |voting: &&mut Voting| voting.has_charge_inquiry() && outcome.get_signature().is_some();
+                    match intent.get_voting_mut().filter(|voting| !is_awaited(voting)) {
+                        None => intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress),
+                        Some(voting) => {
+                            voting.handle_inquiry_denial(sender);
+                            if is_ingress {
+                                intent.add_ingress_peer(sender);
+                            }
+                        }
                     }
                 });
             }
@@ -114,6 +124,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 }
             }),
             Message::NoRecord { key, query_id, retention_floor } => self.update_by_key(key, |intent, context| {
+                if let Some(voting) = intent.get_voting_mut() {
+                    voting.handle_inquiry_denial(sender);
+                }
                 if context.header.kind.get_bound_slot().is_none_or(|slot| slot >= retention_floor) {
                     intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
                 }

@@ -106,6 +106,8 @@ struct Reservation {
     pinned_slot: Slot,
     /// Unix time of the first reservation. The log holds it only near the start of a period.
     reserved_s: Option<u64>,
+    /// Unix time at which the intent has left the retention.
+    expired_s: Option<u64>,
     /// [`State::adopted_slot`] at each increase of `amounts`, and their values before it. An adoption through that slot
     /// has subtracted no more than these.
     earlier_amounts: Vec<(Slot, BTreeMap<Budget, u64>)>,
@@ -368,7 +370,8 @@ impl State {
         reserved_s: Option<u64>,
     ) -> Reservation {
         let (pinned_slot, (amounts, earlier_amounts)) = (request.pinned_slot, Default::default());
-        let mut reservation = earlier.unwrap_or(Reservation { amounts, pinned_slot, reserved_s, earlier_amounts });
+        let mut reservation =
+            earlier.unwrap_or(Reservation { amounts, pinned_slot, reserved_s, expired_s: None, earlier_amounts });
         // No report that ends before the earlier pins has subtracted their amounts.
         if pinned_slot < reservation.pinned_slot {
             let slot = self.adopted_slot.min(reservation.pinned_slot - 1);

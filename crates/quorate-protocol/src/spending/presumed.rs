@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::{Counter, Counters, MAX_COUNTER_COUNT, SpendingMeter, SpendingReport, State};
 use crate::wire::LogRecord;
-use crate::{Budget, Cluster, ExecutorIndex, ExecutorSet, IntentKey, Slot};
+use crate::{Budget, Cluster, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PresumedSpending {
@@ -18,9 +18,20 @@ pub(super) struct PresumedSpending {
     /// By budget, the peers that have reported through the expiry of that pin, and the most by which one of those reports
     /// has exceeded this executor's counter.
     reporters: BTreeMap<Budget, (ExecutorSet, u64)>,
+    /// The slot of each peer's last report, which that peer has followed.
+    report_slots: [Slot; MAX_EXECUTOR_COUNT],
 }
 
 impl SpendingMeter {
+    /// Notes that the intent has left the retention, and returns the peers that have followed `expiry_slot`. Returns
+    /// `None` if no vote has reserved a charge, or once the period of the first call has ended.
+    pub fn find_inquiry_peers(&self, key: IntentKey, expiry_slot: Slot) -> Option<ExecutorSet> {
+        let state = &mut *self.state.lock();
+        let expired_s = *state.reservations.get_mut(&key)?.expired_s.get_or_insert(state.now_s);
+        let followers = (0..MAX_EXECUTOR_COUNT).filter(|&peer| state.presumed.report_slots[peer] >= expiry_slot);
+        (expired_s >= state.get_period_start_s(state.now_s)).then(|| followers.collect())
+    }
+
     /// Counts the votes' reservation of an intent that leaves without an outcome as spent, because it may have landed.
     pub fn spend_reservation(&self, key: IntentKey) {
         let state = &mut *self.state.lock();
@@ -29,8 +40,9 @@ impl SpendingMeter {
         state.presumed.pinned_slot = state.presumed.pinned_slot.max(reservation.pinned_slot);
         state.presumed.reporters.clear();
         let has_capacity = state.presumed.counters.len() < MAX_COUNTER_COUNT;
+        let is_current = reservation.expired_s.is_none_or(|time_s| time_s >= state.get_period_start_s(state.now_s));
         for (budget, amount) in reservation.amounts {
-            if has_capacity || !state.is_optional(budget) {
+            if is_current && (has_capacity || !state.is_optional(budget)) {
                 state.set_presumed(budget, state.get_presumed(budget).saturating_add(amount));
             }
         }
@@ -51,6 +63,7 @@ impl SpendingMeter {
     /// Notes the `report` of `sender`, and refunds the presumed amounts for which it was the last one missing.
     pub fn refund_presumed_spending(&self, report: &SpendingReport, sender: ExecutorIndex, cluster: &Cluster) {
         let state = &mut *self.state.lock();
+        state.presumed.report_slots[sender] = report.slot;
         let expiry_slot = state.presumed.pinned_slot.saturating_add(cluster.settings.lifetime_slots);
         if report.slot < expiry_slot || report.period_start_s != state.get_period_start_s(state.now_s) {
             return;

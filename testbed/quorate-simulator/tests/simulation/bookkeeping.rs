@@ -134,9 +134,11 @@ fn voter_that_overlooks_a_landing_until_the_end_of_the_retention_counts_it() {
         |world: &World| world.get_history().intents[&trigger.get_key()].votes.iter().any(|vote| vote.voter == B);
     assert!(world.wait_until(TIMEOUT_US, has_voted));
     world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([B]));
-    let timeout_us = retention_slots * slot_us + TIMEOUT_US;
-    assert!(world.wait_until(timeout_us, |world| world.get_unfinished_count() == 0));
+    world.run_for(retention_slots * slot_us + TIMEOUT_US);
     assert!(world.list_outcomes(B).is_empty() && sum_transfers(&world) > 0);
+    assert_eq!(list_usage(&world)[B], (0, sum_transfers(&world)));
+    world.undo_all_faults();
+    assert!(world.wait_until(TIMEOUT_US, |world| world.get_unfinished_count() == 0));
     assert_eq!(list_usage(&world)[B], (sum_transfers(&world), 0));
 }
 
@@ -269,7 +271,8 @@ fn voter_that_is_cut_off_for_the_whole_retention_counts_only_a_landing_once_all_
         if is_restarted {
             restart_executor(&mut world, A, FaultKind::Kill);
         }
-        assert!(matches!(list_usage(&world)[A], (1.., 0)), "{:?}", list_usage(&world));
+        let (spent, reserved) = list_usage(&world)[A];
+        assert!(spent + reserved > 0, "{:?}", list_usage(&world));
         finish_run(&mut world);
         world.run_for(5 * SECOND);
         assert_eq!(list_usage(&world), [(sum_transfers(&world), 0); 5], "is_restarted={is_restarted}");
@@ -355,6 +358,53 @@ fn voter_whose_blocks_trail_its_retention_floor_counts_the_landing_that_they_sho
     world.run_for(5 * SECOND);
     assert!(sum_transfers(&world) > 0);
     assert_eq!(list_usage(&world)[A], (sum_transfers(&world), 0));
+}
+
+/// A and B vote. C learns the landing from its block, after A's retention has ended and B has lost its disk.
+#[test]
+fn voter_whose_node_omits_a_landing_counts_it_although_the_other_voter_has_lost_its_disk() {
+    for (block_lag_us, is_restarted) in [(0, false), (0, true), (20 * SECOND, false), (20 * SECOND, true)] {
+        let (topology, cap) = (create_topology(&[1; 3], |_, _| 10), create_capped_settings(100).cap);
+        let mut world = start_world(Settings { cap, retention_slots: Some(10), ..Settings::new(1, topology) });
+        let receipt_loss = FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 };
+        world.apply_fault(receipt_loss.with_targets([A, B, C]));
+        world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+        world.apply_fault(FaultKind::BlockLag { delay_us: block_lag_us }.with_targets([C]));
+        let lag = world.apply_fault(FaultKind::BlockLag { delay_us: SECOND }.with_targets([B]));
+        let losses = [drop_messages(&mut world, &[A, B], &[C]), drop_messages(&mut world, &[C], &[A])];
+        let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+        world.fire_trigger(&Trigger { flags, is_abandoned: true, ..create_capped_trigger(0, A) });
+        world.run_for(100 * MS);
+        assert_eq!(count_landings(&world), 1);
+        let wipe = world.apply_fault(FaultKind::Wipe.with_targets([B]));
+        world.undo_fault(lag);
+        world.run_for(10 * SECOND);
+        if is_restarted {
+            restart_executor(&mut world, A, FaultKind::Kill);
+        }
+        losses.into_iter().chain([wipe]).for_each(|fault| world.undo_fault(fault));
+        world.run_for(30 * SECOND);
+        finish_run(&mut world);
+        world.run_for(5 * SECOND);
+        let expected = [(sum_transfers(&world), 0); 3];
+        assert_eq!(list_usage(&world), expected, "block_lag_us={block_lag_us} is_restarted={is_restarted}");
+    }
+}
+
+#[test]
+fn charge_that_has_left_the_retention_in_a_partition_ends_with_that_period() {
+    let cap = Some(CapSettings { token: get_token(), maximum: 100, period_s: 20 });
+    let mut world = start_world(Settings { cap, retention_slots: Some(10), ..create_settings() });
+    let partition = world.apply_fault(FaultKind::Partition { is_one_way: false }.with_targets([A]));
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    world.fire_trigger(&Trigger { flags, ..create_capped_trigger(0, A) });
+    world.run_until(19 * SECOND);
+    assert_ne!(list_usage(&world)[A], (0, 0));
+    world.apply_fault(FaultKind::Kill.with_targets([E]));
+    world.run_until(22 * SECOND);
+    world.undo_fault(partition);
+    world.run_for(3 * SECOND);
+    assert_eq!(list_usage(&world), [(0, 0); 4]);
 }
 
 /// See `bug-cap-counts-too-much.md`.

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use quorate_simulator::load::Figures;
 use quorate_simulator::load::sweep::{SweepSettings, run_sweep};
-use quorate_simulator::run_seed;
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, create_topology};
 
 use crate::collisions::{create_rival, start_global_world};
@@ -142,11 +141,4 @@ fn known_issue_backups_do_not_stay_deferred_in_an_overload() {
     let figures = report.sum_figures();
     let admitted_share = 1.0 - figures.rejected_count as f64 / figures.intent_count as f64;
     assert!(report.signers_per_intent / admitted_share < 3.8, "too many signers:\n{report}");
-}
-
-/// See `bug-unsynced-fee-payer-refuses-landing.md`.
-#[test]
-#[should_panic(expected = "SpendingCaps")]
-fn known_issue_voter_with_omitted_landings_counts_too_little_after_a_power_loss() {
-    assert_eq!(run_seed(91_002_331).violations, []);
 }

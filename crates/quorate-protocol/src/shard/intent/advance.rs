@@ -51,11 +51,12 @@ impl<W> Intent<W> {
             return true;
         }
         if context.shared.coverage.is_outside_retention(kind) {
-            // The floor can be ahead of the blocks, and those may still show that the charge was spent.
             let expiry_slot = kind.get_bound_slot().unwrap_or(0) + context.shared.cluster.settings.lifetime_slots;
-            let awaits_blocks = voting.get_candidates().has_charge() && !context.poll_block(expiry_slot);
+            let is_retained = voting.poll_charge_inquiry(context, expiry_slot, self.synced_peers);
+            // The inquiries of several voters must not wait for each other. The floor shows that this is no denial.
+            self.send_no_record(context);
             self.answer_clients(&Answer::OutsideRetention, answers);
-            return awaits_blocks;
+            return is_retained;
         }
         voting.release_synced_record(context);
         voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
@@ -100,15 +101,20 @@ impl<W> Intent<W> {
         is_retained
     }
 
-    /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
-    fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
-        let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
+    fn send_no_record(&mut self, context: &mut Context) {
+        let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent has a record") };
         self.record_querying_peers = ExecutorSet::EMPTY;
         for peer in std::mem::take(&mut self.querying_peers).iter() {
             let (key, retention_floor) = (context.header.key, context.shared.coverage.retention_floor);
             let message = Message::NoRecord { key, query_id: voting.get_query_id(peer), retention_floor };
             context.send_message(ExecutorSet::from_index(peer), message);
         }
+    }
+
+    /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
+    fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
+        self.send_no_record(context);
+        let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         if let Some(denying_peers) = self.clients.iter().map(|client| client.denying_peers).reduce(BitAnd::bitand) {
             let receivers = context.get_reachable_peers() - denying_peers;
             let is_retry_due = context.poll_retry() && context.try_take_tokens(receivers.len(), Urgency::Low);
