@@ -38,7 +38,9 @@ impl LoggedRequests {
     pub fn new(unfinished: &[UnfinishedIntent], spending: &SpendingMeter) -> Self {
         let mut by_intent = BTreeMap::new();
         for intent in unfinished.iter().filter(|intent| intent.terms.kind != IntentKind::DryRun) {
-            intent.requests.iter().for_each(|request| spending.restore_charge(intent.terms.key, request));
+            for request in &intent.requests {
+                spending.restore_charge(intent.terms.key, request, intent.terms.deadline_ms);
+            }
             by_intent.insert(intent.terms.key, intent.clone());
         }
         Self { by_intent, peers: Vec::new() }

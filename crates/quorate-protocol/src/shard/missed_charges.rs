@@ -49,12 +49,12 @@ pub(super) fn create_notice(spending: &SpendingMeter, terms: IntentTerms, mut re
 
 impl Context<'_> {
     /// Keeps the `request` of a landing that has been counted in the present period.
-    pub fn note_counted_landing(&mut self, request: RequestSummary) {
+    pub fn note_counted_landing(&mut self, terms: IntentTerms, request: RequestSummary) {
         let landings = &mut self.shared.missed_charges.landings;
         if landings.len() == MAX_NOTICE_COUNT {
             landings.pop_front();
         }
-        landings.push_back(CountedLanding { counted_us: self.now_us, terms: self.header.get_terms(), request });
+        landings.push_back(CountedLanding { counted_us: self.now_us, terms, request });
     }
 
     /// Notes that the intent has landed in bytes whose charge is unknown here.
@@ -89,7 +89,8 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         };
         let entries = self.intents.list_indexes().into_iter().filter_map(|index| self.intents.get(index));
         let find_certified = |Entry { header, intent }: &Entry<W>| {
-            Some((header.get_terms(), intent.get_voting()?.find_certified_charge(header.kind)?))
+            let voting = intent.get_voting()?;
+            Some((voting.get_candidates().get_charge_terms(header), voting.find_certified_charge(header.kind)?))
         };
         for (terms, request) in entries.filter_map(find_certified).take(MAX_NOTICE_COUNT) {
             send_notice(returned.peers, terms, request);

@@ -72,7 +72,7 @@ impl SpendingMeter {
     /// Returns the record that must precede a vote's, so that a restart knows the period of its reservation.
     pub fn create_reservation_record(&self, key: IntentKey, deadline_ms: u64) -> Option<LogRecord> {
         let state = self.state.lock();
-        let reserved_s = state.reservations.get(&key)?.reserved_s?;
+        let reserved_s = state.reservations.get(&key)?.reserved_s;
         let is_ambiguous = compute_window_start_s(deadline_ms) < state.get_period_start_s(reserved_s);
         is_ambiguous.then_some(LogRecord::ReservationTime(key, reserved_s))
     }

@@ -104,8 +104,8 @@ struct Reservation {
     amounts: BTreeMap<Budget, u64>,
     /// The oldest pin of those versions.
     pinned_slot: Slot,
-    /// Unix time of the first reservation. The log holds it only near the start of a period.
-    reserved_s: Option<u64>,
+    /// Unix time of the first reservation. The log holds it only near the start of a period, and else a lower bound.
+    reserved_s: u64,
     /// Unix time at which the intent has left the retention.
     expired_s: Option<u64>,
     /// [`State::adopted_slot`] at each increase of `amounts`, and their values before it. An adoption through that slot
@@ -179,15 +179,15 @@ impl SpendingMeter {
         let mut state = self.state.lock();
         state.check_charge(key, request)?;
         let now_s = state.now_s;
-        state.reserve_charge(key, request, Some(now_s));
+        state.reserve_charge(key, request, now_s);
         Ok(())
     }
 
     /// Reserves the charge of a request in the log, whatever the caps are now.
-    pub fn restore_charge(&self, key: IntentKey, request: &RequestSummary) {
+    pub fn restore_charge(&self, key: IntentKey, request: &RequestSummary, deadline_ms: u64) {
         if !request.charge.is_empty() {
             let mut state = self.state.lock();
-            let reserved_s = state.reserved_times_s.remove(&key);
+            let reserved_s = state.reserved_times_s.remove(&key).unwrap_or(compute_window_start_s(deadline_ms));
             state.reserve_charge(key, request, reserved_s);
         }
     }
@@ -198,7 +198,7 @@ impl SpendingMeter {
         let mut state = self.state.lock();
         if !state.reservations.contains_key(&key) && !state.announcements.contains_key(&key) {
             let now_s = state.now_s;
-            let reservation = state.extend_reservation(None, request, Some(now_s));
+            let reservation = state.extend_reservation(None, request, now_s);
             state.announcements.insert(key, reservation);
         }
     }
@@ -219,9 +219,9 @@ impl SpendingMeter {
         self.state.lock().reservations.contains_key(&key)
     }
 
-    /// Returns the Unix time at which a vote of this executor has reserved the intent's charge, if that is known.
+    /// Returns the Unix time at which a vote of this executor has reserved the intent's charge.
     pub fn find_reserved_s(&self, key: IntentKey) -> Option<u64> {
-        self.state.lock().reservations.get(&key)?.reserved_s
+        Some(self.state.lock().reservations.get(&key)?.reserved_s)
     }
 
     /// Releases the reservation of an intent whose votes by this executor are in no certificate.
@@ -230,15 +230,22 @@ impl SpendingMeter {
     }
 
     /// Replaces the intent's reservation by what `outcome` has spent, if one of `requests` landed. The log must get the
-    /// queued records before the outcome. `deadline_ms` is the intent's. Returns whether it is a landing of the present
-    /// period.
+    /// queued records before the outcome. `deadline_ms` dates a landing without a vote of this executor. Returns whether it
+    /// is a landing of the present period.
     pub fn count_outcome(&self, outcome: &Outcome, requests: &[RequestSummary], deadline_ms: u64) -> bool {
         let mut state = self.state.lock();
+        let has_vote = state.reservations.contains_key(&outcome.key);
         let reservation = state.release_reservation(outcome.key);
         let OutcomeStatus::Submitted { slot, .. } = outcome.status else { return false };
         let is_counted = state.counted_keys.remove(&outcome.key);
         let mut amounts = compute_spent_amounts(outcome, if is_counted { &[] } else { requests });
-        let reserved_s = reservation.as_ref().and_then(|reservation| reservation.reserved_s);
+        let window_start_s = compute_window_start_s(deadline_ms);
+        let earliest_s = match &reservation {
+            // The window was open at the vote. A settlement or an expired copy can have lowered the deadline since.
+            Some(reservation) if has_vote => reservation.reserved_s,
+            Some(announcement) => announcement.reserved_s.min(deadline_ms / 1000),
+            None => window_start_s,
+        };
         let withheld = match reservation {
             Some(reservation) => reservation.find_withheld_amounts(slot, state.adopted_slot),
             None => (slot <= state.adopted_slot).then(BTreeMap::new),
@@ -248,12 +255,10 @@ impl SpendingMeter {
                 *amount = withheld.get(budget).map_or(0, |&withheld_amount| withheld_amount.min(*amount));
             }
         }
-        let window_start_s = compute_window_start_s(deadline_ms);
         if !state.is_time_known {
             state.now_s = state.now_s.max(window_start_s);
         }
-        let earliest_s = reserved_s.unwrap_or(window_start_s);
-        let is_confirmed = earliest_s.min(deadline_ms / 1000) >= state.get_period_start_s(state.now_s);
+        let is_confirmed = earliest_s >= state.get_period_start_s(state.now_s);
         state.count_amounts(outcome.key, amounts, is_confirmed.then_some(slot));
         is_confirmed
     }
@@ -272,7 +277,7 @@ impl SpendingMeter {
     /// landing of the present period.
     pub fn add_peer_landing(&self, counters: &mut Counters, outcome: &Outcome, intent: &UnfinishedIntent) {
         let (state, deadline_ms) = (self.state.lock(), intent.terms.deadline_ms);
-        let earliest_s = intent.reserved_s.unwrap_or(compute_window_start_s(deadline_ms)).min(deadline_ms / 1000);
+        let earliest_s = intent.reserved_s.unwrap_or(compute_window_start_s(deadline_ms));
         for (budget, amount) in compute_spent_amounts(outcome, &intent.requests) {
             let counter = counters.get(&budget).copied().unwrap_or_default();
             let updated_s = counter.updated_s.max(state.now_s).max(earliest_s);
@@ -355,7 +360,7 @@ impl State {
         Ok(())
     }
 
-    fn reserve_charge(&mut self, key: IntentKey, request: &RequestSummary, reserved_s: Option<u64>) {
+    fn reserve_charge(&mut self, key: IntentKey, request: &RequestSummary, reserved_s: u64) {
         let earlier = self.reservations.remove(&key);
         self.release_reservation(key);
         let reservation = self.extend_reservation(earlier, request, reserved_s);
@@ -367,7 +372,7 @@ impl State {
         &mut self,
         earlier: Option<Reservation>,
         request: &RequestSummary,
-        reserved_s: Option<u64>,
+        reserved_s: u64,
     ) -> Reservation {
         let (pinned_slot, (amounts, earlier_amounts)) = (request.pinned_slot, Default::default());
         let mut reservation =

@@ -363,7 +363,7 @@ fn no_peer_adopts_a_presumed_landing_or_one_that_was_reserved_in_an_earlier_peri
 fn no_peer_adopts_a_logged_charge_whose_window_may_have_started_in_an_earlier_period() {
     for (deadline_ms, expected) in [(59_000, 0), (119_000, 0), (120_000, 10)] {
         let (restarted, peer, request) = (create_meter(100), create_meter(100), create_transfer("small", 10));
-        restarted.restore_charge(IntentKey::from_intent_id("a"), &request);
+        restarted.restore_charge(IntentKey::from_intent_id("a"), &request, deadline_ms);
         restarted.count_outcome(&create_landing("a", 10), &[request], deadline_ms);
         pass_reports(&restarted, &peer, 2);
         assert_eq!(

@@ -1,7 +1,7 @@
 //! An executor counts the landings that it has missed, before the peers' sums can supply them.
 
 use quorate_protocol::TokenId;
-use quorate_simulator::{CapSettings, ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, World};
+use quorate_simulator::{CapSettings, ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
 use crate::sequencer::{create_capped_trigger, start_capped_world, sum_transfers};
@@ -120,6 +120,26 @@ fn restart_of_all_counts_the_last_landings_at_executors_that_had_not_voted() {
     assert_eq!(world.get_history().ledger.landings.len(), 5);
     assert_eq!(list_counts(&world), [sum_transfers(&world); 5]);
     finish_run(&mut world);
+}
+
+/// Each executor in turn settles an id just before its request arrives, and the others land it.
+#[test]
+fn landing_that_races_a_settlement_counts_on_a_replaced_disk() {
+    let mut world = start_capped_world(create_settings(), 1_000);
+    for index in ALL {
+        let (trigger, ingress) = (create_capped_trigger(&world, index as u64, index), (index + 1) % 5);
+        let loss = drop_messages(&mut world, &[index], &ALL);
+        world.fire_trigger(&Trigger { settles: true, is_abandoned: true, ..trigger });
+        world.fire_trigger(&create_capped_trigger(&world, index as u64, ingress));
+        world.run_for(SECOND);
+        world.undo_fault(loss);
+        world.run_for(SECOND);
+    }
+    assert_eq!(world.get_history().ledger.landings.len(), 5);
+    restart_executor(&mut world, A, FaultKind::Wipe);
+    finish_run(&mut world);
+    world.run_for(3 * SECOND);
+    assert_eq!(list_counts(&world), [sum_transfers(&world); 5]);
 }
 
 #[test]

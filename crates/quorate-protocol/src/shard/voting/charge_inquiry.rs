@@ -49,7 +49,8 @@ impl Voting {
         let trailing = peers - followers;
         if !trailing.is_empty() && is_retry_due && context.try_take_tokens(trailing.len(), Urgency::Low) {
             for request in self.candidates.list_summaries().into_iter().filter(|request| !request.charge.is_empty()) {
-                let notice = create_notice(context.queries.get_spending(), context.header.get_terms(), request);
+                let terms = self.candidates.get_charge_terms(context.header);
+                let notice = create_notice(context.queries.get_spending(), terms, request);
                 context.send_message(trailing, notice);
             }
             context.send_message(trailing, Message::AcknowledgementRequest { key: context.header.key });
