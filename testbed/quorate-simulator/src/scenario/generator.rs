@@ -35,6 +35,8 @@ const LAYOUTS: [&[usize]; 12] = [
 const CHAIN_SEED_PERIOD: u64 = 5;
 /// One in this many seeds has tokens, compute-unit prices and a cap.
 const TOKEN_SEED_PERIOD: u64 = 3;
+/// Every seed that is a multiple of this number runs without the retention's grace, so that more intents meet the floor.
+const NO_GRACE_SEED_PERIOD: u64 = 2;
 const SNAPSHOT_COUNT: usize = 3;
 const FAULT_KIND_COUNT: usize = 37;
 /// The fault kinds with a number below this one restart their targets.
@@ -109,6 +111,7 @@ fn draw_settings(seed: u64, random: &mut ChaCha8Rng) -> Settings {
     settings.checkpoint_interval_us = choose(random, &[30 * MS, 200 * MS, SECOND]);
     settings.deferred_lookup_fraction = choose(random, &[0.0, 0.05, 0.5]);
     settings.retention_slots = random.random_bool(0.3).then(|| settings.lifetime_slots + random.random_range(1..=6));
+    settings.has_retention_grace = !seed.is_multiple_of(NO_GRACE_SEED_PERIOD);
     settings.preemption_fraction = choose(random, &[0.0, 0.1, 0.5]);
     settings.measures_ledger_delay = random.random_bool(0.2);
     if seed.is_multiple_of(CHAIN_SEED_PERIOD) {

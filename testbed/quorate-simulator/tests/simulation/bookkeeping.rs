@@ -6,7 +6,6 @@ use std::num::NonZeroU8;
 use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{
     ActionKind, CapSettings, ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology,
-    run_seed,
 };
 
 use crate::fixture::*;
@@ -410,8 +409,8 @@ fn charge_that_has_left_the_retention_in_a_partition_ends_with_that_period() {
 /// See `bug-cap-counts-too-much.md`.
 #[test]
 fn seeds_that_have_miscounted_a_cap_under_a_retention_keep_every_guarantee() {
-    for seed in [27_016_993, 27_018_715, 32_008_351, 34_002_334, 34_004_206] {
-        assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+    for seed in [27_016_993, 27_018_715, 32_008_351, 34_002_334, 34_004_206, 91_002_331, 92_001_607] {
+        check_seed(seed);
     }
 }
 

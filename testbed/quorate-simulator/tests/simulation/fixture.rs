@@ -1,7 +1,8 @@
 use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome};
 use quorate_simulator::checkers::check_history;
 use quorate_simulator::{
-    CallId, FaultId, FaultKind, IntentHistory, RollbackScope, SECOND, Settings, Trigger, World, create_topology,
+    CallId, FaultId, FaultKind, IntentHistory, RollbackScope, SECOND, Scenario, Settings, Trigger, World,
+    create_topology,
 };
 
 pub const A: ExecutorIndex = 0;
@@ -73,6 +74,15 @@ pub fn await_outcome(world: &mut World, call: CallId) -> Outcome {
     match world.get_result(call) {
         Some(Answer::Final { outcome, .. }) => outcome,
         answer => panic!("answer={answer:?}, expected a final one"),
+    }
+}
+
+/// Expects every guarantee to hold in the scenario of `seed`, with and without the retention's grace.
+pub fn check_seed(seed: u64) {
+    let mut scenario = Scenario::generate(seed);
+    for has_retention_grace in [false, true] {
+        scenario.settings.has_retention_grace = has_retention_grace;
+        assert_eq!(scenario.run().violations, [], "seed={seed} has_retention_grace={has_retention_grace}");
     }
 }
 

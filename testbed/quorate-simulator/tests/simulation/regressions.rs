@@ -1,7 +1,7 @@
 //! One schedule for each bug in the journal that a script reaches.
 
 use quorate_protocol::{Answer, Phase};
-use quorate_simulator::{FaultKind, MS, Pin, SECOND, Settings, Trigger, run_seed};
+use quorate_simulator::{FaultKind, MS, Pin, SECOND, Settings, Trigger};
 
 use crate::fixture::*;
 
@@ -114,7 +114,7 @@ fn crash_directly_after_activation_leaves_the_disk_complete() {
 #[test]
 fn seeds_that_once_failed_keep_every_guarantee() {
     for seed in [15275, 15894, 691354] {
-        assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+        check_seed(seed);
     }
 }
 
