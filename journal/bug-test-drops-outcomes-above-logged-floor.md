@@ -6,3 +6,8 @@
 It looks that outcome up in the index, which keeps the entries of dropped outcomes until its next merge. The only merge usually preceded the retention, and so hid the mistake.
 
 **Fix.** The test logs the floor, and forces each order of the merge and the retention. `store_that_has_dropped_outcomes_above_the_logged_floor_is_a_loss` is the order that failed. The product is unchanged.
+
+## Other races in the storage tests
+
+- Two tests of `mixed_histories.rs` truncated a segment of an open store before they wrote it. The scrubber could find it empty and replace it. With a pause after the truncation, 5 and 6 of 16 runs failed. They now write in place.
+- The log tests address frames by index, and a stall of 100 ms added an empty frame (found by reading). They now set a `seal_delay` of an hour, and `idle_log_records_the_sync_of_its_last_frame` covers the default.

@@ -7,7 +7,7 @@ use std::fs;
 use common::log::*;
 use common::*;
 use quorate_storage::format::{BLOCK_BYTES, FRAME_HEADER_BYTES, FrameHeader};
-use quorate_storage::{MAX_RECORD_BYTES, RecordBatch, StorageError};
+use quorate_storage::{LogOptions, MAX_RECORD_BYTES, RecordBatch, StorageError};
 
 fn erase_frame(frame: &Frame) {
     modify_file(&frame.path, |bytes| bytes[frame.offset..][..FRAME_HEADER_BYTES].fill(0));
@@ -30,6 +30,14 @@ fn concurrent_appends_replay_in_order() {
     let reopened = open_log(root.path()).unwrap();
     assert!(reopened.indexes.iter().eq(appends.iter().map(|(_, index)| index)));
     assert_eq!(reopened.log.get_mark(), appends[299].0);
+}
+
+#[test]
+fn idle_log_records_the_sync_of_its_last_frame() {
+    let root = tempfile::tempdir().unwrap();
+    let log = open_log_with_options(root.path(), LogOptions::default()).unwrap().log;
+    let ticket = append_record(&log, 0);
+    wait_until(|| list_frames(root.path()).iter().any(|frame| frame.header.synced_position == ticket));
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn few_foreign_records_are_detected_and_never_read_as_absent() {
     let name = "outcomes/0000000000.segment";
     let foreign_bytes = fs::read(other.path().join(name)).unwrap()[..SEGMENT_HEADER_BYTES + 2 * RECORD_BYTES].to_vec();
     let store = open_store(own.path()).unwrap();
-    modify_file(&own.path().join(name), |bytes| bytes[..foreign_bytes.len()].copy_from_slice(&foreign_bytes));
+    modify_file_in_place(&own.path().join(name), |bytes| bytes[..foreign_bytes.len()].copy_from_slice(&foreign_bytes));
     // The store fails, because the key may be anywhere. An import would otherwise wait for a repair that never comes.
     assert!(store.import(&[create_outcome(0)]).unwrap_err().is_mixed_histories());
     assert!(store.read(create_outcome(0).key).unwrap_err().is_corrupt() && store.sync().is_err());
@@ -244,6 +244,6 @@ fn foreign_sparse_segment_that_is_copied_over_an_open_store_hides_no_key() {
     store.set_retention_floor(1024);
     wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
     let (store, name) = (open_store(own.path()).unwrap(), "outcomes/0000000000.segment");
-    fs::copy(other.path().join(name), own.path().join(name)).unwrap();
+    modify_file_in_place(&own.path().join(name), |bytes| *bytes = fs::read(other.path().join(name)).unwrap());
     assert!(store.read(create_outcome(5).key).unwrap_err().is_mixed_histories());
 }

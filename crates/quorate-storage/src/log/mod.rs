@@ -48,11 +48,14 @@ pub struct LogOptions {
     pub segment_bytes: u64,
     /// The log fails when more than this waits for the disk.
     pub max_backlog_bytes: usize,
+    /// After this long without an append, an empty frame records that the last frame was synced. Without it, replay
+    /// could not tell an overwritten sector of the last frame from a torn write.
+    pub seal_delay: Duration,
 }
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { segment_bytes: 8 << 20, max_backlog_bytes: 256 << 20 }
+        Self { segment_bytes: 8 << 20, max_backlog_bytes: 256 << 20, seal_delay: Duration::from_millis(100) }
     }
 }
 

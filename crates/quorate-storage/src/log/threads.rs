@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use quorate_scheduling::ThreadPacer;
@@ -22,9 +22,6 @@ use crate::file::StorageFile;
 const SPARE_SEGMENT_COUNT: usize = 2;
 /// Truncated segments are kept for reuse up to this size, which is several seconds of the highest write rate.
 const MAX_FREE_BYTES: u64 = 512 << 20;
-/// After this long without an append, an empty frame records that the last frame was synced. Without it, replay
-/// could not tell an overwritten sector of the last frame from a torn write.
-const SEAL_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Segments {
     /// The segment of `location`, then the spare ones.
@@ -182,7 +179,7 @@ impl Shared {
             } else if queue.is_closing {
                 break;
             } else if is_unsealed {
-                is_seal_due = self.writer_signal.wait_for(&mut queue, SEAL_DELAY).timed_out();
+                is_seal_due = self.writer_signal.wait_for(&mut queue, self.options.seal_delay).timed_out();
             } else {
                 is_seal_due = false;
                 self.writer_signal.wait(&mut queue);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use std::time::Duration;
 
 use quorate_storage::format::{BLOCK_BYTES, FrameHeader};
 use quorate_storage::{Log, LogListener, LogOptions, RecordBatch, StorageError, Ticket};
@@ -35,8 +36,9 @@ pub struct OpenedLog {
     pub indexes: Vec<u64>,
 }
 
+/// Only the closing of the log writes an empty frame, so a stall of the test does not change the frames' indexes.
 pub fn create_log_options() -> LogOptions {
-    LogOptions { segment_bytes: LOG_SEGMENT_BYTES, ..LogOptions::default() }
+    LogOptions { segment_bytes: LOG_SEGMENT_BYTES, seal_delay: Duration::from_secs(3600), ..LogOptions::default() }
 }
 
 pub fn open_log(path: &Path) -> Result<OpenedLog, StorageError> {

@@ -5,7 +5,7 @@
 pub mod log;
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -79,6 +79,15 @@ pub fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     modify(&mut bytes);
     fs::write(path, bytes).unwrap();
+}
+
+/// Like [`modify_file`] for a file of an open store, whose scrubber would replace a segment that it finds empty.
+pub fn modify_file_in_place(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    modify(&mut bytes);
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&bytes, 0).unwrap();
+    file.set_len(bytes.len() as u64).unwrap();
 }
 
 /// Copies a directory file by file, in an order that depends on `seed`, and skips files that vanish meanwhile.

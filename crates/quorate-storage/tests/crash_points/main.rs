@@ -25,7 +25,8 @@ fn log_keeps_every_acknowledged_record_at_every_crash_point() {
     let root = create_root();
     let disk = Disk::attach(&root.path().join("log"), 1);
     disk.lock().images = Some(Vec::new());
-    let log = open_log(root.path()).unwrap().log;
+    let options = LogOptions { segment_bytes: LOG_SEGMENT_BYTES, ..LogOptions::default() };
+    let log = open_log_with_options(root.path(), options).unwrap().log;
     let mut tickets = Vec::new();
     for index in 0..RECORD_COUNT {
         let mut batch = RecordBatch::new();
