@@ -24,6 +24,13 @@ so the file needs no checksum, no sync and no new format version.
 unsafe: three disks with the same damage may have held a refusal's only copies. A third copy of every hash would add 8% to the store, and only require one more fault.
 **Expected failure:** `known_issue_segment_that_is_lost_with_its_index_entries_is_quarantined`.
 
+## A rewrite before the index is rebuilt
+
+**Found by** a model, by reading, and repeated in a test. The retention or a completion rewrote a segment whose damaged record had a damaged index page too. The new digest lacked that record, so the rebuild
+took it for a dropped one. Its id then read as absent on that disk, and nothing recorded a loss.
+
+**Fix.** Such a rewrite waits for the rebuild. **Test:** `rewrite_of_a_segment_keeps_a_damaged_record_whose_index_page_is_damaged_too`.
+
 ## The simulator's damage
 
 The simulator damages outcomes down to one intact copy, also beside two lost disks. For an id that the retention can drop it keeps three copies. With one, 1 of 600 seeds (83000599) left three calls `pending`,

@@ -148,8 +148,11 @@ impl Shared {
         match apply_retention(&self.layout, segment_number, floor, &find_hashes)? {
             RetentionResult::Postponed { required_floor: slot } => *required_floor = slot,
             RetentionResult::Finished { records } => {
-                if let Some(records) = records {
-                    self.rewrite_segment(segment_number, &records, &HashMap::new())?;
+                match records.map_or(Ok(()), |records| self.rewrite_segment(segment_number, &records, &HashMap::new()))
+                {
+                    // The index is being rebuilt.
+                    Err(error) if error.is_corrupt() => return self.check_failure().map(|()| false),
+                    result => result?,
                 }
                 self.retention_cursor.store(segment_number + 1, Ordering::Relaxed);
                 let checkpoint = &mut self.appender.lock().checkpoint;

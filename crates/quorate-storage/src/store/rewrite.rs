@@ -12,7 +12,8 @@ use crate::error::{DecodeError, Result, StorageError};
 
 impl Shared {
     /// Replaces an indexed segment with `records`. `damaged_hashes` may have the key hashes of the damaged ones, by their
-    /// sequence numbers. The caller holds the `rewrite_lock`.
+    /// sequence numbers. The caller holds the `rewrite_lock`. It reports a corruption and changes nothing if a hash awaits the
+    /// rebuild of its index run.
     pub fn rewrite_segment(&self, number: u64, records: &[Record], damaged_hashes: &HashMap<u64, u64>) -> Result<()> {
         let (layout, manifest) = (&self.layout, &self.manifest);
         let sequences = number * layout.segment_capacity..(number + 1) * layout.segment_capacity;
@@ -28,6 +29,11 @@ impl Shared {
             };
             if let Some((sequence, _)) = sequences.zip(records).find(is_foreign) {
                 return Err(self.report_mixed_histories(sequence));
+            }
+            // The new digest would lack such a record, and the rebuild of the run would then take it for a dropped one.
+            let record_count = damaged_sequences.iter().filter(|s| !hashes.contains_key(s)).count() as u64;
+            if record_count > 0 && run.is_corrupt() {
+                return Err(DecodeError::UnknownKeys { record_count }.into_corrupt(&layout.get_segment_path(number), 0));
             }
         }
         let mut summary = SegmentSummary::new(layout, number, records, NO_STAMP);
