@@ -13,5 +13,14 @@ outcomes that the index still lists.
 
 **Tests.** `sparse_segment_without_its_header_or_bitmap_needs_no_peer`, `record_that_verifies_under_another_sequence_number_is_quarantined`.
 
-**Open.** A damaged record whose index entry is lost too makes its disk incomplete, so three such disks do not start a cluster. Nothing then proves which id it
-was. `known_issue_record_that_has_lost_its_index_entry_too_is_quarantined` shows it.
+## With a part of the hashes
+
+**Found by** an independent tester (a model): `bitmap_damage_drops_intact_records`. With one more flipped bit in the index run, or without the run, a start deleted 111 to 5,000 intact records, and three such disks never started.
+
+**Cause.** A record counted without its hash only if no hash at all was known. A run with a bad page, or `key-hashes`, gives some of them.
+
+**Fix.** A rebuild of the index also reads the segment without any hash, and takes that result if the manifest's digest confirms it. Otherwise the disk is incomplete as before, but keeps each record that verifies and that no hash contradicts.
+
+**Tests.** `sparse_segment_without_its_bitmap_and_a_part_of_its_hashes_needs_no_peer`, `sparse_segment_with_an_unknown_record_is_a_loss_and_keeps_the_others`.
+
+**Limit.** The digest confirms nothing if a record is damaged too, or if no release with a manifest has verified the segment. The disk then counts as [having lost records with their index entries](bug-record-and-index-entry-lost.md).

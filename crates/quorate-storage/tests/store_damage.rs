@@ -146,6 +146,101 @@ fn sparse_segment_without_its_header_or_bitmap_needs_no_peer() {
     assert!(scan_outcomes(&store) == Some(outcomes));
 }
 
+/// Creates a closed store of `COUNT` outcomes, of which the first three segments have dropped every second one. The file
+/// `key-hashes` has the hashes of a part of the third. Returns the outcomes that are left.
+fn create_half_dropped_store(root: &Path) -> Vec<Outcome> {
+    let end_index = 3 * SEGMENT_CAPACITY;
+    let create = |index| Outcome { is_slot_bound: index < end_index && index % 2 == 1, ..create_outcome(index) };
+    let mut outcomes = Vec::from_iter((0..COUNT).map(create));
+    let store = open_store(root).unwrap();
+    store.import(&outcomes).unwrap();
+    store.sync().unwrap();
+    wait_until(|| store.get_statistics().index_entry_count == 1024 && store.get_statistics().run_count == 1);
+    drop(store);
+    let store = open_store(root).unwrap();
+    store.set_retention_floor(end_index);
+    wait_until(|| store.scan(end_index - 1, 1).unwrap().outcomes.is_empty());
+    outcomes.retain(|outcome| !outcome.is_slot_bound);
+    outcomes
+}
+
+/// Keeps the modification time, as a fault of the device does.
+fn flip_bit(path: &Path, offset: usize) {
+    let time = path.metadata().unwrap().modified().unwrap();
+    modify_file_in_place(path, |bytes| bytes[offset] ^= 1);
+    fs::File::open(path).unwrap().set_modified(time).unwrap();
+}
+
+#[test]
+fn sparse_segment_without_its_bitmap_and_a_part_of_its_hashes_needs_no_peer() {
+    // A start finds the first two kinds of damage, and the open store the third.
+    let damages: [Damage; 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| modify_file(path, |bytes| bytes[2 * PAGE_BYTES + 100] ^= 1),
+        |path| flip_bit(path, 2 * PAGE_BYTES + 100),
+    ];
+    for (case_index, (segment_number, damage)) in [2, 0, 0].into_iter().zip(damages).enumerate() {
+        let root = tempfile::tempdir().unwrap();
+        let outcomes = create_half_dropped_store(root.path());
+        let [segment_paths, run_paths] =
+            ["segment", "index"].map(|name| list_files(&root.path().join("outcomes"), name));
+        flip_bit(&segment_paths[segment_number], SEGMENT_HEADER_BYTES);
+        damage(&run_paths[0]);
+        for _ in 0..2 {
+            let store = open_store(root.path()).unwrap();
+            wait_until(|| scan_outcomes(&store).is_some() || store.get_failure().is_some());
+            assert!(scan_outcomes(&store).as_ref() == Some(&outcomes), "case_index={case_index}");
+            assert!(outcomes.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(*outcome)));
+        }
+    }
+}
+
+#[test]
+fn sparse_segment_with_an_unknown_record_is_a_loss_and_keeps_the_others() {
+    // The first flip makes the record verify under another sequence number.
+    for offset in [0, 50] {
+        let root = tempfile::tempdir().unwrap();
+        let (mut outcomes, directory) = (create_half_dropped_store(root.path()), root.path().join("outcomes"));
+        for offset in [SEGMENT_HEADER_BYTES, BITMAP_END + 3 * RECORD_BYTES + offset] {
+            flip_bit(&directory.join("0000000002.segment"), offset);
+        }
+        outcomes.remove(SEGMENT_CAPACITY as usize + 3);
+        list_files(&directory, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
+        assert!(open_store(root.path()).err().unwrap().is_corrupt(), "offset={offset}");
+        let options = StoreOptions { drops_unknown_records: true, ..create_store_options() };
+        let store = OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+        assert!(outcomes.iter().all(|outcome| store.read(outcome.key).unwrap() == Some(*outcome)), "offset={offset}");
+    }
+}
+
+#[test]
+fn rewrite_of_a_segment_keeps_a_damaged_record_whose_index_page_is_damaged_too() {
+    for is_retention in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (segment_paths, run_paths) = create_store(root.path());
+        let create = |index| Outcome { is_slot_bound: index != 9, ..create_outcome(index) };
+        let copies = Vec::from_iter((0..SEGMENT_CAPACITY).map(create));
+        let store = open_store(root.path()).unwrap();
+        if is_retention {
+            assert!(store.complete_outcomes(0..1, &copies).unwrap());
+        } else {
+            // An earlier release has filled the segment.
+            fs::remove_file(root.path().join("outcomes/parity")).unwrap();
+        }
+        modify_file_in_place(&segment_paths[0], |bytes| bytes[get_record_offset(9) + 20] ^= 1);
+        modify_file_in_place(&run_paths[0], |bytes| bytes[2 * PAGE_BYTES..].fill(0));
+        if is_retention {
+            store.set_retention_floor(SEGMENT_CAPACITY);
+            wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
+        } else {
+            wait_until(|| store.complete_outcomes(0..1, &copies).unwrap());
+        }
+        let key = create_outcome(9).key;
+        wait_until(|| store.read(key).is_ok() || store.is_quarantined(key));
+        assert!(store.is_quarantined(key), "is_retention={is_retention}");
+    }
+}
+
 #[test]
 fn record_that_verifies_under_another_sequence_number_is_quarantined() {
     let root = tempfile::tempdir().unwrap();

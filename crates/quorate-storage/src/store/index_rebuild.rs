@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use super::digest::Digest;
 use super::key_hashes::KeyHashFile;
-use super::manifest::{Manifest, create_stamp, read_stamp};
+use super::manifest::{Manifest, NO_STAMP, create_stamp, read_stamp};
 use super::output::Pace;
 use super::parity::recover_hashes;
 use super::run::Run;
 use super::run_builder::{COLLECTED_OFFSET_BITS, EntryCollector};
-use super::segment::{Layout, Record, list_damaged_sequences, salvage_segment, write_segment};
+use super::segment::{Layout, Record, SegmentReader, list_damaged_sequences, salvage_segment, write_segment};
 use super::verification::{SegmentSummary, Verifier};
 use crate::error::{DecodeError, Result};
 
@@ -54,9 +54,8 @@ impl IndexRebuild<'_> {
     fn read_segment(&self, number: u64) -> Result<(Vec<Record>, HashMap<u64, u64>)> {
         let (layout, path) = (self.layout, self.layout.get_segment_path(number));
         let stamp = read_stamp(&path);
-        let mut records = salvage_segment(layout, number, &|sequences| self.find_hashes(sequences))?;
+        let (mut records, mut hashes) = self.salvage_records(number)?;
         let mut unknown_sequences = list_damaged_sequences(layout, number, &records);
-        let mut hashes = self.find_hashes(&unknown_sequences)?;
         unknown_sequences.retain(|sequence| !hashes.contains_key(sequence));
         recover_hashes(layout, number, &records, &mut unknown_sequences, &mut hashes);
         let mut summary = SegmentSummary::new(layout, number, &records, stamp);
@@ -90,6 +89,33 @@ impl IndexRebuild<'_> {
             None => {
                 let sequence = number * layout.segment_capacity;
                 return Err(DecodeError::MixedHistories { sequence }.into_corrupt(&path, 0));
+            }
+        }
+        Ok((records, hashes))
+    }
+
+    /// Returns the records of a segment, and the key hashes that the index files have of the damaged ones.
+    fn salvage_records(&self, number: u64) -> Result<(Vec<Record>, HashMap<u64, u64>)> {
+        let layout = self.layout;
+        let mut records = salvage_segment(layout, number, &|sequences| self.find_hashes(sequences))?;
+        let damaged_sequences = list_damaged_sequences(layout, number, &records);
+        let hashes = self.find_hashes(&damaged_sequences)?;
+        if damaged_sequences.is_empty() || SegmentReader::open(layout, number).is_ok() {
+            return Ok((records, hashes));
+        }
+        // Without its header or bitmap, a sparse segment yields only the records that a hash confirms, and some hashes may
+        // be lost. The digest can confirm all records instead.
+        let unconfirmed = salvage_segment(layout, number, &|_| Ok(HashMap::new()))?;
+        let digest = SegmentSummary::new(layout, number, &unconfirmed, NO_STAMP).intact_digest;
+        if self.manifest.find_entry(number).is_some_and(|entry| entry.matches_digest(digest)) {
+            return Ok((unconfirmed, HashMap::new()));
+        }
+        if self.drops_unknown_records {
+            for sequence in damaged_sequences.into_iter().filter(|sequence| !hashes.contains_key(sequence)) {
+                let (_, index) = layout.split_sequence(sequence);
+                if let Record::Intact(outcome) = unconfirmed[index] {
+                    records[index] = Record::Intact(outcome);
+                }
             }
         }
         Ok((records, hashes))
