@@ -273,7 +273,7 @@ impl Coordinator {
         self.recovery.has_disk_moved = true;
     }
 
-    /// Reports that the store may lack outcomes that the progress claims. The recovery then copies all outcomes of its sources.
+    /// Reports that the store may lack outcomes that the progress claims. The recovery then compares all outcomes of its sources.
     pub fn mark_store_unverified(&mut self) {
         self.recovery.is_store_unverified = true;
         self.progress.copy_positions = Default::default();

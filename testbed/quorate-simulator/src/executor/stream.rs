@@ -33,6 +33,9 @@ pub(crate) struct StreamOutput(Pipe, Option<CatchUpFrame>);
 impl StreamOutput {
     /// Schedules the frame's arrival after that of the earlier ones, unless the link is or was cut.
     pub fn send(self, environment: &mut Environment) {
+        if let Some(CatchUpFrame::Keys(keys) | CatchUpFrame::KeyPage(keys, _)) = &self.1 {
+            environment.history.listed_key_count += keys.len();
+        }
         let pipe = &self.0;
         let (sender, receiver) = (to_executor_index(pipe.source), to_executor_index(pipe.destination));
         let is_routed = environment.find_route(pipe.source, receiver) == Some(pipe.destination);

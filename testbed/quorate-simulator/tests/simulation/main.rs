@@ -31,3 +31,4 @@ mod seeds;
 mod sequencer;
 mod submission;
 mod sweep;
+mod upgrades;

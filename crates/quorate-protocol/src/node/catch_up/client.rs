@@ -51,6 +51,12 @@ impl<D: Driver> Node<D> {
         connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>,
         report: impl FnOnce(&io::Result<(CatchUpReply, CopyCounts)>),
     ) {
+        let stream = match stream {
+            Ok(stream) if self.is_store_unverified && request.scope != CatchUpScope::Refusals => {
+                self.send_key_digests(peer, stream, &connect).await
+            }
+            stream => stream,
+        };
         let mut copy = StateCopy::new(self, peer, connect);
         // A floor that comes from one peer's retention must not discard what the other sources have kept.
         if request.scope != CatchUpScope::Refusals {

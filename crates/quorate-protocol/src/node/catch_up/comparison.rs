@@ -3,6 +3,7 @@
 
 use std::io;
 
+use super::key_digests::SharedOutcomes;
 use super::{CatchUpStream, CopyCounts};
 use crate::node::{Driver, Node, ShardInput};
 use crate::wire::{CatchUpFrame, Message};
@@ -28,6 +29,7 @@ impl<D: Driver> Node<D> {
         stream: &mut impl CatchUpStream,
         mut sequence: u64,
         request: &CatchUpRequest,
+        shared: &SharedOutcomes,
     ) -> io::Result<()> {
         let mut reply = self.create_reply(peer, request.scope).await?;
         let end_sequence = self.driver.get_store_status().outcome_count;
@@ -38,13 +40,14 @@ impl<D: Driver> Node<D> {
         while sequence < end_sequence && self.driver.get_monotonic_us() < end_us {
             let mut offered = Vec::new();
             for _ in 0..MAX_PAGE_COUNT {
-                let limit =
-                    (CatchUpFrame::MAX_ITEM_COUNT - offered.len()).min(end_sequence.saturating_sub(sequence) as usize);
+                let (start, limit) = shared.find_page(sequence, CatchUpFrame::MAX_ITEM_COUNT - offered.len());
+                let limit = limit.min(end_sequence.saturating_sub(start) as usize);
+                sequence = start;
                 if limit > 0 {
                     let outcomes;
-                    (outcomes, sequence) =
-                        self.driver.scan_outcomes(sequence, limit).await.map_err(io::Error::other)?;
-                    offered.extend(outcomes.into_iter().filter(is_offered));
+                    (outcomes, sequence) = self.driver.scan_outcomes(start, limit).await.map_err(io::Error::other)?;
+                    let unshared = outcomes.into_iter().filter(|outcome| !shared.contains_outcome(start, outcome));
+                    offered.extend(unshared.filter(is_offered));
                 }
             }
             stream.send_frame(CatchUpFrame::Keys(offered.iter().map(|outcome| outcome.key).collect())).await?;

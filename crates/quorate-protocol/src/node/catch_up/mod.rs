@@ -6,6 +6,7 @@ mod completion;
 mod details;
 mod gaps;
 mod inherited_damage;
+mod key_digests;
 mod overlooked;
 mod recent_landings;
 mod repair;
@@ -17,6 +18,7 @@ use std::io;
 
 pub use client::CopyCounts;
 pub use gaps::FallbackCoverage;
+pub(super) use key_digests::KeyDigests;
 pub(super) use overlooked::LandingDigests;
 
 use crate::wire::CatchUpFrame;

@@ -3,6 +3,7 @@
 use std::io;
 
 use super::CatchUpStream;
+use super::key_digests::SharedOutcomes;
 use crate::node::{ControlInput, Driver, Node, ShardInput};
 use crate::wire::CatchUpFrame;
 use crate::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, IntentKey, StorePosition};
@@ -18,7 +19,13 @@ fn create_source_error() -> io::Error {
 impl<D: Driver> Node<D> {
     /// Serves a stream that `peer` has opened. After [`io::ErrorKind::ResourceBusy`] the driver ends the process.
     pub async fn serve_catch_up(&self, peer: ExecutorIndex, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let (request, reserved_keys) = match stream.receive_frame().await? {
+        let (shared, frame) = match stream.receive_frame().await? {
+            CatchUpFrame::KeyDigests(sums) => {
+                (self.serve_key_digests(stream, sums).await?, stream.receive_frame().await?)
+            }
+            frame => (SharedOutcomes::default(), frame),
+        };
+        let (request, reserved_keys) = match frame {
             CatchUpFrame::Request(request, reserved_keys) => (request, reserved_keys),
             CatchUpFrame::RepairRequest(hashes) => return self.serve_repair(peer, stream, hashes).await,
             CatchUpFrame::DetailRequest(keys) => return self.serve_details(stream, keys).await,
@@ -33,7 +40,7 @@ impl<D: Driver> Node<D> {
             return Err(io::Error::other("this executor may lack a landing that awaits its repair"));
         }
         if matches!(request.scope, CatchUpScope::Refusals | CatchUpScope::Gap) {
-            return self.serve_comparison(peer, stream, position.outcome_count, &request).await;
+            return self.serve_comparison(peer, stream, position.outcome_count, &request, &shared).await;
         }
         self.sync_log_for_peer().await?;
         // An outcome that resolves one of these later is among the pages, or is found by the requester's repair.
@@ -43,12 +50,12 @@ impl<D: Driver> Node<D> {
             stream.send_frame(CatchUpFrame::DamagedHashes(hashes)).await?;
         }
         // The long part goes first, so that the state below is recent when it arrives.
-        self.send_pages(stream, &request, &mut position).await?;
+        self.send_pages(stream, &request, &shared, &mut position).await?;
         let reply = self.create_reply(peer, request.scope).await?;
         let (counters, period_s) = (self.spending.get_counters(), self.spending.get_period_s());
         // An intent that finishes meanwhile is in this list, among the outcomes that follow, or both.
         let unfinished = self.ask_shards(ShardInput::ListUnfinished).await.concat();
-        self.send_pages(stream, &request, &mut position).await?;
+        self.send_pages(stream, &request, &shared, &mut position).await?;
         self.send_overlooked_outcomes(stream, &request, &reserved_keys).await?;
         for intents in unfinished.chunks(CatchUpFrame::MAX_INTENT_COUNT) {
             stream.send_frame(CatchUpFrame::Unfinished(intents.to_vec())).await?;
@@ -77,18 +84,19 @@ impl<D: Driver> Node<D> {
         &self,
         stream: &mut impl CatchUpStream,
         request: &CatchUpRequest,
+        shared: &SharedOutcomes,
         position: &mut StorePosition,
     ) -> io::Result<()> {
         let end_sequence = self.driver.get_store_status().outcome_count;
         position.outcome_count = position.outcome_count.min(end_sequence);
         while position.outcome_count < end_sequence {
             let (mut outcomes, damaged_hashes);
-            (outcomes, position.outcome_count, damaged_hashes) =
-                self.scan_past_damage(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT).await?;
+            let (start, limit) = shared.find_page(position.outcome_count, CatchUpFrame::MAX_ITEM_COUNT);
+            (outcomes, position.outcome_count, damaged_hashes) = self.scan_past_damage(start, limit).await?;
             if !damaged_hashes.is_empty() {
                 stream.send_frame(CatchUpFrame::DamagedHashes(damaged_hashes)).await?;
             }
-            outcomes.retain(|outcome| request.needs_outcome(outcome));
+            outcomes.retain(|outcome| request.needs_outcome(outcome) && !shared.contains_outcome(start, outcome));
             let frame = match request.scope {
                 CatchUpScope::Outcomes => CatchUpFrame::OutcomePage(outcomes, *position),
                 _ => CatchUpFrame::KeyPage(outcomes.iter().map(|outcome| outcome.key).collect(), *position),
@@ -110,7 +118,7 @@ impl<D: Driver> Node<D> {
         let end_us = self.driver.get_monotonic_us() + MAX_FOLLOW_TIME_US;
         while self.is_ready() && self.get_view().inactive.contains(peer) && self.driver.get_monotonic_us() < end_us {
             self.driver.sleep(FOLLOW_INTERVAL_US).await;
-            self.send_pages(stream, request, &mut position).await?;
+            self.send_pages(stream, request, &SharedOutcomes::default(), &mut position).await?;
         }
         Ok(())
     }

@@ -15,12 +15,16 @@ impl<D: Driver> Node<D> {
     /// Follows the activation. Returns once the store has synced every outcome of each peer, or at once if it is verified.
     pub async fn verify_store<S: CatchUpStream>(&self, connect: impl AsyncFn(ExecutorIndex) -> io::Result<S>) {
         let mut missing = self.uncopied_peers.load();
+        let connect_with_digests = async |peer| {
+            self.update_key_digests().await;
+            self.send_key_digests(peer, connect(peer).await?, &connect).await
+        };
         while !missing.is_empty() {
             self.driver.sleep(POLL_INTERVAL_US).await;
             for peer in (missing - self.get_view().inactive).iter() {
                 let request = self.ask_control(|reply| ControlInput::CreateGapRequest(peer, reply)).await;
                 let request = CatchUpRequest { position: StorePosition::default(), followed_slot: 0, ..request };
-                if self.copy_gap(&connect, peer, request).await.is_ok() {
+                if self.copy_gap(&connect_with_digests, peer, request).await.is_ok() {
                     self.driver.sync_store().await;
                     missing.remove(peer);
                 } else {
