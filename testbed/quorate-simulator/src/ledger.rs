@@ -69,6 +69,8 @@ pub struct Ledger {
     random: ChaCha8Rng,
     /// Whether leaders queue copies and put them into abandoned blocks.
     pub(crate) is_unreliable: bool,
+    /// A rescan gets no block before this slot.
+    pub(crate) first_kept_slot: Slot,
     /// In order of arrival.
     pub landings: Vec<LandedTransaction>,
     /// The executions in abandoned blocks, in order of arrival.
@@ -87,7 +89,18 @@ impl Ledger {
         };
         let schedule = (0..SCHEDULE_BLOCK_COUNT).map(draw_block).collect();
         let (landings, abandoned, indexes) = Default::default();
-        Self { slot_us, lifetime_slots, chain, schedule, random, is_unreliable: true, landings, abandoned, indexes }
+        Self {
+            slot_us,
+            lifetime_slots,
+            chain,
+            schedule,
+            random,
+            is_unreliable: true,
+            first_kept_slot: 0,
+            landings,
+            abandoned,
+            indexes,
+        }
     }
 
     pub fn has_receipts(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use quorate_protocol::node::NodeState;
 use quorate_protocol::{
-    Answer, CapUsage, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome,
+    Answer, CapUsage, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot,
 };
 use rand::Rng;
 
@@ -354,6 +354,11 @@ impl World {
         let disk = &mut self.machines[target].disk;
         disk.is_store_unverified = true;
         disk.store.remove_outcome(missing_key);
+    }
+
+    /// Makes the ledger's nodes purge the blocks before `slot`, which every scanner has followed.
+    pub fn purge_blocks(&mut self, slot: Slot) {
+        self.environment.history.ledger.first_kept_slot = slot;
     }
 
     /// Exchanges the disk of `target`, which is down, for an empty one. Returns the first for [`World::mount_disk`].

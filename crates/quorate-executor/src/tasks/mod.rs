@@ -7,6 +7,7 @@ mod height_anchors;
 mod landing_audit;
 mod own_prices;
 mod peer_prices;
+mod rescan;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -126,6 +127,10 @@ impl Tasks {
                     if self.node.get_driver().ledger.lacks_receipts() { Placement::Any } else { Placement::Idle };
                 self.spawn("block-scanner", placement, move |tasks| tasks.scan_blocks(followed_slot));
             }
+            Task::RescanBlocks { slots } => self.spawn("block-rescan", Placement::Any, move |tasks| {
+                tasks.rescan_blocks(slots);
+                Ok(())
+            }),
             Task::Activate => self.spawn("activation", Placement::Any, |tasks| {
                 tasks.early_connections.lock().clear();
                 let (disk, time_ms) = (&tasks.node.get_driver().disk, tasks.node.get_timestamp_us() / 1000);

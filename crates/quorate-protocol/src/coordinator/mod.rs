@@ -12,13 +12,14 @@ mod progress;
 mod recovery;
 mod recovery_wait;
 mod refusal_copies;
+mod rescan;
 mod second_quorum;
 mod send_lease;
 mod stop;
 mod view;
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -78,6 +79,10 @@ pub enum Effect {
     /// Pass an empty block of `followed_slot` to every shard, then every later block.
     StartBlockScan {
         followed_slot: Slot,
+    },
+    /// Search these blocks for a landing that the store lacks, then call [`Coordinator::handle_rescan_result`].
+    RescanBlocks {
+        slots: RangeInclusive<Slot>,
     },
     /// Abandon the copies in progress, then activate every shard.
     Activate,

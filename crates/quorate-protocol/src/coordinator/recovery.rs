@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::progress::MAX_START_COUNT;
+use super::rescan::Rescan;
 use super::{Coordinator, Effect, Heartbeat, LogPosition, Phase, Progress, RecoveryWait, StopIds, StorePosition};
 use crate::{
     ExecutorIndex, ExecutorSet, Incarnation, Incarnations, LogSequence, MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus,
@@ -136,7 +137,9 @@ pub(super) struct Recovery {
     pub end_slot: Option<Slot>,
     /// The newest slot on the state feed when the incarnation was chosen.
     pub feed_slot: Slot,
-    pub is_scanning: bool,
+    /// The block scanner has started after this slot.
+    pub scan_start_slot: Option<Slot>,
+    pub rescan: Option<Rescan>,
     /// The log sequence that marks the recovery complete.
     pub completion_sequence: Option<LogSequence>,
 }
@@ -295,11 +298,16 @@ impl Coordinator {
         self.progress.has_unknown_landing || self.progress.is_possibly_old || self.recovery.has_disk_moved
     }
 
-    /// Returns whether the retention may have dropped the outcome of a landing in `slot`. It drops an outcome by its pin,
-    /// which can be a whole lifetime older than the landing.
+    /// Returns whether the retention may have dropped the outcome of a landing in `slot`.
     pub(super) fn may_have_dropped(&self, slot: Slot) -> bool {
+        slot < self.get_retained_slot()
+    }
+
+    /// Returns the first slot whose landings the retention has all kept. It drops an outcome by its pin, which can be a whole
+    /// lifetime older than the landing.
+    pub(super) fn get_retained_slot(&self) -> Slot {
         let floor = self.progress.retention_floor;
-        floor > 0 && slot < floor + self.cluster.settings.lifetime_slots
+        if floor > 0 { floor + self.cluster.settings.lifetime_slots } else { 0 }
     }
 
     /// Marks the disk as possibly old if a peer knows a start of this executor, since the disk's last recovery, that the
@@ -439,11 +447,14 @@ impl Coordinator {
                     && !is_failing(self.recovery.sources[peer])
             };
             let has_replies = has_replies && (self.get_uncopied_peers() & reachable).filter(is_working).is_empty();
+            let rescan_wait = if has_replies { self.advance_rescan(now_us, replied) } else { None };
             if self.is_disk_suspect() && !awaited.is_empty() {
                 self.recovery.wait = Some(RecoveryWait::EveryPeer { missing: awaited });
             } else if self.local.followed_slot < end_slot {
                 let followed_slot = self.local.followed_slot;
                 self.recovery.wait = Some(RecoveryWait::Blocks { followed_slot, end_slot });
+            } else if rescan_wait.is_some() {
+                self.recovery.wait = rescan_wait;
             } else if has_replies && self.decide_stop(replied, is_discovery_over) {
                 self.complete_recovery(incarnation);
             }
@@ -535,9 +546,10 @@ impl Coordinator {
     }
 
     fn start_block_scan(&mut self, followed_slot: Slot) {
-        if !std::mem::replace(&mut self.recovery.is_scanning, true) {
+        if self.recovery.scan_start_slot.is_none() {
             self.progress.followed_slot = followed_slot;
             let followed_slot = followed_slot.max(self.get_scanned_slot());
+            self.recovery.scan_start_slot = Some(followed_slot);
             self.effects.push_back(Effect::StartBlockScan { followed_slot });
         }
     }

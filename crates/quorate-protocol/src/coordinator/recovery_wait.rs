@@ -19,6 +19,10 @@ pub enum RecoveryWait {
     EveryPeer { missing: ExecutorSet },
     /// A cold start reads the blocks through `end_slot`.
     Blocks { followed_slot: Slot, end_slot: Slot },
+    /// An unverified store is compared with the old blocks, until one of `missing` replies.
+    OldBlocks { missing: ExecutorSet },
+    /// An unverified store and its sources lack a landing in `slot`, so one of `missing` must reply too.
+    MissingLanding { slot: Slot, missing: ExecutorSet },
 }
 
 impl RecoveryWait {
@@ -52,6 +56,15 @@ impl RecoveryWait {
             Self::Blocks { followed_slot, end_slot } => format!(
                 "a cold start reads the blocks through slot {end_slot}; {} remain",
                 end_slot.saturating_sub(followed_slot)
+            ),
+            Self::OldBlocks { missing } => format!(
+                "comparing the outcomes of an earlier release with the ledger's old blocks, because these peers are down: {}",
+                join_names(missing)
+            ),
+            Self::MissingLanding { slot, missing } => format!(
+                "the data directories of an earlier release lack a landing in slot {slot}, as after a partial restore; start \
+                 one of these peers: {}",
+                join_names(missing)
             ),
         }
     }

@@ -266,3 +266,18 @@ fn unverified_store_with_unlogged_hashes_logs_no_followed_slot() {
     let checkpoint = progress.checkpoint.unwrap();
     assert_eq!((progress.followed_slot, checkpoint.followed_slot, checkpoint.scanned_slot), (0, 0, 90));
 }
+
+#[test]
+fn rescan_that_never_ends_delays_an_unverified_store_for_thirty_seconds() {
+    let mut fixture = Fixture::new(create_coordinator(5));
+    fixture.coordinator.mark_store_unverified();
+    fixture.empty_peers = ExecutorSet(0b11000);
+    fixture.run_for_one_second(Phase::Recovering);
+    (1..3).for_each(|peer| fixture.receive_reply(peer, Phase::Recovering));
+    // The other two peers are heard, but are no sources.
+    (0..30).for_each(|_| fixture.run_for_one_second(Phase::Rebuilding));
+    let missing = ExecutorSet(0b11000);
+    assert_eq!(fixture.coordinator.get_recovery_wait(), Some(RecoveryWait::OldBlocks { missing }));
+    fixture.run_for_one_second(Phase::Rebuilding);
+    assert_eq!(fixture.coordinator.get_phase(), Phase::Active);
+}

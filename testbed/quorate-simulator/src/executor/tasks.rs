@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use futures::channel::mpsc::unbounded;
 use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
-use quorate_protocol::node::{BlockEntry, CopyCounts, Driver, Task};
+use quorate_protocol::node::{BlockEntry, BlockReadError, CopyCounts, Driver, Task};
 use quorate_protocol::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
 
 use super::driver::Output;
@@ -46,6 +47,7 @@ impl Process {
         match task {
             Task::FetchState { peer, request } => self.fetch_state(environment, peer, *request),
             Task::ScanBlocks { followed_slot } => self.scan_blocks(environment, followed_slot),
+            Task::RescanBlocks { slots } => self.rescan_blocks(environment, slots),
             Task::Activate => {
                 self.get_disk().has_moved = false;
                 self.spawn(async |node| {
@@ -112,6 +114,20 @@ impl Process {
                 node.get_driver().push_output(Output::Exit);
             }
             stream.close();
+        });
+    }
+
+    fn rescan_blocks(&self, environment: &Environment, slots: RangeInclusive<Slot>) {
+        let read_block = |slot| (slot, Vec::from_iter(environment.history.ledger.read_block(slot)));
+        let blocks = Vec::from_iter(slots.clone().map(read_block));
+        let first_kept_slot = environment.history.ledger.first_kept_slot;
+        self.spawn(async move |node| {
+            let subscribe = |slot| match node.get_driver().get_machine().conditions.is_ledger_cut {
+                true => Err(BlockReadError::Unavailable),
+                false if slot < first_kept_slot => Err(BlockReadError::Missing),
+                false => Ok(blocks.iter().filter(move |block| block.0 >= slot).cloned().map(Ok)),
+            };
+            node.rescan_blocks(slots, subscribe).await;
         });
     }
 

@@ -67,11 +67,13 @@ fn three_moved_disks_start_with_an_empty_one() {
     check_service(&mut world, &ALL, outcome);
 }
 
-/// Restarts the cluster without `absent`, with unverified stores at A, B and C that lack a landing.
+/// Restarts the cluster without `absent`, with unverified stores at A, B and C that lack a landing. The ledger has purged
+/// its block.
 fn start_mixed_disks(absent: &[ExecutorIndex]) -> (World, Outcome, FaultId) {
     let (mut world, outcome) = start_world_with_landing();
     // The logs are truncated behind the landing.
     world.run_for(10 * SECOND);
+    world.purge_blocks(world.get_history().ledger.landings[0].slot + 1);
     let [absence, outage] = [absent, &ALL].map(|targets| kill_executors(&mut world, targets));
     [A, B, C].into_iter().for_each(|index| world.mix_earlier_disk(index, outcome.key));
     world.undo_fault(outage);
@@ -117,7 +119,7 @@ fn three_unverified_stores_start_alone_and_copy_the_peers_that_return() {
 /// See `bug-restore-mixes-histories.md`.
 #[test]
 #[should_panic(expected = "the id has landed twice")]
-fn known_issue_three_unverified_stores_without_their_peers_land_an_id_twice() {
+fn known_issue_three_unverified_stores_without_their_peers_or_old_blocks_land_an_id_twice() {
     let (mut world, ..) = start_mixed_disks(&[D, E]);
     world.fire_trigger(&create_trigger(A));
     world.run_for(2 * SECOND);

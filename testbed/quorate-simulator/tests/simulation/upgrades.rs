@@ -1,6 +1,6 @@
 //! The first start on the data of a release whose log has no digest of the store.
 
-use quorate_protocol::{ExecutorIndex, IntentKey};
+use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, RecoveryWait, RequestFlags};
 use quorate_simulator::{FaultId, FaultKind, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -36,14 +36,14 @@ fn upgrade_cluster(world: &mut World, mixed: &[ExecutorIndex], absent: &[Executo
 
 #[test]
 fn upgrade_lists_only_the_keys_of_the_slots_in_which_two_stores_differ() {
-    for (mixed, max_key_count) in [(&[][..], 0), (&[A], 4), (&[A, B, C], 6)] {
+    for (mixed, max_key_count) in [(&[][..], 0), (&[A], 8), (&[A, B, C], 24)] {
         let mut world = start_world_with_history(create_settings(), create_trigger(A));
         let earlier_count = world.get_history().listed_key_count;
         upgrade_cluster(&mut world, mixed, &[]);
         finish_run(&mut world);
         // A missing key is listed by the source, and again in the request for its outcome.
         let key_count = world.get_history().listed_key_count - earlier_count;
-        assert!(key_count <= 4 * max_key_count, "mixed={mixed:?}, key_count={key_count}");
+        assert!(key_count <= max_key_count, "mixed={mixed:?}, key_count={key_count}");
         assert_eq!(ALL.map(|index| world.list_outcomes(index).len() as u64), [LATER_LANDING_COUNT + 1; 5]);
     }
 }
@@ -74,4 +74,44 @@ fn damaged_copy_at_the_only_holder_of_a_landing_is_inherited() {
     world.undo_fault(absence);
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     assert_eq!(count_landings(&world), 1);
+}
+
+/// The ledger has all blocks, or has purged all before that of the landing.
+#[test]
+fn three_stores_that_lack_a_landing_wait_for_a_third_reply() {
+    for is_purged in [false, true] {
+        let mut world = start_world_with_history(create_settings(), create_trigger(A));
+        let slot = world.get_history().ledger.landings[0].slot;
+        world.purge_blocks(if is_purged { slot } else { 0 });
+        world.apply_fault(FaultKind::Kill.with_targets([E]));
+        let absence = upgrade_cluster(&mut world, &[A, B, C], &[D]);
+        for _ in 0..2 {
+            world.run_for(40 * SECOND);
+            assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
+            let wait = world.find_coordinator(A).unwrap().get_recovery_wait();
+            assert_eq!(wait, Some(RecoveryWait::MissingLanding { slot, missing: to_set(&[D, E]) }));
+            [A, B, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::PowerLoss));
+        }
+        world.undo_fault(absence);
+        [A, B, C, D].into_iter().for_each(|index| await_activation(&mut world, index));
+        let call = world.fire_trigger(&create_trigger(A));
+        assert!(await_outcome(&mut world, call).get_signature().is_some());
+        finish_run(&mut world);
+    }
+}
+
+/// The retention has dropped the first landing, the ledger has purged its block, or neither.
+#[test]
+fn three_intact_stores_start_without_their_peers() {
+    for (retention_slots, first_kept_slot) in [(None, 0), (None, 400), (Some(100), 0)] {
+        let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+        let settings = Settings { retention_slots, ..create_settings() };
+        let mut world = start_world_with_history(settings, Trigger { flags, ..create_trigger(A) });
+        let has_first_landing = world.list_outcomes(A).iter().any(|outcome| outcome.key == get_key());
+        assert_eq!(has_first_landing, retention_slots.is_none());
+        world.purge_blocks(first_kept_slot);
+        upgrade_cluster(&mut world, &[], &[D, E]);
+        assert!(world.wait_until(5 * SECOND, |world| world.find_active_executors() == to_set(&[A, B, C])));
+        finish_run(&mut world);
+    }
 }
