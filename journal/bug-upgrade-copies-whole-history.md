@@ -1,12 +1,19 @@
-# The upgrade of a log without a digest keeps the cluster down for minutes (open)
+# The upgrade of a log without a digest kept the cluster down for minutes
 
-**Found by:** an independent tester (a model), as `upgrade_copies_whole_history`. With 4 million outcomes of 2571404, the first start took 25 to 43 s instead of 6 s.
+**Found by:** an independent tester (a model), as `upgrade_copies_whole_history`. With 4 million outcomes of 2571404, the first start took 25 to 53 s instead of 6 s.
 
-**Cause:** such a store is [compared with every peer](bug-restore-mixes-histories.md#logs-without-a-digest) before it votes. The nearest peer sent every outcome, and the others every key.
+**Cause:** such a store is [compared with every peer](bug-restore-mixes-histories.md#logs-without-a-digest) before it votes. Every peer sent every key, and each key cost a look-up.
 
-**Partial fix:** all sources send keys, which have a ninth of the bytes. A list fails if over 32,768 are unknown, and the next attempt copies outcomes. Two pairs of simultaneous runs took 34 and 53 s, against 47 and 60 s
-(development builds, 4 million outcomes, a load above 150 on 32 cores). Each key still costs a look-up per peer, so the outage grows with the history.
+**Fix** (`catch_up/key_digests.rs`): the start reads the store once in sequence, and sums its keys by group. The requester sends those sums before its request, and the source omits the groups whose sums equal its own.
+The landings of 64 slots form a group, so stores that stopped at different times or have different retentions differ in few groups. Refusals have no common slot, and form 4,096 groups by key.
 
-**Not tried:** digests of ranges of keys would skip the equal parts. The stores' digests depend on the order, so each store would have to compute new ones.
+Equal 128-bit sums mean equal sets of keys, so the requester gets every outcome that the full list gave it. A store's sums end before its first damaged record, and everything after them is listed as before.
+So is everything from a peer that does not know the new frame, which is why the protocol's version is unchanged.
 
-**Test:** `unverified_store_asks_for_keys_until_a_copy_fails`.
+**Measured** with the tester's script, as the time until three executors have recovered:
+
+4 million outcomes took 7.9 s, and the next start 6.5 s (one run of a development build, at a load of 290 on 32 cores).
+
+**Cost:** one more sequential read of the store, so the first start still grows with the history. The sums take about 50 bytes of memory per group.
+
+**Tests:** `upgrade_lists_only_the_keys_of_the_slots_in_which_two_stores_differ` (1,020 keys without the fix, none with it), `peer_that_returns_after_the_upgrade_lists_no_shared_key`, and those in `key_digests.rs`.
