@@ -11,7 +11,7 @@ A reviewer (a model) that had written none of them read the arguments at f39338f
 | [A theft suspends three](bug-cloned-executor.md) | Assumption | The thief has every secret. A MAC under another secret in each transaction would tell a stolen fee payer from a clone. |
 | [A rollback](bug-rollback-without-a-trace.md); [lost disks](bug-lost-disks-and-log-gaps.md) | Assumption | Three executors must answer "refused". With four, a refusal survives one rollback, but stays `pending` while two are down. |
 | [Token filters](bug-lost-details.md) | Assumption | A filtered stream must not wait. It could wait at an outcome without details. |
-| [A mixed restore](bug-restore-mixes-histories.md) | Assumption | No old blocks are readable. An unverified store that starts without all peers could rescan them. |
+| [A mixed restore](bug-restore-mixes-histories.md) | Assumption | No old blocks are readable. An unverified store that starts with only two peers now rescans them. |
 | [Two wrong clocks](bug-late-sends-and-landings.md) | Assumption | No other time source exists. The ledger's slots could outvote a large error. |
 | A request without `triggered_at_ms` | Holds for a wait in the network | A wait in a paused executor's socket has a kernel timestamp. |
 | [A cut configuration](bug-cut-configuration.md) | Assumption | The format cannot change. New files could demand a last line. |

@@ -50,21 +50,34 @@ disk incomplete (`damaged_manifest_counts_as_loss`). If both lose an entry, the 
 **Cause.** The log's progress says that the store has every landing through a slot, so no recovery copied those. Verifying the files cannot help: such a disk has the bytes of a valid
 history in which another id took that landing's sequence number.
 
-**Fix.** The first start does not believe such a log. Its recovery copies the store of every working peer from the beginning, and the active executor copies the others when they return. A flag in the
+**Fix.** The first start does not believe such a log. Its recovery compares the whole store of every working peer, and the active executor compares the others when they return. A flag in the
 fingerprint repeats that after a restart, until every peer is copied. One intact copy among the five then suffices. The same mistake on all five could leave none, so the start also looks for a key that is stored twice, which is
 what an outcome that has crossed a segment's end leaves behind. That counts as a loss.
 
-**Cost.** Each executor receives all outcomes once during the upgrade from 7eb1caa or earlier. With 3.1 million outcomes the first start took 27.8 s instead of 6.3 s, and a repetition 9.0 s
-(a development build against a release, one run, on 32 cores with a load above 100). The copy from a peer that returns takes a round trip per page of keys.
+**Cost.** The upgrade from 7eb1caa or earlier reads the store once more. The first version [sent every outcome or key](bug-upgrade-copies-whole-history.md).
 
 **Undone.** Such a directory first counted as moved, so that a cold start needed every executor. That left no gap, but an ordinary upgrade with a dead machine did not start.
 
-**Rejected.** A rescan of the blocks needs a ledger node with the whole history. File times do not show a plain `cp`.
+**Rejected.** File times do not show a plain `cp`.
 
 **Tests.** `three_unverified_stores_copy_a_landing_that_their_logs_claim`, `store_of_an_earlier_release_stays_unverified_until_the_peers_are_copied`,
 `segments_of_two_histories_beside_a_log_of_an_earlier_release_are_a_loss`, `segments_of_two_histories_with_their_own_runs_repeat_a_key`.
 
-**Open.** No fix exists without a rescan of the blocks, which was not built. Three such disks without a repeated key land the id again while the other two are down. They look like three intact disks, which must serve.
-**Expected failure:** `known_issue_three_unverified_stores_without_their_peers_land_an_id_twice`.
+## Three such disks without their peers
+
+**How it showed.** Three such disks without a repeated key look intact, and must serve while the other two are down. On real processes, 0a8c98f then landed an id of 2571404 a second time.
+
+**Fix** (`coordinator/rescan.rs`, `node/rescan.rs`). An unverified store that is about to end a cold start with two replies searches the old blocks for a landing that it lacks. If it finds one, it waits for a third reply. The search writes nothing: stores that
+have lost a landing may have lost refusals too, and a restart must find the same landing again. It can therefore only add a wait. With one dead machine there are three replies, and its result does not count.
+
+**Cost.** With two machines down, the upgrade waits for the search, for at most 30 s plus 10 s per million outcomes. A fee payer that paid for another cluster's intents before it was added makes that upgrade wait for a third peer.
+
+**Found in the fix.** With every start treated as unverified, 2 of 600 random seeds never recovered. An executor whose node had omitted a recent landing searched that block before its sources had scanned it. The search now ends at the slot that all three have followed.
+
+**Tests.** `upgrades.rs` in the simulator, and `rescan_that_never_ends_delays_an_unverified_store_for_thirty_seconds`.
+
+**Open.** The search does not see a landing whose block is purged, is past the retention, has a retired fee payer, or is not reached in time. On Solana that is nearly all of the history: the search has a sixth of a node's spare
+request rate, and was not run there. Waiting without a limit would break promise 1 for three intact disks, for hours per day of history. At the full rate, one pass over the address index could not be ended by the activation, and would delay the live blocks.
+**Expected failure:** `known_issue_three_unverified_stores_without_their_peers_or_old_blocks_land_an_id_twice`.
 
 **Limit.** A landing that all five stores lack, without a repeated key, is outside the fault model and is not detected.

@@ -29,7 +29,9 @@ impl Coordinator {
             return None;
         }
         if self.recovery.rescan.is_none() {
-            let slots = self.get_retained_slot().max(1)..=self.recovery.scan_start_slot?;
+            // A later landing may be absent only because this executor's node has omitted it. A source's scanner will see it.
+            let source_slots = replied.iter().filter_map(|peer| Some(self.recovery.sources[peer].reply?.followed_slot));
+            let slots = self.get_retained_slot().max(1)..=source_slots.fold(self.recovery.scan_start_slot?, Slot::min);
             self.effects.push_back(Effect::RescanBlocks { slots });
             let end_us = now_us + MIN_TIMEOUT_US + TIMEOUT_PER_OUTCOME_US * self.local.stored_count;
             self.recovery.rescan = Some(Rescan::Running { end_us });

@@ -115,3 +115,18 @@ fn three_intact_stores_start_without_their_peers() {
         finish_run(&mut world);
     }
 }
+
+/// A's scanner has passed the landing without seeing it, and the scanners of B and C have yet to reach it.
+#[test]
+fn landing_that_no_source_has_scanned_is_not_missing() {
+    let mut world = start_world(create_settings());
+    world.apply_fault(FaultKind::LedgerLoss { submission_fraction: 0.0, receipt_fraction: 1.0 }.with_targets(ALL));
+    let omission = world.apply_fault(FaultKind::OmittedLandings.with_targets([A]));
+    world.apply_fault(FaultKind::BlockLag { delay_us: 4 * SECOND }.with_targets([B, C, D, E]));
+    world.fire_trigger(&create_trigger(A));
+    world.run_for(3 * SECOND);
+    assert_eq!((count_landings(&world), world.list_outcomes(B).len()), (1, 0));
+    upgrade_cluster(&mut world, &[], &[D, E]);
+    world.undo_fault(omission);
+    await_activation(&mut world, A);
+}
