@@ -354,6 +354,7 @@ impl World {
         let disk = &mut self.machines[target].disk;
         disk.is_store_unverified = true;
         disk.store.remove_outcome(missing_key);
+        disk.log.remove_incomplete_sequences();
     }
 
     /// Makes the ledger's nodes purge the blocks before `slot`, which every scanner has followed.

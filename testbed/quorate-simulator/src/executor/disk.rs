@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use quorate_protocol::node::Damaged;
 use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{IntentKey, Outcome, OutcomeStatus, Slot};
+use quorate_protocol::{IntentKey, Outcome, OutcomeStatus, Progress, Slot};
 use rand::Rng;
 
 use crate::RollbackScope;
@@ -23,6 +23,15 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    /// Repeats the newest progress as a release without [`Progress::incomplete_sequences`] would have logged it.
+    pub fn remove_incomplete_sequences(&mut self) {
+        if let Some(LogRecord::Progress(progress)) =
+            self.read_records().0.into_iter().rfind(|record| matches!(record, LogRecord::Progress(_)))
+        {
+            self.append_record(&LogRecord::Progress(Box::new(Progress { incomplete_sequences: None, ..*progress })));
+        }
+    }
+
     pub fn append_record(&mut self, record: &LogRecord) {
         let mut bytes = Vec::with_capacity(128);
         record.encode(&mut bytes);

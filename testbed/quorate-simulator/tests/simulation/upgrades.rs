@@ -1,6 +1,6 @@
 //! The first start on the data of a release whose log has no digest of the store.
 
-use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, RecoveryWait, RequestFlags};
+use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, RecoveryWait, RequestFlags, TokenId};
 use quorate_simulator::{FaultId, FaultKind, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -129,4 +129,18 @@ fn landing_that_no_source_has_scanned_is_not_missing() {
     upgrade_cluster(&mut world, &[], &[D, E]);
     world.undo_fault(omission);
     await_activation(&mut world, A);
+}
+
+#[test]
+fn landing_that_an_earlier_release_knew_only_from_its_block_gets_its_token() {
+    let mut world = start_world(create_settings());
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers: to_set(&ALL) }.with_targets([E]));
+    let expected = Some(TokenId::from_name("bot"));
+    world.fire_trigger(&Trigger { token: expected, ..create_trigger(A) });
+    world.run_for(10 * SECOND);
+    assert_eq!(world.list_outcomes(E)[0].details.token, None);
+    upgrade_cluster(&mut world, &[], &[]);
+    world.undo_fault(partition);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.list_outcomes(E)[0].details.token == expected));
+    finish_run(&mut world);
 }

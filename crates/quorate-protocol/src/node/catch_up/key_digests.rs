@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 
 use super::CatchUpStream;
+use super::details::lacks_details;
 use crate::node::{Driver, Node};
 use crate::wire::CatchUpFrame;
 use crate::{ExecutorIndex, Outcome, OutcomeStatus};
@@ -111,7 +112,13 @@ impl<D: Driver> Node<D> {
             return false;
         }
         let page = self.driver.scan_outcomes(digests.end_sequence, CatchUpFrame::MAX_ITEM_COUNT).await;
-        page.map(|(outcomes, end_sequence)| digests.add_page(&outcomes, end_sequence)).is_ok()
+        let Ok((outcomes, page_end)) = page else { return false };
+        // An earlier release has not recorded which of its landings it knows only from a block.
+        if self.is_store_unverified && !self.is_ready() && outcomes.iter().any(lacks_details) {
+            self.note_incomplete_outcomes(digests.end_sequence);
+        }
+        digests.add_page(&outcomes, page_end);
+        true
     }
 
     /// Returns `stream` after `peer` has compared this store's digests. After a failure, as with a release that does not know
