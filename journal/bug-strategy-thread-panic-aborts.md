@@ -39,3 +39,13 @@ leaves the executor its vote, because the other strategies still work. Test: `te
 A strategy's own locks, and that of `eprintln!`, stay held. They block only later calls of strategies, which then time out.
 
 **Tests.** `call_is_not_halted_while_it_defers_that`, and the ids `printing` and `logging` in `tests/interop/test_refusals.py`.
+
+## disabled_strategy_in_doubt
+
+**Found by** an independent tester (a model). With a version disabled, 2 to 11% of an SDK's calls lasted until their timeout and ended in doubt.
+
+**Cause.** A 503 does not show that a backup without a reply had no effect, so the SDK resent the request until it got an outcome. The gateway checked the strategy before the window, and never gave one.
+
+**Fix.** An expired request skips that error and is refused as `window_passed`, as under the emergency stop. It is never built. **Cost:** such a call uses up its id. In one run from Tokyo with the default window, 102 of 200 calls did, and none ended in doubt.
+
+**Test.** `test_disabled_strategy_is_a_problem_and_a_transient_error`.

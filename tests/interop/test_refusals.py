@@ -72,6 +72,8 @@ def test_disabled_strategy_is_a_problem_and_a_transient_error(tmp_path: Path) ->
                     break
         else:
             pytest.fail("no intent got strategy_disabled")
+        answer = cluster.submit_intent({"intent_id": "late", "triggered_at_ms": 1_700_000_000_000, "action": action})
+        assert (answer["status"], answer["reason"]) == ("refused", "window_passed")
         command, deadline = [str(binary), "status", "--data-dir", str(tmp_path)], time.monotonic() + 60
         while "strategy_disabled" not in (text := subprocess.run(command, capture_output=True, text=True).stdout):
             assert time.monotonic() < deadline, text

@@ -95,6 +95,10 @@ impl RequestValidator<'_> {
         })
     }
 
+    pub fn has_expired(&self, intent: &Intent) -> bool {
+        intent.triggered_at_ms.is_some_and(|time_ms| time_ms.saturating_add(intent.window_ms.into()) < self.time_ms)
+    }
+
     /// Returns the slot of a slot-bound id.
     pub fn validate_intent_id(&self, intent_id: &str) -> Result<Option<Slot>, ApiError> {
         let bound_slot = parse_intent_id(intent_id)?;
