@@ -45,7 +45,8 @@ impl ExecutorEngine {
             self.held_calls.wait_for_check();
             let (health, state) = (self.get_health(), *self.state_sender.borrow());
             let (now_us, ledger_slot) = (get_monotonic_us(), self.node.get_driver().ledger.get_ledger_slot());
-            if health.is_ledger_unavailable || !state.has_quorum || state.pin_slot + MAX_FEED_LAG_SLOTS < ledger_slot {
+            let reaches_quorum = state.has_quorum || self.node.has_relay();
+            if health.is_ledger_unavailable || !reaches_quorum || state.pin_slot + MAX_FEED_LAG_SLOTS < ledger_slot {
                 unready_us = now_us;
             }
             let is_outage_over = now_us >= unready_us + RELEASE_DELAY_US || state.is_stopped;
@@ -56,7 +57,7 @@ impl ExecutorEngine {
     /// Returns whether a new intent would be accepted, and then wait for a quorum.
     fn lacks_only_quorum(&self) -> bool {
         let NodeState { has_quorum, is_stopped, .. } = *self.state_sender.borrow();
-        !(has_quorum || is_stopped)
+        !(has_quorum || is_stopped || self.node.has_relay())
             && self.health.find_status(get_monotonic_us()).is_some_and(|health| !health.is_ledger_unavailable)
     }
 

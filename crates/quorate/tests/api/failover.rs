@@ -101,6 +101,20 @@ async fn submit_during_an_outage() -> Value {
 }
 
 #[tokio::test]
+async fn ingress_that_reaches_only_its_neighbor_does_not_hold_an_intent_with_a_default_pin() {
+    let cluster = TestCluster::start().await;
+    let peers = ["eu-central", "ap-northeast"].map(String::from).to_vec();
+    cluster.apply_fault(FaultKind::LinkPartition { peers }, "us-east-1");
+    wait_until(async || cluster.get(0, "/v1/status").await.1["has_quorum"] == false).await;
+    let intent = Intent { window_ms: 60_000, ..create_intent("relayed", 0) };
+    let wait_for_outcome = wait_until(async || cluster.get(1, "/v1/intents/relayed").await.0 == 200);
+    tokio::select! {
+        answer = cluster.post_intent(0, &intent, 60_000) => panic!("answer={answer:?} without a quorum"),
+        () = wait_for_outcome => {}
+    }
+}
+
+#[tokio::test]
 async fn future_trigger_time_or_excessive_window_is_rejected_without_a_backup() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect(0).await;
