@@ -35,7 +35,7 @@ pub struct ExecutorEngine {
     pub state_sender: watch::Sender<NodeState>,
     pub health: Arc<PublishedHealth>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
-    pub held_calls: HeldCalls,
+    pub held_calls: Arc<HeldCalls>,
 }
 
 impl ExecutorEngine {
@@ -51,6 +51,13 @@ impl ExecutorEngine {
             }
             let is_outage_over = now_us >= unready_us + RELEASE_DELAY_US || state.is_stopped;
             self.start_calls(self.held_calls.release_calls(now_us, is_outage_over, state.pin_slot));
+            let expired_calls = self.held_calls.expire_waits(now_us, state.pin_slot);
+            if health.is_ledger_unavailable {
+                // A rejection keeps the id unused.
+                self.start_calls(expired_calls);
+            } else {
+                self.node.record_held_requests(expired_calls.into_iter().map(add_timeout));
+            }
         }
     }
 

@@ -71,19 +71,23 @@ async fn every_intent_lands_once_when_the_nearest_executor_is_paused_or_killed()
 async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outlasts_that_pin() {
     // On a busy machine, the resumed executors can take longer for a build than the new pin lasts.
     let mut answers = Vec::new();
-    while answers.last().is_none_or(|answer: &Value| answer["status"] != "submitted") {
+    while answers.last().is_none_or(|last: &[Value; 2]| last.iter().any(|answer| answer["status"] != "submitted")) {
         assert!(answers.len() < 3, "answers={answers:?}");
         answers.push(submit_during_an_outage().await);
     }
 }
 
-/// Returns the answer for an intent with a default pin. One that names its pin must be refused.
-async fn submit_during_an_outage() -> Value {
+/// Returns the answers for two intents with a default pin, of which the second has got `pending` and is not sent again. One
+/// that names its pin must be refused.
+async fn submit_during_an_outage() -> [Value; 2] {
     let cluster = TestCluster::start().await;
     let fault_ids = ["eu-central", "ap-northeast"].map(|region| cluster.apply_fault(FaultKind::Pause, region));
     let get_status = async || cluster.get(0, "/v1/status").await.1;
     let get_newest_slot = async || get_status().await["newest_slot"].as_u64().unwrap();
     wait_until(async || get_status().await["has_quorum"] == false).await;
+    let pending_intent = Intent { window_ms: 60_000, ..create_intent("pending", 2) };
+    assert_eq!(cluster.post_intent(0, &pending_intent, 100).await.0, 202);
+    assert_eq!(cluster.get(0, "/v1/intents/pending?wait_ms=0").await.0, 202);
     let pinned_slot = get_newest_slot().await;
     let default_intent = Intent { window_ms: 60_000, ..create_intent("default", 0) };
     let pinned_intent = Intent { window_ms: 60_000, pinned_slot: Some(pinned_slot), ..create_intent("pinned", 1) };
@@ -97,7 +101,22 @@ async fn submit_during_an_outage() -> Value {
         end_outage
     );
     assert_eq!(pinned_answer["status"], "refused", "{pinned_answer}");
-    default_answer
+    [default_answer, cluster.get(0, "/v1/intents/pending?wait_ms=60000").await.1]
+}
+
+#[tokio::test]
+async fn held_intent_that_has_got_pending_gets_an_outcome_after_a_restart_of_its_ingress() {
+    let cluster = TestCluster::start().await;
+    let fault_ids = ["eu-central", "ap-northeast"].map(|region| cluster.apply_fault(FaultKind::Pause, region));
+    let get_status = async || cluster.get(0, "/v1/status").await.1;
+    wait_until(async || get_status().await["has_quorum"] == false).await;
+    assert_eq!(cluster.post_intent(0, &Intent { window_ms: 10_000, ..create_intent("held", 0) }, 0).await.0, 202);
+    // The answer does not wait for the log.
+    let answered_slot = get_status().await["newest_slot"].as_u64();
+    wait_until(async || get_status().await["newest_slot"].as_u64() > answered_slot.map(|slot| slot + 5)).await;
+    let kill_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
+    fault_ids.into_iter().chain([kill_id]).for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
+    wait_until(async || cluster.get(1, "/v1/intents/held").await.0 == 200).await;
 }
 
 #[tokio::test]
