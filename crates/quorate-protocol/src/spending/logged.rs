@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::periods::find_carried_period_s;
 use super::{Counters, PresumedSpending, SpendingMeter, compute_window_start_s};
 use crate::IntentKey;
 use crate::wire::LogRecord;
@@ -25,6 +26,7 @@ pub struct LoggedSpending {
     pub(super) unconfirmed: Counters,
     pub(super) presumed: PresumedSpending,
     pub(super) counted_period_s: Option<u64>,
+    pub(super) carried_period_s: Option<u64>,
     /// The intents that are counted, but whose outcomes are not in the log.
     pub(super) counted_keys: BTreeSet<IntentKey>,
     /// See [`LogRecord::ReservationTime`].
@@ -40,7 +42,10 @@ impl LoggedSpending {
                 self.presumed.pinned_slot = *pinned_slot;
                 self.presumed.counters.extend(counters);
             }
-            LogRecord::SpendingPeriod(period_s) => self.counted_period_s = Some(*period_s),
+            LogRecord::SpendingPeriod(period_s) => {
+                let old_period_s = self.counted_period_s.replace(*period_s).unwrap_or(*period_s);
+                self.carried_period_s = find_carried_period_s(self.carried_period_s, old_period_s, *period_s);
+            }
             LogRecord::Charge(key, counters) => {
                 raise_counters(&mut self.counters, counters);
                 self.counted_keys.insert(*key);
@@ -99,9 +104,12 @@ impl SpendingMeter {
         let to_record = |counters| LogRecord::PresumedSpending(*pinned_slot, counters);
         state.queued_records.extend(split_counters(counters).map(to_record));
         state.queued_records.extend(split_counters(&state.unconfirmed).map(LogRecord::UnconfirmedSpending));
-        state
-            .queued_records
-            .extend(state.counted_period_s.filter(|_| !state.counters.is_empty()).map(LogRecord::SpendingPeriod));
+        let is_current = |period_s: &u64| {
+            state.unconfirmed.values().any(|counter| counter.updated_s / period_s >= state.now_s / period_s)
+        };
+        state.carried_period_s = state.carried_period_s.filter(is_current);
+        let periods_s = state.carried_period_s.into_iter().chain(state.counted_period_s);
+        state.queued_records.extend(periods_s.filter(|_| !state.counters.is_empty()).map(LogRecord::SpendingPeriod));
         state.queued_records.extend(split_counters(&state.counters).map(LogRecord::Spending));
     }
 }

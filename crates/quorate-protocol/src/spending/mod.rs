@@ -80,6 +80,8 @@ struct State {
     presumed: PresumedSpending,
     /// The `period_s` with which `counters` were summed. A log before version 5 does not name it.
     counted_period_s: Option<u64>,
+    /// The longest earlier `period_s` whose sums may be in `unconfirmed`.
+    carried_period_s: Option<u64>,
     /// See [`LoggedSpending::is_counted`].
     counted_keys: BTreeSet<IntentKey>,
     /// The times of the reservations in the log.
@@ -146,12 +148,18 @@ fn compute_window_start_s(deadline_ms: u64) -> u64 {
 
 impl SpendingMeter {
     pub fn new(logged: LoggedSpending) -> Self {
-        let LoggedSpending { counters, unconfirmed, presumed, counted_period_s, counted_keys, reserved_times_s } =
-            logged;
-        let now_s = counters.values().map(|counter| counter.updated_s).max().unwrap_or(0);
-        let state =
-            State { now_s, counters, unconfirmed, presumed, counted_period_s, counted_keys, ..State::default() };
-        Self { state: Mutex::new(State { reserved_times_s, ..state }), append_lock: Mutex::default() }
+        let state = State {
+            now_s: logged.counters.values().map(|counter| counter.updated_s).max().unwrap_or(0),
+            counters: logged.counters,
+            unconfirmed: logged.unconfirmed,
+            presumed: logged.presumed,
+            counted_period_s: logged.counted_period_s,
+            carried_period_s: logged.carried_period_s,
+            counted_keys: logged.counted_keys,
+            reserved_times_s: logged.reserved_times_s,
+            ..State::default()
+        };
+        Self { state: Mutex::new(state), append_lock: Mutex::default() }
     }
 
     /// Replaces the caps. The counters and the reservations continue.

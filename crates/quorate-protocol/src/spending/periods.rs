@@ -8,6 +8,11 @@ fn has_earlier_start(counter: &Counter, counted_period_s: u64, period_s: u64) ->
     counter.updated_s.checked_rem(counted_period_s).is_none_or(|age_s| age_s > counter.updated_s % period_s)
 }
 
+/// Returns [`State::carried_period_s`] after a change from `old_period_s` to `period_s`.
+pub(super) fn find_carried_period_s(carried_period_s: Option<u64>, old_period_s: u64, period_s: u64) -> Option<u64> {
+    carried_period_s.max((!period_s.is_multiple_of(old_period_s)).then_some(old_period_s))
+}
+
 impl SpendingMeter {
     pub fn get_period_s(&self) -> u64 {
         self.state.lock().settings.period_s
@@ -28,11 +33,16 @@ impl SpendingMeter {
 }
 
 impl State {
-    /// Marks the sums that carry over into a period of `period_s` as unconfirmed.
+    /// Marks the sums that carry over into a period of `period_s` as unconfirmed, or confirms them if that period contains
+    /// the one from which they were carried.
     pub(super) fn change_period(&mut self, period_s: u64) {
+        if self.carried_period_s.take_if(|&mut carried_s| period_s.is_multiple_of(carried_s)).is_some() {
+            self.unconfirmed.clear();
+        }
         let Some(counted_period_s) = self.counted_period_s.replace(period_s).filter(|&old_s| old_s != period_s) else {
             return;
         };
+        self.carried_period_s = find_carried_period_s(self.carried_period_s, counted_period_s, period_s);
         let carried =
             self.counters.iter().filter(|(_, counter)| has_earlier_start(counter, counted_period_s, period_s));
         self.unconfirmed.extend(carried);

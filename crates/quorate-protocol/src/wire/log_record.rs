@@ -34,7 +34,7 @@ pub enum LogRecord {
     /// The newest pin of the intents that have left the retention without an outcome, and some sums of their charges. The
     /// last value of each is the newest.
     PresumedSpending(Slot, Counters),
-    /// The `period_s` of the spending counters.
+    /// The `period_s` of the spending counters. An earlier value shows from which period a sum was carried over.
     SpendingPeriod(u64),
     /// The token of a call that has closed an intent without a request. It precedes the close.
     CloseToken(IntentKey, TokenId),

@@ -465,6 +465,30 @@ fn no_peer_adopts_the_sum_of_a_period_that_began_before_its_own() {
     }
 }
 
+#[test]
+fn peers_adopt_a_sum_again_once_its_period_is_restored() {
+    for (periods_s, expected) in [([3_600, 60, 3_600], 70), ([3_600, 60, 7_200], 70), ([3_600, 60, 600], 0)] {
+        for is_restarted in [false, true] {
+            let mut meter = create_meter(1_000);
+            meter.set_caps(create_caps(periods_s[0]));
+            land_transfer(&meter, "a", 70);
+            for period_s in periods_s {
+                if is_restarted {
+                    take_records(&meter);
+                    meter.queue_checkpoint();
+                    meter = SpendingMeter::new(replay_log(take_records(&meter), true, 0).spending);
+                }
+                meter.set_caps(create_caps(period_s));
+            }
+            let peer = create_meter(1_000);
+            peer.set_caps(create_caps(periods_s[2]));
+            pass_reports(&meter, &peer, 2);
+            let sums = [meter, peer].map(|meter| list_amounts(&meter)[1].0);
+            assert_eq!(sums, [70, expected], "periods_s={periods_s:?} is_restarted={is_restarted}");
+        }
+    }
+}
+
 /// Both executors have a landing of 10 that may be from the earlier period, and the peer also has the presumed one.
 #[test]
 fn presumed_landing_is_not_refunded_by_a_report_that_omits_an_unconfirmed_amount() {
