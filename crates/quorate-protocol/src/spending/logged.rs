@@ -95,6 +95,7 @@ impl SpendingMeter {
     /// record.
     pub fn queue_checkpoint(&self) {
         let state = &mut *self.state.lock();
+        state.redate_future_counters();
         let start_s = state.get_period_start_s(state.now_s);
         for counters in [&mut state.counters, &mut state.unconfirmed] {
             counters.retain(|budget, counter| counter.updated_s >= start_s || state.capped_budgets.contains(budget));

@@ -74,6 +74,8 @@ struct State {
     now_s: u64,
     /// Whether they still agree. After a start, `now_s` is otherwise that of the last logged landing, or zero.
     is_time_known: bool,
+    /// The first value of `now_s` after its last step.
+    steady_from_s: Option<u64>,
     counters: Counters,
     /// The parts of `counters` that may have landed in an earlier period. No peer adopts them.
     unconfirmed: Counters,
@@ -174,6 +176,7 @@ impl SpendingMeter {
     /// `now_s` is Unix time on the cluster's clock, if a quorum's clocks bound it.
     pub fn set_time(&self, now_s: Option<u64>) {
         let mut state = self.state.lock();
+        now_s.into_iter().for_each(|now_s| state.note_time(now_s));
         (state.now_s, state.is_time_known) = (now_s.unwrap_or(state.now_s), now_s.is_some());
     }
 

@@ -1,7 +1,15 @@
-//! Sums from periods of another length. One that may hold landings from before the present period stays at its executor.
+//! Sums from periods of another length, or from a wrong time. One that may hold landings from before the present period
+//! stays at its executor.
+
+use std::ops::RangeInclusive;
 
 use super::{Counter, Counters, SpendingMeter, State};
 use crate::wire::LogRecord;
+
+/// A counter that is further ahead of the time than this has a wrong date, or the time is wrong.
+const MAX_LEAD_S: u64 = 60;
+/// The changes between two readings of the time that count as no step. Threads can pass theirs out of order.
+const STEADY_CHANGES_S: RangeInclusive<i64> = -2..=MAX_LEAD_S as i64;
 
 /// Returns whether the period of `counter`, which lasts `counted_period_s`, began before the one of `period_s`.
 fn has_earlier_start(counter: &Counter, counted_period_s: u64, period_s: u64) -> bool {
@@ -33,6 +41,28 @@ impl SpendingMeter {
 }
 
 impl State {
+    /// Precedes a change of `now_s`.
+    pub(super) fn note_time(&mut self, now_s: u64) {
+        let is_steady =
+            now_s.checked_signed_diff(self.now_s).is_some_and(|change_s| STEADY_CHANGES_S.contains(&change_s));
+        self.steady_from_s = self.steady_from_s.filter(|_| is_steady).or(Some(now_s));
+    }
+
+    /// Moves the counters that are dated far ahead into the present period, once the time has had no step for a whole period.
+    /// Whichever of the two times was wrong, the true period of the amounts from before the step has then ended.
+    pub(super) fn redate_future_counters(&mut self) {
+        let now_s = self.now_s;
+        let steady_s = self.steady_from_s.map_or(0, |from_s| now_s.saturating_sub(from_s));
+        if !self.is_time_known || steady_s <= self.settings.period_s {
+            return;
+        }
+        let is_ahead = |counter: &Counter| counter.updated_s > now_s + MAX_LEAD_S;
+        self.unconfirmed.extend(self.counters.iter().filter(|(_, counter)| is_ahead(counter)));
+        for counters in [&mut self.counters, &mut self.unconfirmed, &mut self.presumed.counters] {
+            counters.values_mut().filter(|counter| is_ahead(counter)).for_each(|counter| counter.updated_s = now_s);
+        }
+    }
+
     /// Marks the sums that carry over into a period of `period_s` as unconfirmed, or confirms them if that period contains
     /// the one from which they were carried.
     pub(super) fn change_period(&mut self, period_s: u64) {

@@ -560,11 +560,31 @@ fn clocks_that_step_far_back_and_return_do_not_open_a_period_again() {
     check_reservations(&meter, &[("b", "small", 1, false)]);
 }
 
-/// See `bug-cap-counts-too-much.md`.
+/// Returns whether the cap `small` admits a transfer at each of `times_s`, with a checkpoint at each.
+fn list_admissions(meter: &SpendingMeter, times_s: impl Iterator<Item = u64>) -> Vec<bool> {
+    let is_admitted = |now_s| {
+        meter.set_time(Some(now_s));
+        meter.queue_checkpoint();
+        meter.check_charge(IntentKey::from_intent_id("b"), &create_transfer("small", 1)).is_ok()
+    };
+    times_s.map(is_admitted).collect()
+}
+
 #[test]
-#[should_panic(expected = "the cap counts too much")]
-fn known_issue_sum_that_wrong_clocks_have_dated_ahead_outlasts_its_period() {
+fn sum_that_wrong_clocks_have_dated_ahead_ends_within_two_periods() {
     let meter = step_back_after_spending(86_400, 61);
-    meter.set_time(Some(120));
-    assert_eq!(list_amounts(&meter)[1], (0, 0), "the cap counts too much");
+    assert_eq!(list_admissions(&meter, 62..180), [false; 118]);
+    assert!(meter.get_counters().values().all(|counter| counter.spent == 0));
+    assert_eq!(list_admissions(&meter, 180..182), [true; 2]);
+}
+
+#[test]
+fn clocks_that_step_back_after_a_steady_period_do_not_open_one_again() {
+    for earlier_times_s in [480..540, 599..600] {
+        let meter = create_meter(400);
+        list_admissions(&meter, 400..=600);
+        land_transfer(&meter, "a", 100);
+        let admissions = list_admissions(&meter, earlier_times_s.clone().chain([659]));
+        assert!(!admissions.contains(&true), "earlier_times_s={earlier_times_s:?}");
+    }
 }
