@@ -1,6 +1,6 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
-use quorate_protocol::{Answer, ExecutorSet, Outcome, Phase, RequestFlags};
+use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, Outcome, Phase, RequestFlags};
 use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
 
 use crate::fixture::*;
@@ -86,6 +86,35 @@ fn damaged_outcome_past_the_peers_retention_is_dropped() {
     let call = world.fire_trigger(&trigger);
     finish_run(&mut world);
     assert_eq!(world.get_result(call), Some(Answer::OutsideRetention));
+}
+
+/// Lands a slot-bound id, and damages its records at `targets` until the others have dropped theirs.
+fn damage_copies_until_expiry(targets: &[ExecutorIndex]) {
+    let mut world = start_world(Settings { retention_slots: Some(20), ..create_settings() });
+    let flags = RequestFlags { is_slot_bound: true, ..RequestFlags::default() };
+    let call = world.fire_trigger(&Trigger { flags, ..create_trigger(A) });
+    let key = await_outcome(&mut world, call).key;
+    world.run_for(3 * SECOND);
+    let peers = to_set(&ALL) - to_set(targets);
+    let partition = world.apply_fault(FaultKind::LinkPartition { peers }.with_targets(targets.iter().copied()));
+    targets.iter().for_each(|&index| world.damage_outcome(index, key));
+    world.run_for(15 * SECOND);
+    assert!(world.list_outcomes(E).is_empty());
+    assert_eq!(world.count_damaged_outcomes(), targets.len());
+    world.undo_fault(partition);
+    assert!(world.wait_until(TIMEOUT_US, |world| world.count_damaged_outcomes() == 0), "the records stay quarantined");
+}
+
+#[test]
+fn expired_outcome_that_is_damaged_on_two_disks_is_dropped() {
+    damage_copies_until_expiry(&[A, B]);
+}
+
+/// See `bug-expired-outcome-on-three-damaged-disks.md`.
+#[test]
+#[should_panic(expected = "the records stay quarantined")]
+fn known_issue_expired_outcome_that_is_damaged_on_three_disks_stays_quarantined() {
+    damage_copies_until_expiry(&[A, B, C]);
 }
 
 #[test]
