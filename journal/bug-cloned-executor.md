@@ -55,7 +55,11 @@ The first version also dropped the acknowledgements of stored outcomes, so known
 
 The two quorums share only A, so this is the usual bound: three of five tolerate no voter that votes twice. Four of five would, but then two failures end the service.
 
-The proof assumes that the ledger says nothing before its next block ([review](bug-proof-review.md)), and it copies a running process. A clone that *starts* from a copied disk could announce its incarnation in a transaction, if every bare quorum sent only while its blocks were recent.
+The proof assumes that the ledger says nothing before its next block ([review](bug-proof-review.md)). The simulated one rejects an equal signature at once, so a bare quorum could first send a claim whose bytes depend only on the id,
+and send the action if the claim's receipt says `Accepted`. **That breaks promise 1** without any clone. If that one datagram is lost, a repeated claim gets `AlreadyProcessed`, exactly as if the other side had won, and the block does not show
+who sent equal bytes. The connected quorum must then give the action up. `intent_lands_without_a_receipt` in the simulator's `bare_quorum.rs` is that schedule. Solana has no receipts, so there it would give up every action. The claim was not built.
+
+The proof also copies a running process. A clone that *starts* from a copied disk could announce its incarnation in a transaction, if every bare quorum sent only while its blocks were recent.
 That submits bytes that no client asked for, and makes a lagging scanner cost actions. Without it, the same three runs apply until a side has scanned the other's landing, with a restart of A in run 2. The peers' memory does not help, because D and E
 have heard nothing that the copy lacks. A clone on the same machine is [detected](bug-rollback-without-a-trace.md).
 **Expected failure:** `known_issue_identical_clone_across_a_partition_lands_an_id_twice`.
@@ -64,6 +68,10 @@ have heard nothing that the copy lacks. A clone on the same machine is [detected
 
 In run 1, B and C are dead, and a thief lands a transaction T. In run 2, they are cut off with a clone of A, land the same bytes T, and refuse x. The thief has the key, so it can sign any bytes that executors can. A, D and E then see the same blocks
 and messages in both runs, and get a request for x. Serving it breaks promise 4 in run 2, and waiting breaks promise 1 in run 1. They wait, because that loses no money and an operator can end it.
+
+That assumes that the thief has every secret. A MAC under another secret would expose a thief who has only the fee payer's key. **It breaks no promise of the brief once all executors have it,** and was not built because it is not small.
+The intent address has no room: it is the key and a constant, and clients compute it to find their transactions. So the MAC needs another account or instruction, which changes every transaction's bytes, and refuses those that are now within 16 bytes of the size limit.
+Old and new executors would then never match, which breaks promise 1 in a rolling upgrade while two of each are up. Every executor would also store that secret beside the key, so a thief who has copied one machine's files would still suspend the three.
 **Expected failure:** `known_issue_foreign_landing_suspends_the_only_quorum`.
 
 **When the partition heals,** a copy that is still waiting has announced the later incarnation, so the original exits when it hears of it. Whichever process

@@ -18,7 +18,8 @@ Every block that an executor can read is equal in both, so a refusal in the firs
 The accounts are the only other evidence. An intent leaves none, and a fee payer's balance is equal in both runs if a transaction repays the fee, as a relayer's does. All three nodes would be wrong at once, so balances cannot replace the block.
 
 **Not built.** An intent whose every version was pinned after the gap cannot have landed in it, and the argument does not cover its refusal. A close names only its latest expiry, so
-every shard would need the earliest slot of each intent, across restarts, and every follower its gaps.
+every shard would need the earliest slot of each intent, across restarts, and every follower its gaps. The pin of one request does not suffice, because the same id may have been sent with an older one.
+A voter that has lost its disk learns only the latest expiry from its sources, so closes, log records and the catch-up would all change. The safety argument is not short, and the cost of an error is a false refusal.
 
 **Tests.** `two_peers_that_omit_a_landing_take_nobody_past_a_gap_of_three`, `fallback_replaces_one_follower_whose_node_differs_from_the_others` and
 `test_three_executors_get_past_a_gap_with_two_peers_and_a_fallback`. They replace the tests that demanded the unsafe skip, of which one remains as

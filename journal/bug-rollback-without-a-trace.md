@@ -50,7 +50,14 @@ From u on, A, D and E have the same state, clocks and messages in both runs. The
 
 The same holds for a stop. It does not hold for `restic` or an erased write, which leave the inode of `location` or its content: [that fix](bug-refusal-precedes-renewal.md) covers them across a reboot.
 
-The second assumption is a choice. Three executors could anchor each refusal in a transaction of their own before they answer. That spends fees on bytes that no client asked for, leaves every
-refusal `pending` during a ledger outage, and cannot cover a stop, which forbids sending.
+Each way around the proof breaks a promise of the brief in a run without any rollback, so none was built. The schedules are in the simulator's `bare_quorum.rs`, and have two executors down.
+
+| Defense | Broken promise | Schedule |
+| --- | --- | --- |
+| A refusal is answered only once four executors have synced it. | 3: a late intent is not recorded as refused, but stays `pending` until a fourth returns. | `refusal_is_answered_without_the_ledger` |
+| Three executors anchor each refusal in a transaction of their own. | 3: it stays `pending` during a ledger outage. It also spends fees, and cannot cover a stop, which forbids sending. | The same |
+| A start after a reboot needs three replies. | 1: a connected quorum lands nothing after a power loss. | `intent_lands_after_a_power_loss` |
+
+Waiting for a fourth executor only while one is reachable breaks nothing, but does not help run 2, in which none is.
 
 **Expected failure:** `known_issue_rolled_back_block_device_forgets_a_refusal`.

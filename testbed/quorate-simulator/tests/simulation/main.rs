@@ -1,6 +1,7 @@
 //! Scripted and seeded runs of the simulation. Executors are named A to E, and versions x and y.
 
 mod answers;
+mod bare_quorum;
 mod bookkeeping;
 mod builds;
 mod chain;
