@@ -15,3 +15,13 @@ Node has no clock that a slew leaves alone, so no SDK uses one.
 
 **A regression of this fix: backward_slew_extends_deadline.** Another tester (a model) landed expired triggers with a window of 20 s. The SDKs kept an earlier bound only if one sample raised it by 10 ms, which
 frequent samples never do. They now compare with the lowest bound since the last one that they kept, and keep 1,024. The test is `backward_slew_extends_no_deadline_of_an_old_stamp`.
+
+## ended_slew_extends_deadline
+
+**Found by** an independent tester (a model). Fifteen seconds after a forward slew had made a bot's clock exact, the SDKs still shifted it ahead by up to 104 ms, and triggers landed that had too little time left.
+
+**Cause.** A lower bound fell only when a sample contradicted it. The last part of a slew leaves a distant executor's bound too high by less than its round trip, so none did.
+
+**Fix.** While the wall clock seems behind, each sample lowers its executor's bound to what the fastest slew allows. A late pong then costs at most a tenth of the time since the last timely one.
+
+**Test.** `ended_slew_leaves_no_correction` in each SDK.

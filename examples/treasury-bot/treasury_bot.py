@@ -11,7 +11,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from quorate import Client, ClientOptions, ExecutorClient, FinalAnswer, Instructions, Intent, Submitted
+from quorate import Client, ClientOptions, ExecutorClient, FinalAnswer, Instructions, Intent, RejectedError, Submitted
+from quorate.v1.status_pb2 import StoredOutcome
 from solders.instruction import AccountMeta, Instruction
 from solders.pubkey import Pubkey
 from solders.system_program import create_account_with_seed
@@ -24,6 +25,7 @@ WRAP_LAMPORTS = 1_000_000_000
 PAYOUT_AMOUNTS = [100, 200, 300, 400]
 MAX_ATTEMPT_COUNT = 5
 WINDOW_MS = 2_000
+READ_WAIT_MS = 10_000
 TIMEOUT_MS = 120_000
 
 
@@ -121,9 +123,24 @@ class Treasury:
                 return
         raise RuntimeError(f"step={step} was refused or failed {MAX_ATTEMPT_COUNT} times")
 
-    async def reconcile_day(self, executor: ExecutorClient) -> bool:
-        """Returns whether every step succeeded once, and the outcomes explain each balance to the unit."""
-        outcomes = await executor.find_outcomes(self.journal.list_ids())
+    async def read_outcomes(self, client: Client, options: ClientOptions) -> list[StoredOutcome]:
+        """Returns the outcomes of the journal's ids from the first executor that has them all."""
+        intent_ids = self.journal.list_ids()
+        for endpoint in options.endpoints:
+            try:
+                # An answer comes from a quorum, which need not include the executor that is read next.
+                for intent_id in intent_ids:
+                    await client.get_intent(intent_id, wait_ms=READ_WAIT_MS, executor=endpoint.name)
+                outcomes = await ExecutorClient(options, endpoint.name).find_outcomes(intent_ids)
+            except RejectedError as error:
+                print(f"skipped executor={endpoint.name}: {error}")
+                continue
+            if len(outcomes) == len(intent_ids):
+                return outcomes
+        raise RuntimeError(f"no executor has the outcomes of all {len(intent_ids)} ids")
+
+    async def reconcile_day(self, outcomes: list[StoredOutcome]) -> bool:
+        """Returns whether every step succeeded once, and `outcomes` explain each balance to the unit."""
         successes = [outcome for outcome in outcomes if outcome.status == "submitted" and not outcome.has_failed]
         steps = sorted(outcome.intent_id.split("/")[2] for outcome in successes)
         fee_lamports = sum(outcome.fee_lamports for outcome in outcomes)
@@ -146,11 +163,7 @@ class Treasury:
         options = dataclasses.replace(ClientOptions.load(self.arguments.config), timeout_ms=TIMEOUT_MS)
         async with await Client.connect(options) as client:
             await asyncio.gather(*(self.run_step(client, *step) for step in self.build_steps().items()))
-            # An answer comes from a quorum, which need not include the executor that is read next.
-            name = options.endpoints[0].name
-            for intent_id in self.journal.list_ids():
-                await client.get_intent(intent_id, wait_ms=60_000, executor=name)
-        return await self.reconcile_day(ExecutorClient(options, name))
+            return await self.reconcile_day(await self.read_outcomes(client, options))
 
 
 def main() -> None:

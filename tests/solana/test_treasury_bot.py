@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -51,6 +53,15 @@ def test_bot_recovers_from_a_crash_and_reconciles_its_day(cluster: Cluster, fund
     assert [account["data"]["parsed"]["info"][key] for key in ("isNative", "owner")] == [True, str(authority)]
     report = json.loads(output.splitlines()[-1])
     assert report["fee_lamports"] == 5000 + 4 * 10_000, "each payout has two signatures"
+
+    # A bound socket that does not listen stands in for a first executor that is down.
+    config_path = Path(options["config"])
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        text = re.sub(r':\d+"', f':{closed_socket.getsockname()[1]}"', config_path.read_text(), count=1)
+        (changed_path := config_path.with_name("first-executor-down.toml")).write_text(text)
+        output = subprocess.check_output([*command, f"--config={changed_path}"], text=True)
+    assert "skipped executor=" in output and "fired" not in output
 
     # A transfer outside the journal must fail the reconciliation, and a finished day must fire nothing.
     assert cluster.submit_intent(action)["status"] == "submitted"

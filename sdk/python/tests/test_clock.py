@@ -120,3 +120,12 @@ def test_monotonic_clock_counts_a_suspension(monkeypatch: pytest.MonkeyPatch) ->
 def test_remaining_window_includes_the_lead_of_a_trigger_that_gets_a_backup() -> None:
     windows_ms = [compute_remaining_window_ms(300, TIME_MS + lead_ms, TIME_MS) for lead_ms in (-100, 0, 490, 600_000)]
     assert windows_ms == [200, 300, 790, 800]
+
+
+def test_ended_slew_leaves_no_correction() -> None:
+    for initial_error_ms in range(400, 500, 5):
+        clock = ClockOffset(3)
+        for time_ms in range(0, 20_000, 200):
+            record_round(clock, time_ms, [max(0, initial_error_ms - time_ms // 12)] * 3)
+            clock.record_wall_offset(TIME_MS)
+        assert clock.get_correction_ms(TIME_MS + 20_000, 20_000) == 0, initial_error_ms

@@ -126,3 +126,15 @@ test("the remaining window includes the lead of a trigger that gets a backup", (
   const windowsMs = [-100, 0, 490, 600_000].map((leadMs) => computeRemainingWindowMs(300, TIME_MS + leadMs, TIME_MS));
   assert.deepEqual(windowsMs, [200, 300, 790, 800]);
 });
+
+test("an ended slew leaves no correction", () => {
+  for (let initialErrorMs = 400; initialErrorMs < 500; initialErrorMs += 5) {
+    const clock = new ClockOffset(3);
+    for (let timeMs = 0; timeMs < 20_000; timeMs += 200) {
+      const errorMs = Math.max(0, initialErrorMs - Math.floor(timeMs / 12));
+      recordRound(clock, timeMs, [errorMs, errorMs, errorMs]);
+      clock.recordWallOffset(TIME_MS);
+    }
+    assert.equal(clock.getCorrectionMs(TIME_MS + 20_000, 20_000), 0, `initialErrorMs=${initialErrorMs}`);
+  }
+});

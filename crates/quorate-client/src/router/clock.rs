@@ -39,7 +39,7 @@ pub(super) struct ClockOffset {
     slewed_lowers_us: Vec<i64>,
     slewed_lower_us: i64,
     slewed_until_us: i64,
-    is_wall_clock_wrong: bool,
+    wall_correction_ms: i64,
 }
 
 impl ClockOffset {
@@ -53,19 +53,19 @@ impl ClockOffset {
             slewed_lowers_us: vec![i64::MIN; endpoint_count],
             slewed_lower_us: i64::MIN,
             slewed_until_us: i64::MIN,
-            is_wall_clock_wrong: false,
+            wall_correction_ms: 0,
         }
     }
 
     /// Takes the wall clock minus the monotonic clock. Returns whether it has just come to need a correction.
     pub fn record_wall_offset(&mut self, wall_offset_us: i64) -> bool {
-        let was_wrong = self.is_wall_clock_wrong;
-        self.is_wall_clock_wrong = compute_correction_ms(wall_offset_us, self.cluster) != 0;
-        self.is_wall_clock_wrong && !was_wrong
+        let was_correct = self.wall_correction_ms == 0;
+        self.wall_correction_ms = compute_correction_ms(wall_offset_us, self.cluster);
+        was_correct && self.wall_correction_ms != 0
     }
 
     pub fn limit_ping_interval_us(&self, interval_us: u64) -> u64 {
-        if self.is_wall_clock_wrong { SLEW_PING_INTERVAL_US } else { interval_us }
+        if self.wall_correction_ms != 0 { SLEW_PING_INTERVAL_US } else { interval_us }
     }
 
     /// The executor at `index` read `time_ms` between `sent_at_us` and `now_us`. A sample that contradicts that
@@ -81,6 +81,10 @@ impl ClockOffset {
         }
         *slewed_lower_us = sample.lower_us.saturating_add(now_us as i64 / SLEW_DIVISOR).max(*slewed_lower_us);
         bounds.lower_us = bounds.lower_us.max(sample.lower_us);
+        // A slew that has ended may have left the bound too high, and no sample contradicts it.
+        if self.wall_correction_ms > 0 {
+            bounds.lower_us = bounds.lower_us.min(*slewed_lower_us - now_us as i64 / SLEW_DIVISOR);
+        }
         bounds.upper_us = bounds.upper_us.min(sample.upper_us);
         if bounds.lower_us > bounds.upper_us {
             *bounds = sample;
@@ -207,6 +211,19 @@ mod tests {
                 // The slew shows once it has outgrown the round trip.
                 assert!(time_ms < 1_500 || (-70..=0).contains(&excess_ms), "time_ms={time_ms}, excess_ms={excess_ms}");
             }
+        }
+    }
+
+    #[test]
+    fn ended_slew_leaves_no_correction() {
+        for initial_error_ms in (400..500).step_by(5) {
+            let mut clock = ClockOffset::new(3);
+            for time_ms in (0..20_000).step_by(200) {
+                record_round(&mut clock, time_ms, &[(initial_error_ms - time_ms as i64 / 12).max(0); 3]);
+                clock.record_wall_offset(TIME_MS as i64 * 1_000);
+            }
+            let correction_ms = clock.get_correction_ms((TIME_MS + 20_000) * 1_000, 20_000_000);
+            assert_eq!(correction_ms, 0, "initial_error_ms={initial_error_ms}");
         }
     }
 

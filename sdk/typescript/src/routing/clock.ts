@@ -41,7 +41,7 @@ export class ClockOffset {
   readonly #slewedLowersMs: Float64Array;
   #slewedLowerMs = -Infinity;
   #slewedUntil = -Infinity;
-  #isWallClockWrong = false;
+  #wallCorrectionMs = 0;
 
   constructor(endpointCount: number) {
     this.#executors = Array.from({ length: endpointCount }, () => ({ ...this.#cluster }));
@@ -50,13 +50,13 @@ export class ClockOffset {
 
   /** Takes the wall clock minus the monotonic clock. Returns whether it has just come to need a correction. */
   recordWallOffset(wallOffsetMs: number): boolean {
-    const wasWrong = this.#isWallClockWrong;
-    this.#isWallClockWrong = computeCorrectionMs(wallOffsetMs, this.#cluster) !== 0;
-    return this.#isWallClockWrong && !wasWrong;
+    const wasCorrect = this.#wallCorrectionMs === 0;
+    this.#wallCorrectionMs = computeCorrectionMs(wallOffsetMs, this.#cluster);
+    return wasCorrect && this.#wallCorrectionMs !== 0;
   }
 
   limitPingIntervalMs(intervalMs: number): number {
-    return this.#isWallClockWrong ? SLEW_PING_INTERVAL_MS : intervalMs;
+    return this.#wallCorrectionMs !== 0 ? SLEW_PING_INTERVAL_MS : intervalMs;
   }
 
   /**
@@ -71,7 +71,9 @@ export class ClockOffset {
       this.#slewedLowersMs[index] = -Infinity;
     }
     this.#slewedLowersMs[index] = Math.max(this.#slewedLowersMs[index]!, sample.lowerMs + now / SLEW_DIVISOR);
-    const lowerMs = Math.max(this.#executors[index]!.lowerMs, sample.lowerMs);
+    let lowerMs = Math.max(this.#executors[index]!.lowerMs, sample.lowerMs);
+    // A slew that has ended may have left the bound too high, and no sample contradicts it.
+    if (this.#wallCorrectionMs > 0) lowerMs = Math.min(lowerMs, this.#slewedLowersMs[index] - now / SLEW_DIVISOR);
     const upperMs = Math.min(this.#executors[index]!.upperMs, sample.upperMs);
     this.#executors[index] = lowerMs <= upperMs ? { lowerMs, upperMs } : sample;
     const majorityCount = Math.floor(this.#executors.length / 2) + 1;

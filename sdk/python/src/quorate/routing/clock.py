@@ -33,16 +33,16 @@ class ClockOffset:
         # For each executor and for a majority: the lower bound under the fastest slew, extrapolated to the time 0.
         self._slewed_lowers_ms, self._slewed_lower_ms = [-inf] * endpoint_count, -inf
         self._slewed_until = -inf
-        self._is_wall_clock_wrong = False
+        self._wall_correction_ms = 0
 
     def record_wall_offset(self, wall_offset_ms: float) -> bool:
         """Takes the wall clock minus the monotonic clock. Returns whether it has just come to need a correction."""
-        was_wrong = self._is_wall_clock_wrong
-        self._is_wall_clock_wrong = compute_correction_ms(wall_offset_ms, self._lower_ms, self._upper_ms) != 0
-        return self._is_wall_clock_wrong and not was_wrong
+        was_correct = self._wall_correction_ms == 0
+        self._wall_correction_ms = compute_correction_ms(wall_offset_ms, self._lower_ms, self._upper_ms)
+        return was_correct and self._wall_correction_ms != 0
 
     def limit_ping_interval_ms(self, interval_ms: float) -> float:
-        return SLEW_PING_INTERVAL_MS if self._is_wall_clock_wrong else interval_ms
+        return SLEW_PING_INTERVAL_MS if self._wall_correction_ms != 0 else interval_ms
 
     def record_sample(self, index: int, time_ms: int, sent_at: float, now: float) -> None:
         """The executor at `index` read `time_ms` between `sent_at` and `now`.
@@ -56,6 +56,9 @@ class ClockOffset:
             self._slewed_until, self._slewed_lowers_ms[index] = now + SLEW_HOLD_MS, -inf
         self._slewed_lowers_ms[index] = max(self._slewed_lowers_ms[index], sample_ms[0] + now / SLEW_DIVISOR)
         lower_ms, upper_ms = max(bounds_ms[index][0], sample_ms[0]), min(bounds_ms[index][1], sample_ms[1])
+        # A slew that has ended may have left the bound too high, and no sample contradicts it.
+        if self._wall_correction_ms > 0:
+            lower_ms = min(lower_ms, self._slewed_lowers_ms[index] - now / SLEW_DIVISOR)
         bounds_ms[index] = (lower_ms, upper_ms) if lower_ms <= upper_ms else sample_ms
         self._executor_bounds_ms, self._widened_at = bounds_ms, now
         majority_count = len(bounds_ms) // 2 + 1
