@@ -19,7 +19,7 @@ A directory that 7eb1caa has left, and whose owner changes before the upgrade, c
 **Found in the fix,** by an independent tester (a model), on real processes:
 
 - `restore_without_truncation`: `restic` overwrites without truncating, so a snapshot from the same run kept every sign, and a refused id landed. The executor now replaces `location` directly after a close,
-  a refusal or a stop, at most every 100 ms, and every second while its store grows. Each replacement takes two syncs off the path of a vote, and an idle executor makes none. A crash before the first
+  a refusal or a stop, at most every 100 ms, and every second while its store grows. Each replacement takes two syncs off the path of a vote. A crash before the first
   replacement still hid the restore, until [a refusal had to wait for it](bug-refusal-precedes-renewal.md).
 - `interrupted_upgrade_counts_as_move`: a crash between the preallocation and the new record looked like a move. A record of the inodes alone now precedes the preallocation.
 - `backup_counts_as_move_without_fallocate`: on ext3, a hard link to a running executor's files looked like a restore. There the executor records a new change time again.

@@ -28,4 +28,12 @@ In one run on ext4, three such executors exited after 15.2 s and failed to start
 `location` can reuse the inode of the snapshot's, which can hide a restore without a truncation. A renewal can also replace a `location` that a restore under a running executor has just written. The log's frames after the restored
 ones then show the gap.
 
+## A refusal that only the stream has shown
+
+**Narrowed, and still open.** An idle executor renewed nothing, so a snapshot of any age could hide the first close after it. It now renews every 10 s, which costs two syncs. The snapshot must therefore be from the last 10 s
+before the power loss, or the last second while outcomes arrive. **Test:** `idle_executor_renews_its_location`.
+
+The disk at risk is that of any executor that closed, so the streaming executor's own renewal does not help. Making closes wait was built and undone, as above. Making the stream wait for a quorum's renewals
+was not built: a cut-off executor would hold back every later landing and its exports.
+
 **Expected failure:** `known_issue_outcome_stream_waits_for_the_renewals_of_a_refusal`.

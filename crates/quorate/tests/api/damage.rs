@@ -211,6 +211,14 @@ async fn refusal_waits_for_a_renewal_of_the_location() {
     assert_eq!(cluster.post(1, "/v1/stop").await.0, 200);
 }
 
+#[tokio::test]
+async fn idle_executor_renews_its_location() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.description.executors[0].data_dir.join("location");
+    let snapshot = fs::read(&path).unwrap();
+    wait_until(async || fs::read(&path).unwrap() != snapshot).await;
+}
+
 /// Executor 1 could lose its close unnoticed, to a power loss and a restore. See `bug-refusal-precedes-renewal.md`.
 #[tokio::test]
 #[should_panic(expected = "the stream has a refusal that no call can get")]
