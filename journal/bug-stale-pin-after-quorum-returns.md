@@ -14,6 +14,9 @@ The simulated ledger has the same fault.
 
 **One-way cuts.** That tester also found that the first version held nothing during a one-way cut, in which the executor counts as slow. It now holds whenever it has no quorum. Only the tester's script shows that.
 
+**Without the ledger too** (network_outage_skips_hold, by an independent tester, a model). Nothing was held once the ledger counted as unavailable, because a rejection was expected. On the simulated ledger that
+comes only with a stale pin, 1.2 s later, and the ids in between were refused. Calls are now held until then (`intent_with_a_default_pin_keeps_its_id_at_an_executor_without_its_peers_and_the_ledger`).
+
 **Cost.** A held call on a stream gets no acknowledgement, so an SDK turns to another executor, as it does for any executor without a quorum.
 
 **Tests.** `intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outlasts_that_pin`, and the unit test of `held_calls.rs`.

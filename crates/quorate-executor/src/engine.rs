@@ -52,7 +52,7 @@ impl ExecutorEngine {
             let is_outage_over = now_us >= unready_us + RELEASE_DELAY_US || state.is_stopped;
             self.start_calls(self.held_calls.release_calls(now_us, is_outage_over, state.pin_slot));
             let expired_calls = self.held_calls.expire_waits(now_us, state.pin_slot);
-            if health.is_ledger_unavailable {
+            if self.rejects_new_intents(&health) {
                 // A rejection keeps the id unused.
                 self.start_calls(expired_calls);
             } else {
@@ -65,7 +65,12 @@ impl ExecutorEngine {
     fn lacks_only_quorum(&self) -> bool {
         let NodeState { has_quorum, is_stopped, .. } = *self.state_sender.borrow();
         !(has_quorum || is_stopped || self.node.has_relay())
-            && self.health.find_status(get_monotonic_us()).is_some_and(|health| !health.is_ledger_unavailable)
+            && self.health.find_status(get_monotonic_us()).is_some_and(|health| !self.rejects_new_intents(&health))
+    }
+
+    /// Returns whether an outage of the ledger gives new intents a 503. The simulated ledger's does only once the pin is stale.
+    fn rejects_new_intents(&self, health: &HealthStatus) -> bool {
+        health.is_ledger_unavailable && (self.node.get_driver().ledger.lacks_receipts() || self.node.is_pin_stale())
     }
 
     fn start_calls(&self, calls: impl IntoIterator<Item = (Request, Waiter)>) {

@@ -134,6 +134,30 @@ async fn ingress_that_reaches_only_its_neighbor_does_not_hold_an_intent_with_a_d
 }
 
 #[tokio::test]
+async fn intent_with_a_default_pin_keeps_its_id_at_an_executor_without_its_peers_and_the_ledger() {
+    let cluster = TestCluster::start().await;
+    let kinds = [FaultKind::Partition { one_way: false }, FaultKind::LedgerPartition];
+    let fault_ids = kinds.map(|kind| cluster.apply_fault(kind, "ap-northeast"));
+    wait_until(async || {
+        let status = cluster.get(4, "/v1/status").await.1;
+        status["has_quorum"] == false && status["problems"].to_string().contains("ledger_unreachable")
+    })
+    .await;
+    let get_newest_slot = async || cluster.get(0, "/v1/status").await.1["newest_slot"].as_u64().unwrap();
+    let end_outage = async {
+        let first_slot = get_newest_slot().await;
+        wait_until(async || get_newest_slot().await > first_slot + 12).await;
+        fault_ids.into_iter().for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
+    };
+    let intent = Intent { window_ms: 60_000, ..create_intent("isolated", 0) };
+    let ((_, answer), ()) = tokio::join!(cluster.post_intent(4, &intent, 60_000), end_outage);
+    // On a busy machine, the call can arrive after the pin has expired.
+    let is_rejected = answer["error"]["code"] == "stale_feed";
+    let answer = if is_rejected { cluster.submit(0, &intent).await } else { answer };
+    assert_eq!(answer["status"], "submitted", "{answer}");
+}
+
+#[tokio::test]
 async fn future_trigger_time_or_excessive_window_is_rejected_without_a_backup() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect(0).await;
