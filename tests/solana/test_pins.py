@@ -1,8 +1,11 @@
 """What the ingress pins: lookup tables that no configuration names, and the market price."""
 
 import base64
+import itertools
 import struct
+import tomllib
 import uuid
+from pathlib import Path
 
 import pytest
 from solana_helpers import (
@@ -63,15 +66,16 @@ def test_id_stays_unused_until_a_cached_table_has_the_entries(cluster: Cluster, 
     assert len(loaded_addresses["writable"]) == DESTINATION_COUNT
 
 
+def read_price(cluster: Cluster, answer: Json) -> int:
+    options = {"encoding": "base64", "commitment": "confirmed"}
+    text, _ = cluster.node.call_method("getTransaction", answer["signature"], options)["transaction"]
+    message = Transaction.from_bytes(base64.b64decode(text)).message
+    assert message.account_keys[message.instructions[1].program_id_index] == COMPUTE_BUDGET_PROGRAM
+    return int(struct.unpack("<BQ", message.instructions[1].data)[1])
+
+
 def test_request_without_a_price_pays_the_market_up_to_the_fee_limit(cluster: Cluster, funder: Keypair) -> None:
     node, price = cluster.node, 1_500_000
-
-    def read_price(answer: Json) -> int:
-        options = {"encoding": "base64", "commitment": "confirmed"}
-        text, _ = node.call_method("getTransaction", answer["signature"], options)["transaction"]
-        message = Transaction.from_bytes(base64.b64decode(text)).message
-        assert message.account_keys[message.instructions[1].program_id_index] == COMPUTE_BUDGET_PROGRAM
-        return int(struct.unpack("<BQ", message.instructions[1].data)[1])
 
     def submit_transfer(**fields: object) -> Json:
         return cluster.submit_intent(build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]), **fields)
@@ -81,20 +85,54 @@ def test_request_without_a_price_pays_the_market_up_to_the_fee_limit(cluster: Cl
             payment = build_transfer(funder.pubkey(), create_address(), SOL // 1000)
             node.run_transaction([set_compute_unit_price(price), payment], [funder])
         answer = submit_until_taken(cluster, build_action([build_transfer(cluster.fee_payer, create_address(), SOL)]))
-        return answer if read_price(answer) else None
+        return answer if read_price(cluster, answer) else None
 
     with cluster.override_config(lambda text: text.replace("price_percentile = 75", "price_percentile = 100")):
         answer = wait_until("the executors see the price", pay_and_find_priced_answer)
-        assert price <= read_price(answer) <= price * 1.25
+        assert price <= read_price(cluster, answer) <= price * 1.25
         assert submit_transfer(compute_unit_limit=1_000_000)["fee_lamports"] == 1_000_000
-        assert read_price(submit_transfer(compute_unit_price=3)) == 3
+        assert read_price(cluster, submit_transfer(compute_unit_price=3)) == 3
 
         # An ingress whose node has failed follows a later rise through its peers.
         cluster.run_command("fault", "node_errors", cluster.list_names()[0], "--loss-percent=100")
         try:
             price *= 3
             wait_until(
-                "the ingress has a peer's price", lambda: read_price(pay_and_find_priced_answer() or answer) >= price
+                "the ingress has a peer's price",
+                lambda: read_price(cluster, pay_and_find_priced_answer() or answer) >= price,
             )
         finally:
             cluster.run_command("heal")
+
+
+def test_restarted_ingress_does_not_take_the_clusters_price_for_the_market(cluster: Cluster) -> None:
+    """The first executor is down while the cluster pays, so it needs its peers, and those need their files."""
+    prices, config_paths = itertools.count(20_000_000, 1_000), [Path(each["config"]) for each in cluster.executors]
+    price_paths = [path.parent / tomllib.loads(path.read_text())["data_dir"] / "own-prices" for path in config_paths]
+    action = build_action([build_transfer(cluster.fee_payer, create_address(), SOL // 100)])
+
+    def is_reported(price: int) -> bool:
+        return any(fee["prioritizationFee"] == price for fee in cluster.node.call_method("getRecentPrioritizationFees"))
+
+    def is_stored(price: int) -> bool:
+        return any(path.exists() and struct.pack("<Q", price) in path.read_bytes() for path in price_paths[1:])
+
+    def pay_and_restart() -> bool:
+        """Returns False if the payment has left the last 150 blocks before an answer has shown a lower price."""
+        price = next(prices)
+        cluster.run_command("fault", "kill", cluster.list_names()[0])
+        request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
+        cluster.call_api(1, "/v1/intents", request | {"compute_unit_price": price, "compute_unit_limit": 10_000})
+        if cluster.read_outcome(1, str(request["intent_id"]))["status"] != "submitted":
+            return False
+        wait_until("a peer has stored the price", lambda: is_stored(price))
+        cluster.restart_executors(lambda text: text)
+        while True:
+            paid_price = read_price(cluster, submit_until_taken(cluster, action))
+            if not is_reported(price):
+                return False
+            if paid_price < price:
+                return True
+
+    with cluster.override_config(lambda text: text.replace("price_percentile = 75", "price_percentile = 100")):
+        wait_until("the ingress ignores the cluster's price", pay_and_restart)
