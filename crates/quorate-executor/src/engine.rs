@@ -114,12 +114,13 @@ impl ExecutorEngine {
         }
         let health = self.health.find_status(get_monotonic_us());
         let connection = self.node.get_driver().ledger.get_connection();
-        let is_unavailable = match self.find_route(&request) {
+        let route = self.find_route(&request);
+        let is_unavailable = match route {
             Route::Default => health.is_some_and(|health| health.is_ledger_unavailable),
-            Route::Tipped => health.is_some_and(|health| health.is_ledger_unreadable),
+            Route::Tipped | Route::Saturated => health.is_some_and(|health| health.is_ledger_unreadable),
             Route::Unavailable => true,
         };
-        if is_unavailable || health.is_none() || connection.is_saturated() {
+        if is_unavailable || health.is_none() || connection.is_saturated() || route == Route::Saturated {
             let rejection = if is_unavailable { Rejection::LedgerUnavailable } else { Rejection::Overloaded };
             waiter.send_reply(Reply::Rejected(rejection));
             return None;

@@ -25,6 +25,8 @@ pub enum Route {
     Default,
     /// Only the sending services that it tips, of which one is up.
     Tipped,
+    /// Like `Tipped`, while copies wait for the rate limit of each that is up.
+    Saturated,
     /// None that is up, whatever the state of the default ones.
     Unavailable,
 }
@@ -216,7 +218,8 @@ pub trait LedgerConnection: Send + Sync {
         Route::Default
     }
 
-    /// Returns whether some endpoint takes tips, and either the transactions with a tip or those without have no route.
+    /// Returns whether some endpoint takes tips, and either the transactions with a tip or those without have no route
+    /// with capacity.
     fn is_tip_route_down(&self) -> bool {
         false
     }

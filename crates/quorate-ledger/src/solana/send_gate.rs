@@ -30,6 +30,10 @@ impl SendDeadline {
         Ok(())
     }
 
+    pub fn get_remaining_time(&self) -> Duration {
+        self.get_time().saturating_duration_since(Instant::now())
+    }
+
     fn get_time(&self) -> Instant {
         *self.0.lock()
     }
@@ -72,7 +76,7 @@ impl SendGate {
 
 impl SendPermit {
     pub fn get_remaining_time(&self) -> Duration {
-        self.deadline.get_time().saturating_duration_since(Instant::now())
+        self.deadline.get_remaining_time()
     }
 
     /// Runs `transmission` until it ends. Returns `None` if the deadline or a stop comes first.

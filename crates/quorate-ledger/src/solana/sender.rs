@@ -30,6 +30,10 @@ const WIDENING_DELAY: Duration = Duration::from_millis(800);
 const ENDPOINT_REPEAT_INTERVAL: Duration = Duration::from_millis(800);
 /// The targets are saturated for this long after a first copy has found no capacity for this long.
 const SATURATION_DELAY: Duration = Duration::from_millis(250);
+/// A window with less time left may have no offer after that delay.
+const SHORT_WINDOW: Duration = Duration::from_millis(350);
+/// Stream credit returns within a round trip, so a copy to the leaders counts only from its second offer.
+const SHORT_SATURATION_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Target {
@@ -59,7 +63,10 @@ pub(super) struct TransactionSender {
     tables: Arc<TableCache>,
     market_price: Arc<MarketPrice>,
     deliveries: Mutex<RecentMap<SharedDelivery>>,
+    /// For the targets of transactions without a tip.
     saturated_until: Mutex<Instant>,
+    /// By the index of the endpoint. The limit of one sending service must not keep other transactions out.
+    tips_saturated_until: Mutex<Vec<Instant>>,
 }
 
 impl TransactionSender {
@@ -71,6 +78,7 @@ impl TransactionSender {
     ) -> Self {
         Self {
             gate: SendGate::new(),
+            tips_saturated_until: Mutex::new(vec![Instant::now(); endpoints.len()]),
             leaders,
             endpoints,
             tables,
@@ -102,13 +110,19 @@ impl TransactionSender {
     }
 
     pub fn is_tip_route_down(&self) -> bool {
-        let mut services = self.endpoints.iter().filter(|endpoint| !endpoint.get_tip_accounts().is_empty());
-        services.any(|service| !service.is_up() || self.requires_tip() || !self.has_route())
+        let mut services =
+            (0..self.endpoints.len()).filter(|&index| !self.endpoints[index].get_tip_accounts().is_empty());
+        services.any(|index| !self.has_tip_capacity(index) || self.requires_tip() || !self.has_route())
+    }
+
+    fn has_tip_capacity(&self, endpoint_index: usize) -> bool {
+        self.endpoints[endpoint_index].is_up() && Instant::now() >= self.tips_saturated_until.lock()[endpoint_index]
     }
 
     fn choose_route(&self, tipped_endpoints: Vec<usize>) -> Route {
         match tipped_endpoints {
-            indexes if indexes.iter().any(|&index| self.endpoints[index].is_up()) => Route::Tipped,
+            indexes if indexes.iter().any(|&index| self.has_tip_capacity(index)) => Route::Tipped,
+            indexes if indexes.iter().any(|&index| self.endpoints[index].is_up()) => Route::Saturated,
             indexes if indexes.is_empty() && !self.requires_tip() => Route::Default,
             _ => Route::Unavailable,
         }
@@ -234,12 +248,24 @@ impl TransactionSender {
                 offer_copy(Target::Endpoint(index), ENDPOINT_REPEAT_INTERVAL, &send_copy);
             }
         }
-        // The limit of one sending service must not keep other transactions out.
-        let has_waited = delivery.copies.is_empty() && now > delivery.first_offered_at + SATURATION_DELAY;
-        if result == Err(SendFailure::NoCapacity) && has_waited && !is_tipped {
-            *self.saturated_until.lock() = now + SATURATION_DELAY;
+        if result == Err(SendFailure::NoCapacity) && delivery.copies.is_empty() {
+            let delay = match deadline.get_remaining_time() < SHORT_WINDOW {
+                true if is_tipped || connections.is_empty() => Duration::ZERO,
+                true => SHORT_SATURATION_DELAY,
+                false => SATURATION_DELAY,
+            };
+            if now >= delivery.first_offered_at + delay {
+                self.record_saturation(&tipped_endpoints, now + SATURATION_DELAY);
+            }
         }
         result
+    }
+
+    fn record_saturation(&self, tipped_endpoints: &[usize], until: Instant) {
+        if tipped_endpoints.is_empty() {
+            *self.saturated_until.lock() = until;
+        }
+        tipped_endpoints.iter().for_each(|&index| self.tips_saturated_until.lock()[index] = until);
     }
 
     /// Returns the indexes of the endpoints with a tip account that `transaction` names, or `None` until its lookup

@@ -287,6 +287,33 @@ fn copies_stay_inside_the_rate_limit_of_an_endpoint_and_a_backlog_is_reported() 
     wait_until(|| !fixture.connection.is_saturated());
 }
 
+/// Offers 20 new transactions to `recipient`, each 300 ms before its deadline.
+fn offer_short_burst(fixture: &Fixture, recipient: Address, keys: &mut impl Iterator<Item = IntentKey>) {
+    let bytes = create_transaction(1, recipient, &[]);
+    keys.take(20).for_each(|key| _ = offer_copy(fixture, key, &bytes, DEADLINE_US - 300_000));
+}
+
+#[test]
+fn backlog_is_reported_within_a_short_window_and_only_for_its_route() {
+    let runtime = create_runtime();
+    let plain = EndpointSettings { max_requests_per_s: Some(4), ..start_endpoint(&runtime).0 };
+    let service = EndpointSettings { tip_accounts: vec![TIP_ACCOUNT], ..plain.clone() };
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![plain, service]);
+    let mut keys = (0_u128..).map(|number| IntentKey(number.to_le_bytes()));
+    let find_tip_route = || fixture.connection.find_route(&[TIP_ACCOUNT]);
+    wait_until(|| {
+        offer_short_burst(&fixture, TIP_ACCOUNT, &mut keys);
+        assert!(!fixture.connection.is_saturated());
+        find_tip_route() == Route::Saturated && fixture.connection.is_tip_route_down()
+    });
+    wait_until(|| find_tip_route() == Route::Tipped);
+    wait_until(|| {
+        offer_short_burst(&fixture, TABLE, &mut keys);
+        assert_ne!(find_tip_route(), Route::Saturated);
+        fixture.connection.is_saturated()
+    });
+}
+
 /// Returns a connection whose endpoint answers only calls without a transaction.
 fn start_holding_endpoint(runtime: &Runtime) -> Fixture {
     let answer_call = async |Json(call): Json<Value>| {
