@@ -45,8 +45,12 @@ A range that no node keeps stays in the file, and costs one search and one warni
 **Fewer full scans.** Only a fee payer's balance says anything about landings, so a funded authority without a recent transaction no longer fails the checks. The limit of 4,096 named blocks is now 256,000, or under 100 MB by estimate.
 A failed attempt delays the next by four times its duration, so attempts add at most a quarter to a full scan. Tests: `funded_authority_without_a_listed_transaction_forces_no_full_scan` and `recovery_skips_the_blocks_between_thousands_with_landings`.
 
-**What remains.** A funded fee payer for which the index lists nothing gets the same replies whether it was idle or the index omits its landings. The second case is `empty_index_refuses_landing`, so the scan stays
-(`known_issue_funded_fee_payer_without_a_listed_transaction_forces_no_full_scan`). A balance that is stored with the followed slot could tell them apart, and was not built.
+**An idle fee payer.** One for which the index lists nothing gets the same replies whether it was idle or the index omits its landings, so it forced the full scan. Each executor now stores a balance that has lasted 150 slots, with its slot,
+in `idle-balances`. If that slot precedes the range, the sequence of balances starts at that value instead of zero, and an omitted landing breaks it as before. Tests: `funded_fee_payer_without_a_listed_transaction_needs_its_balance_from_before_the_skipped_blocks`
+and the unit test of `idle_balances.rs`.
+
+**What remains.** If the index lists no earlier transaction of any fee payer, the scan stays (`known_issue_recovery_without_a_listed_transaction_of_any_fee_payer_needs_no_full_scan`). A node without an index gives the same replies, and
+an automatic refill to a fixed balance would then hide every landing. The scan also stays for a fee payer that was retired before its balance was stored.
 
 **Three hanging own nodes** made a cold start take 35.5 s, although two peers and a fallback had the blocks. The gap fill runs after an error, and a fetch gave up only after six timeouts of 5 s. It now ends after one if
 its nodes have supplied no block meanwhile, and that start takes 13.8 s (`own_node_that_hangs_ends_the_block_subscription_after_one_timeout`).

@@ -54,6 +54,14 @@ pub struct PeerAnchor {
     pub independent_fallbacks: Vec<usize>,
 }
 
+/// The lamports that an account had in one confirmed Solana slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balance {
+    pub address: Address,
+    pub lamports: u64,
+    pub solana_slot: Slot,
+}
+
 /// A price that a node reports for one of the cluster's own transactions, in micro-lamports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OwnPrice {
@@ -260,6 +268,10 @@ pub trait LedgerConnection: Send + Sync {
     /// first call counts.
     fn set_key_lister(&self, _lister: KeyLister) {}
 
+    /// Supplies earlier results of [`Self::read_balances`], without which a funded fee payer whose transactions the nodes
+    /// have pruned lets no subscription leave out blocks. Only the first call counts.
+    fn set_earlier_balances(&self, _balances: Vec<Balance>) {}
+
     /// Yields the final blocks from `from_slot` on, without a gap unless [`Self::set_key_lister`] permits one. If the blocks before some later slot cannot hold a
     /// transaction of the cluster, the first block may be an empty one that stands for all of them.
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError>;
@@ -335,8 +347,8 @@ pub trait LedgerConnection: Send + Sync {
         None
     }
 
-    /// Returns the lamports of each address, or `None` if the ledger charges no fees.
-    fn read_balances(&self, _addresses: &[Address]) -> Result<Option<Vec<u64>>, LedgerError> {
+    /// Returns the balance of each address, or `None` if the ledger charges no fees.
+    fn read_balances(&self, _addresses: &[Address]) -> Result<Option<Vec<Balance>>, LedgerError> {
         Ok(None)
     }
 

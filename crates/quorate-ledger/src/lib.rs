@@ -7,7 +7,7 @@ mod simulated;
 mod solana;
 
 pub use connection::{
-    Block, BlockEntry, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity,
+    Balance, Block, BlockEntry, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity,
     LinkStatus, OwnPrice, PeerAnchor, Route, SendFailure, SendReport, Simulation, SimulationHandler, Submission,
     Subscription,
 };

@@ -7,6 +7,7 @@ mod control;
 mod directory;
 mod error;
 mod file;
+mod idle_balances;
 mod location;
 mod log;
 mod optional_file;

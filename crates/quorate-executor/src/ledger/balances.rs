@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_ledger::LedgerError;
 use quorate_transaction::Address;
 
-use super::{LedgerReport, LedgerState};
+use super::{IdleBalances, LedgerReport, LedgerState};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// One wrong reply must not stop the sends, so a balance that has become too low is read again after this long.
@@ -16,7 +16,11 @@ const MIN_BALANCE_LAMPORTS: u64 = 890_880 + 5_000;
 
 impl LedgerState {
     /// Keeps [`LedgerReport::fee_payer_balances`] current. Returns at once on a ledger without balances.
-    pub fn poll_balances(&self, list_fee_payers: impl Fn() -> Vec<Address>) -> anyhow::Result<()> {
+    pub fn poll_balances(
+        &self,
+        mut idle_balances: IdleBalances,
+        list_fee_payers: impl Fn() -> Vec<Address>,
+    ) -> anyhow::Result<()> {
         let mut previous_balances = BTreeMap::new();
         loop {
             let mut interval = POLL_INTERVAL;
@@ -24,7 +28,8 @@ impl LedgerState {
             match self.connection.read_balances(&addresses) {
                 Ok(None) => return Ok(()),
                 Ok(Some(balances)) => {
-                    let balances = addresses.into_iter().zip(balances).collect();
+                    idle_balances.record_balances(&balances);
+                    let balances = balances.iter().map(|balance| (balance.address, balance.lamports)).collect();
                     if has_new_shortfall(&previous_balances, &balances) {
                         interval = CONFIRMATION_DELAY;
                     } else {

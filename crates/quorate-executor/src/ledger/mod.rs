@@ -6,6 +6,7 @@ mod balances;
 mod connect;
 mod fallback_blocks;
 mod identity;
+mod idle_balances;
 mod link;
 mod state_feed;
 
@@ -23,6 +24,7 @@ use quorate_storage::{DataDirectory, OutcomeStore};
 pub use self::connect::connect_ledger;
 use self::fallback_blocks::FallbackReaders;
 use self::identity::IdentityCheck;
+pub use self::idle_balances::IdleBalances;
 use self::link::LedgerReport;
 use self::state_feed::FirstSubscription;
 pub use self::state_feed::{Feed, SubscribingConnection};

@@ -29,6 +29,7 @@ use self::landing_audit::UnknownLandings;
 use crate::disk_space::watch_disk_space;
 use crate::driver::ProcessNode;
 use crate::failure::spawn_thread;
+use crate::ledger::IdleBalances;
 
 pub struct Tasks {
     node: Arc<ProcessNode>,
@@ -78,9 +79,11 @@ impl Tasks {
             tasks.spawn("own-price-copy", Placement::Any, |tasks| tasks.copy_own_prices());
             tasks.spawn("own-price-store", Placement::Any, |tasks| tasks.store_own_prices());
         }
+        let idle_balances = IdleBalances::open(tasks.node.get_driver().disk.directory.clone());
+        tasks.node.get_driver().ledger.get_connection().set_earlier_balances(idle_balances.list_stored());
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
-            driver.ledger.poll_balances(|| driver.builder.load().get_fee_payer_addresses().to_vec())
+            driver.ledger.poll_balances(idle_balances, || driver.builder.load().get_fee_payer_addresses().to_vec())
         });
         tasks.spawn("checkpoint", Placement::Any, |tasks| block_on(tasks.node.run_checkpoints()));
         tasks.spawn("disk-space", Placement::Any, |tasks| {

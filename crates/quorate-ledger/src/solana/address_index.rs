@@ -3,7 +3,8 @@
 //! A node's address index silently lacks what the node lacks, so three checks must pass. The node must list as many
 //! blocks as the range has heights, which rules out a gap. The index must list a transaction from before the range. And
 //! each fee payer's balance must continue from one listed transaction to the next, and end at the present one. Without an earlier
-//! transaction it starts at zero. A landing costs its fee payer a fee, so an omitted one breaks that sequence.
+//! transaction it starts at a value that the executor has read before the range, or else at zero.
+//! A landing costs its fee payer a fee, so an omitted one breaks that sequence.
 //! Nothing shows an omitted transaction that a key has only cosigned, so the executor reads the other blocks later.
 
 use std::collections::{BTreeSet, HashMap};
@@ -23,7 +24,7 @@ use super::rpc::{
     BULK_TIMEOUT, Call, CallError, ClusterCheck, Reply, create_accounts_call, create_error, parse_accounts,
 };
 use super::tip::Position;
-use crate::LedgerError;
+use crate::{Balance, LedgerError};
 
 const PAGE_ENTRY_COUNT: usize = 1000;
 /// With more entries than this for one address, the range is read block by block.
@@ -46,6 +47,7 @@ pub(super) struct IndexReader<'a> {
     pub addresses: &'a [Address],
     /// Those of `addresses` that can pay for a landing.
     pub fee_payers: &'a [Address],
+    pub earlier_balances: &'a [Balance],
 }
 
 impl IndexReader<'_> {
@@ -64,6 +66,11 @@ impl IndexReader<'_> {
             return Err(create_error(format!("{} blocks name the cluster's keys", named_slots.len())));
         }
         let (mut blocks, mut balances, mut has_earlier_entry) = (Vec::new(), HashMap::new(), false);
+        // A balance from inside the range could already lack the fee of an omitted landing.
+        let get_start_lamports = |address: Address| {
+            let is_match = |balance: &&Balance| balance.address == address && balance.solana_slot <= start.solana_slot;
+            self.earlier_balances.iter().find(is_match).map_or(0, |balance| balance.lamports)
+        };
         // After a leader's restart, its index can name a slot that was skipped.
         named_slots.retain(|slot| *slot <= start.solana_slot || slots.binary_search(slot).is_ok());
         let reads = futures::stream::iter(named_slots).map(|slot| self.read_block(slot));
@@ -71,7 +78,7 @@ impl IndexReader<'_> {
         while let Some((block, changes)) = reads.try_next().await? {
             let slot = block.position.solana_slot;
             for BalanceChange { address, pre_lamports, post_lamports } in changes {
-                let lamports = balances.insert(address, post_lamports).unwrap_or(0);
+                let lamports = balances.insert(address, post_lamports).unwrap_or_else(|| get_start_lamports(address));
                 if slot > start.solana_slot && lamports != pre_lamports {
                     return Err(create_error(format!("the index omits a transaction of {address} before slot {slot}")));
                 }
@@ -85,7 +92,8 @@ impl IndexReader<'_> {
         if !has_earlier_entry {
             return Err(create_error("the index lists no earlier transaction, so it may not reach back that far"));
         }
-        match end_balances.iter().find(|&(address, lamports)| balances.get(address).unwrap_or(&0) != lamports) {
+        let get_lamports = |address| balances.get(&address).copied().unwrap_or_else(|| get_start_lamports(address));
+        match end_balances.into_iter().find(|&(address, lamports)| get_lamports(address) != lamports) {
             Some((address, _)) => Err(create_error(format!("the index omits the last transaction of {address}"))),
             None => Ok(blocks),
         }

@@ -22,7 +22,7 @@ use super::rate_limiter::{Priority, RateLimiter, compute_backoff};
 use super::rpc::{BULK_TIMEOUT, CallError, ClusterCheck, Reply, create_error};
 use super::sender::TransactionSender;
 use super::tip::{Bank, Position, Tip, TipPoller};
-use crate::{Block, FeePayerFilter, KeyLister, LedgerError};
+use crate::{Balance, Block, FeePayerFilter, KeyLister, LedgerError};
 
 /// With 200 ms slots, the reader keeps up while a call takes less than 6 s on average.
 pub(super) const MAX_CONCURRENT_FETCH_COUNT: usize = 32;
@@ -91,6 +91,7 @@ pub(super) struct BlockSource {
     pub fee_payer_filter: Arc<OnceLock<FeePayerFilter>>,
     /// Unset: every block is read.
     pub key_lister: Arc<OnceLock<KeyLister>>,
+    pub earlier_balances: Arc<OnceLock<Vec<Balance>>>,
     /// When one of `nodes` last supplied a block.
     pub supplied_at: Arc<Mutex<Option<Instant>>>,
     /// Limits the fetches further than the nodes' limits do.
@@ -270,8 +271,10 @@ impl BlockSource {
         };
         let is_watched = |address: &&_| self.fee_payer_filter.get().is_none_or(|is_watched| is_watched(address));
         let fee_payers = Vec::from_iter(addresses.iter().filter(is_watched).copied());
+        let (addresses, fee_payers) = (&addresses, &fee_payers);
+        let earlier_balances = self.earlier_balances.get().map_or(&[][..], Vec::as_slice);
         for node_index in self.list_nodes() {
-            let reader = IndexReader { pool: &self.pool, node_index, addresses: &addresses, fee_payers: &fee_payers };
+            let reader = IndexReader { pool: &self.pool, node_index, addresses, fee_payers, earlier_balances };
             match reader.read_named_blocks(parent).await {
                 Ok(blocks) => {
                     tracing::info!(

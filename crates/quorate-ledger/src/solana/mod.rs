@@ -55,7 +55,7 @@ use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
 use self::tip::{PollIntervals, TipPoller};
 use crate::{
-    Block, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
+    Balance, Block, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
     OwnPrice, PeerAnchor, Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
 };
 
@@ -188,6 +188,7 @@ impl SolanaConnection {
             confirmed_blocks: broadcast::Sender::new(CONFIRMED_QUEUE_LENGTH),
             fee_payer_filter: Arc::default(),
             key_lister: Arc::default(),
+            earlier_balances: Arc::default(),
             supplied_at: Arc::default(),
             limiter: None,
         };
@@ -324,6 +325,10 @@ impl LedgerConnection for SolanaConnection {
         self.blocks.key_lister.get_or_init(|| lister);
     }
 
+    fn set_earlier_balances(&self, balances: Vec<Balance>) {
+        self.blocks.earlier_balances.get_or_init(|| balances);
+    }
+
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
         let (first_height, own_nodes) = (self.settings.first_block_height, self.pool.list_indexes(NodeRole::Own));
         // Only a block scanner without a position may skip blocks, so a later change of the setting hides no landing.
@@ -405,13 +410,19 @@ impl LedgerConnection for SolanaConnection {
         Some(&self.tables)
     }
 
-    fn read_balances(&self, addresses: &[Address]) -> Result<Option<Vec<u64>>, LedgerError> {
+    fn read_balances(&self, addresses: &[Address]) -> Result<Option<Vec<Balance>>, LedgerError> {
         // A node that trails, or replays its ledger, shows an account from before its funding.
         let bank = self.runtime.block_on(self.tips.wait_for_bank(|_| true));
         let (min_slot, mut balances) = (bank.position.solana_slot.saturating_sub(MAX_BALANCE_AGE_SLOTS), Vec::new());
         for chunk in addresses.chunks(MAX_ACCOUNTS_PER_CALL) {
             let accounts = self.runtime.block_on(self.pool.read_accounts(chunk, min_slot))?;
-            balances.extend(accounts.iter().map(|account| account.lamports));
+            let solana_slot = accounts.context.slot;
+            let entries = chunk.iter().zip(accounts.value);
+            balances.extend(entries.map(|(&address, account)| Balance {
+                address,
+                lamports: account.lamports,
+                solana_slot,
+            }));
         }
         Ok(Some(balances))
     }

@@ -17,7 +17,9 @@ use tokio::sync::watch;
 
 use super::rate_limiter::{Priority, compute_backoff};
 use super::redaction::{describe_url, redact_message};
-use super::rpc::{Call, CallError, ClusterCheck, Node, Reply, create_accounts_call, create_error, parse_accounts};
+use super::rpc::{
+    Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
+};
 use super::tip::{Bank, Position, create_latest_block_call, parse_latest_block};
 use crate::{HeightAnchor, LedgerError};
 
@@ -417,11 +419,15 @@ impl NodePool {
     }
 
     /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one confirmed bank, whose slot is at least `min_slot`.
-    pub async fn read_accounts(&self, addresses: &[Address], min_slot: Slot) -> Result<Vec<Account>, LedgerError> {
+    pub async fn read_accounts(
+        &self,
+        addresses: &[Address],
+        min_slot: Slot,
+    ) -> Result<Contextual<Vec<Account>>, LedgerError> {
         self.yield_to_tables().await;
         let calls = [create_accounts_call(addresses, "confirmed", min_slot)];
         let parse_replies = |[reply]: [Reply; 1], _| parse_accounts(&reply, addresses.len());
-        Ok(self.call_batch(calls, (Priority::Bulk, ClusterCheck::Genesis), parse_replies).await?.0.value)
+        Ok(self.call_batch(calls, (Priority::Bulk, ClusterCheck::Genesis), parse_replies).await?.0)
     }
 
     async fn probe_continuously(self: Arc<Self>) {

@@ -1,6 +1,6 @@
 //! Which blocks of a long downtime a recovery reads.
 
-use quorate_ledger::{LedgerConnection, LedgerError};
+use quorate_ledger::{Balance, LedgerConnection, LedgerError};
 use quorate_transaction::{Account, Address};
 use quorate_types::{IntentKey, Slot};
 use serde_json::json;
@@ -126,26 +126,39 @@ fn theft_that_the_index_omits_is_in_the_skipped_blocks() {
     assert_eq!(blocks[300].find_signed(|signer| *signer == AUTHORITY).count(), 1);
 }
 
-/// Returns the number of blocks that a recovery reads if `AUTHORITY` is funded, and has no transaction that the node keeps.
-fn count_blocks_with_an_idle_key(is_fee_payer: bool) -> Slot {
+/// Returns the number of blocks that a recovery reads if `AUTHORITY` has 1,000,000 lamports, and no transaction that the
+/// node keeps. `earlier_balance` has lamports of it, and their height.
+fn count_blocks_with_an_idle_key(fee_payers: &'static [Address], earlier_balance: Option<(u64, Slot)>) -> Slot {
     let fixture = start_recovery(|chain| {
         chain.transactions.remove(&THEFT_HEIGHT);
         chain.accounts.insert(AUTHORITY.to_string(), Account { lamports: 1_000_000, ..Account::default() });
     });
-    fixture.connection.set_fee_payer_filter(Box::new(move |address| *address == WATCHED || is_fee_payer));
+    fixture.connection.set_fee_payer_filter(Box::new(move |address| fee_payers.contains(address)));
+    let create_balance =
+        |(lamports, height)| Balance { address: AUTHORITY, lamports, solana_slot: convert_to_slot(height) };
+    fixture.connection.set_earlier_balances(Vec::from_iter(earlier_balance.map(create_balance)));
     scan_blocks(&fixture).1
 }
 
 #[test]
 fn funded_authority_without_a_listed_transaction_forces_no_full_scan() {
-    assert_eq!(count_blocks_with_an_idle_key(false), 160 + 4);
+    assert_eq!(count_blocks_with_an_idle_key(&[WATCHED], None), 160 + 4);
 }
 
-/// An index that omits all landings of that fee payer gives the same replies.
+#[test]
+fn funded_fee_payer_without_a_listed_transaction_needs_its_balance_from_before_the_skipped_blocks() {
+    let balances = [Some((1_000_000, 90)), Some((1_005_000, 90)), Some((1_000_000, TIP_HEIGHT)), None];
+    let block_counts = balances.map(|balance| count_blocks_with_an_idle_key(&[WATCHED, AUTHORITY], balance));
+    let full_count = TIP_HEIGHT - FIRST_HEIGHT + 1;
+    assert_eq!(block_counts, [160 + 4, full_count, full_count, full_count]);
+}
+
+/// Nothing shows that the node has an index at all. See `bug-solana-downtime.md`.
 #[test]
 #[should_panic(expected = "the recovery has read every block")]
-fn known_issue_funded_fee_payer_without_a_listed_transaction_forces_no_full_scan() {
-    assert!(count_blocks_with_an_idle_key(true) < TIP_HEIGHT - FIRST_HEIGHT, "the recovery has read every block");
+fn known_issue_recovery_without_a_listed_transaction_of_any_fee_payer_needs_no_full_scan() {
+    let block_count = count_blocks_with_an_idle_key(&[AUTHORITY], Some((1_000_000, 90)));
+    assert!(block_count < TIP_HEIGHT - FIRST_HEIGHT, "the recovery has read every block");
 }
 
 #[test]

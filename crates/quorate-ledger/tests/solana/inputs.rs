@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use quorate_ledger::{LedgerConnection, OwnPrice, TableCache};
+use quorate_ledger::{Balance, LedgerConnection, OwnPrice, TableCache};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, LOOKUP_TABLE_PROGRAM};
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
 use quorate_types::{IntentKey, Slot};
@@ -92,7 +92,8 @@ fn new_tables_are_read_ahead_of_waiting_blocks_with_one_request_each() {
 #[test]
 fn balance_of_a_node_that_trails_is_not_used() {
     let fixture = Fixture::start();
-    assert_eq!(fixture.connection.read_balances(&[WATCHED]).unwrap(), Some(vec![332]));
+    let expected = Balance { address: WATCHED, lamports: 332, solana_slot: convert_to_slot(332) };
+    assert_eq!(fixture.connection.read_balances(&[WATCHED]).unwrap(), Some(vec![expected]));
     fixture.chain.lock().confirmed_height = 300;
     assert!(fixture.connection.read_balances(&[WATCHED]).is_err());
 }
