@@ -20,6 +20,10 @@ so the file needs no checksum, no sync and no new format version.
 
 **Tests.** `records_of_bad_sectors_that_have_lost_their_index_entries_too_are_quarantined`, `records_of_a_sparse_segment_that_have_lost_their_index_entries_too_are_quarantined`.
 
+**Found in the fix,** by an independent tester (a model): `parity_fails_in_sparse_segment`. Adjacent records of a sparse segment have scattered sequence numbers, so about half of the ranges of 64 left no group with a single
+unknown record. The groups now follow the position in the file. A sparse segment of 0a8c98f keeps its groups until it is verified or rewritten, and the recovery tries both. The test is
+`adjacent_records_of_a_sparse_segment_are_quarantined_whatever_their_sequence_numbers`.
+
 **Open.** With more lost hashes, as when a segment and its run are both deleted, the disk cannot name what it has lost. Letting it start with every peer's reply is
 unsafe: three disks with the same damage may have held a refusal's only copies. A third copy of every hash would add 8% to the store, and only require one more fault.
 **Expected failure:** `known_issue_segment_that_is_lost_with_its_index_entries_is_quarantined`.

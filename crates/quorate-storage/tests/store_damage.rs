@@ -374,6 +374,28 @@ fn records_of_a_sparse_segment_that_have_lost_their_index_entries_too_are_quaran
 }
 
 #[test]
+fn adjacent_records_of_a_sparse_segment_are_quarantined_whatever_their_sequence_numbers() {
+    // By these sequence numbers, each group of the parity has two damaged records or none.
+    let is_damaged = |index: &u64| index % 64 < 2 && index % 63 < 2;
+    let (root, capacity) = (tempfile::tempdir().unwrap(), 4096);
+    let options = StoreOptions { segment_capacity: capacity, ..create_store_options() };
+    let open = || OutcomeStore::open_with_options(&open_directory(root.path()), options).unwrap();
+    let create = |index| Outcome { is_slot_bound: !is_damaged(&index), ..create_outcome(index) };
+    open().import(&Vec::from_iter((0..capacity).map(create))).unwrap();
+    let store = open();
+    store.set_retention_floor(capacity);
+    wait_until(|| store.scan(2, 1).unwrap().outcomes.is_empty());
+    drop(store);
+    let (directory, damaged) = (root.path().join("outcomes"), Vec::from_iter((0..capacity).filter(is_damaged)));
+    let path = directory.join("0000000000.segment");
+    modify_file(&path, |bytes| bytes.iter_mut().rev().take(damaged.len() * RECORD_BYTES).for_each(|byte| *byte = 0));
+    list_files(&directory, "index").iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::remove_file(directory.join("key-hashes")).unwrap();
+    let store = open();
+    wait_until(|| damaged.iter().all(|&index| store.is_quarantined(create(index).key)));
+}
+
+#[test]
 fn damaged_run_is_rebuilt() {
     let root = tempfile::tempdir().unwrap();
     let (segment_paths, run_paths) = create_store(root.path());

@@ -1,8 +1,9 @@
 //! The file `parity`: partial digests of each full segment, which give the key hashes of damaged records whose index
 //! entries are lost too.
 //!
-//! A record belongs to one group for each of [`GROUP_COUNTS`], by the remainder of its sequence number. The file has each
-//! group's digest in 8 bytes. It has no checksum and is not synced, because the manifest's digest confirms any result.
+//! A record belongs to one group for each of [`GROUP_COUNTS`], by the remainder of its *position*: its sequence number
+//! minus the dropped records before it in its segment. The file has each group's digest in 8 bytes.
+//! It has no checksum and is not synced, because the manifest's digest confirms any result.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -25,14 +26,21 @@ impl Default for Parity {
     }
 }
 
-fn list_groups(sequence: u64) -> [usize; 2] {
-    [sequence % GROUP_COUNTS[0], GROUP_COUNTS[0] + sequence % GROUP_COUNTS[1]].map(|group| group as usize)
+fn list_groups(position: u64) -> [usize; 2] {
+    [position % GROUP_COUNTS[0], GROUP_COUNTS[0] + position % GROUP_COUNTS[1]].map(|group| group as usize)
+}
+
+/// Returns the position of each of a segment's `records`.
+pub(super) fn iter_positions(first_sequence: u64, records: &[Record]) -> impl Iterator<Item = u64> {
+    records.iter().scan(first_sequence, |position, record| {
+        Some(std::mem::replace(position, *position + u64::from(!matches!(record, Record::Dropped))))
+    })
 }
 
 impl Parity {
-    /// `digest` is that of the record at `sequence` alone.
-    pub fn add_record(&mut self, sequence: u64, digest: Digest) {
-        list_groups(sequence).into_iter().for_each(|group| self.0[group] += digest);
+    /// `digest` is that of the record at `position` alone.
+    pub fn add_record(&mut self, position: u64, digest: Digest) {
+        list_groups(position).into_iter().for_each(|group| self.0[group] += digest);
     }
 
     /// It must cover every record that the segment retains.
@@ -58,22 +66,34 @@ pub(super) fn recover_hashes(
     hashes: &mut HashMap<u64, u64>,
 ) {
     let Some(stored) = unknown_sequences.first().and_then(|_| Parity::read(layout, segment_number)) else { return };
-    let mut known = Parity::default();
-    for (sequence, record) in (segment_number * layout.segment_capacity..).zip(records) {
-        if let Record::Intact(outcome) = record {
-            known.add_record(sequence, Digest::from_key(sequence, outcome.key));
+    let first_sequence = segment_number * layout.segment_capacity;
+    let sequences = first_sequence..first_sequence + records.len() as u64;
+    // The previous release grouped the records of a sparse segment by their sequence numbers.
+    for positions in [Vec::from_iter(iter_positions(first_sequence, records)), Vec::from_iter(sequences.clone())] {
+        let get_position = |sequence: u64| positions[(sequence - first_sequence) as usize];
+        let get_groups = |sequence| list_groups(get_position(sequence));
+        let mut known = Parity::default();
+        for (sequence, record) in sequences.clone().zip(records) {
+            if let Record::Intact(outcome) = record {
+                known.add_record(get_position(sequence), Digest::from_key(sequence, outcome.key));
+            }
         }
-    }
-    hashes.iter().for_each(|(&sequence, &hash)| known.add_record(sequence, Digest::from_hash(sequence, hash)));
-    let mut unknown_counts = [0_usize; DIGEST_COUNT];
-    unknown_sequences.iter().flat_map(|&sequence| list_groups(sequence)).for_each(|group| unknown_counts[group] += 1);
-    while let Some((sequence, hash)) = unknown_sequences.iter().find_map(|&sequence| {
-        let mut groups = list_groups(sequence).into_iter().filter(|&group| unknown_counts[group] == 1);
-        Some((sequence, groups.find_map(|group| (stored.0[group] - known.0[group]).find_hash(sequence))?))
-    }) {
-        known.add_record(sequence, Digest::from_hash(sequence, hash));
-        list_groups(sequence).into_iter().for_each(|group| unknown_counts[group] -= 1);
-        unknown_sequences.remove(&sequence);
-        hashes.insert(sequence, hash);
+        for (&sequence, &hash) in &*hashes {
+            known.add_record(get_position(sequence), Digest::from_hash(sequence, hash));
+        }
+        let mut unknown_counts = [0_usize; DIGEST_COUNT];
+        unknown_sequences
+            .iter()
+            .flat_map(|&sequence| get_groups(sequence))
+            .for_each(|group| unknown_counts[group] += 1);
+        while let Some((sequence, hash)) = unknown_sequences.iter().find_map(|&sequence| {
+            let mut groups = get_groups(sequence).into_iter().filter(|&group| unknown_counts[group] == 1);
+            Some((sequence, groups.find_map(|group| (stored.0[group] - known.0[group]).find_hash(sequence))?))
+        }) {
+            known.add_record(get_position(sequence), Digest::from_hash(sequence, hash));
+            get_groups(sequence).into_iter().for_each(|group| unknown_counts[group] -= 1);
+            unknown_sequences.remove(&sequence);
+            hashes.insert(sequence, hash);
+        }
     }
 }

@@ -14,7 +14,7 @@ use super::digest::Digest;
 use super::filter::FilterEncoder;
 use super::manifest::{Manifest, SegmentEntry, create_stamp, read_stamp};
 use super::output::Pace;
-use super::parity::Parity;
+use super::parity::{Parity, iter_positions};
 use super::run::{Run, RunCursor};
 use super::segment::{Layout, Record, RetainedSet, salvage_segment, write_segment};
 use super::time_ranges::{TimeRange, find_legacy_range};
@@ -41,12 +41,15 @@ impl SegmentSummary {
     pub fn new(layout: &Layout, number: u64, records: &[Record], stamp: u64) -> Self {
         let (mut intact_digest, mut time_range) = (Digest::default(), TimeRange::default());
         let mut intact_parity = Parity::default();
-        for (sequence, record) in (number * layout.segment_capacity..).zip(records) {
+        let first_sequence = number * layout.segment_capacity;
+        for ((sequence, record), position) in
+            (first_sequence..).zip(records).zip(iter_positions(first_sequence, records))
+        {
             match record {
                 Record::Intact(outcome) => {
                     let digest = Digest::from_key(sequence, outcome.key);
                     intact_digest += digest;
-                    intact_parity.add_record(sequence, digest);
+                    intact_parity.add_record(position, digest);
                     time_range.add_outcome(outcome);
                 }
                 Record::Damaged => time_range = TimeRange::UNBOUNDED,
