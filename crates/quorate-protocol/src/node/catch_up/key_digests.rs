@@ -215,9 +215,11 @@ mod tests {
     fn only_the_groups_of_missing_outcomes_are_offered() {
         let source = Vec::from_iter((0..10_000).map(create_outcome));
         for missing in [[0, 1], [639, 641], [5_000, 9_999], [4_321, 4_322]] {
-            // Other outcomes in their groups keep the counts equal.
+            // Other landings in their slots keep the counts equal.
             let mut requester = source.clone();
-            missing.iter().for_each(|&index| requester[index].key.0[15] ^= 1);
+            for index in missing {
+                requester[index].key = IntentKey::from_intent_id(&format!("other-{index}"));
+            }
             let (keys, _) = list_offered_keys(&source, source.len(), &requester);
             assert!(missing.iter().all(|&index| keys.contains(&source[index].key)), "missing={missing:?}");
             assert!(keys.len() <= 2 * 576, "missing={missing:?}, key_count={}", keys.len());
