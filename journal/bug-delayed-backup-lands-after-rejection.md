@@ -28,3 +28,11 @@ and the operator added its fee payer meanwhile.
 **Tests.** `remaining_window_includes_the_lead_of_a_trigger_that_gets_a_backup` in each SDK, `error_of_a_backup_is_told_from_that_of_a_call`, and the scenarios
 `rejection_of_a_backup_does_not_count_for_a_resend_that_is_accepted` and `rejection_of_an_early_call_does_not_count_for_a_backup_that_is_accepted`.
 `executor_with_the_call_and_a_backup_must_reject_both` still ends in doubt, now with the reason `no_reply`, because it is the call that has none.
+
+## future_trigger_lands_after_rejection
+
+**Found by** another independent tester (a model). An intent whose trigger time led by 980 ms landed after its `RejectedError`.
+
+**Cause.** The extra copy of an overdue call was a backup even if the intent allowed none. No other path sends one without that check.
+
+**Fix.** It is then a call, which always gets a reply. **Test:** the scenario `hedge_of_a_future_trigger_is_a_call`.

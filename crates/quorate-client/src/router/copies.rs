@@ -84,7 +84,7 @@ impl<C> Router<C> {
         let Some(index) = self.select_endpoint(tag, elsewhere).or(self.select_endpoint(tag, untried)) else {
             return false;
         };
-        let is_backup = call.is_intent() && !call.waiting.is_empty();
+        let is_backup = call.is_intent() && call.call.allows_backups && !call.waiting.is_empty();
         // The votes for an earlier copy may already wait there, so a backup needs only one way.
         let required_us = self.get_link(index).round_trip_us / if is_backup { 2 } else { 1 };
         let is_late = call.is_intent() && now_us + required_us >= call.call.deadline_us;

@@ -106,7 +106,7 @@ export class Dispatcher {
     const link = table.selectLink(call.tag, untried & ~triedRegions) ?? table.selectLink(call.tag, untried);
     if (!link || !call.isLive || call.charged !== 0) return false;
     const isIntent = call.kind === "submit";
-    const isBackup = isIntent && call.waiting !== 0;
+    const isBackup = isIntent && call.allowsBackups && call.waiting !== 0;
     // The votes for an earlier copy may already wait there, so a backup needs only one way.
     const requiredMs = link.roundTripMs / (isBackup ? 2 : 1);
     if ((isIntent && now + requiredMs >= call.deadline) || !this.#tryChargeCopy(call, link, now)) return false;

@@ -98,7 +98,7 @@ class Dispatcher:
         table, is_intent = self._table, call.kind == "submit"
         untried = table.healthy & ~call.tried
         link = table.select_link(call.tag, untried & ~table.list_regions(call.tried) or untried)
-        is_backup = is_intent and call.waiting != 0
+        is_backup = is_intent and call.allows_backups and call.waiting != 0
         # The votes for an earlier copy may already wait there, so a backup needs only one way.
         if link is None or (is_intent and now + link.round_trip_ms / (2 if is_backup else 1) >= call.deadline):
             return False
