@@ -125,12 +125,16 @@ async fn ingress_that_reaches_only_its_neighbor_does_not_hold_an_intent_with_a_d
     let peers = ["eu-central", "ap-northeast"].map(String::from).to_vec();
     cluster.apply_fault(FaultKind::LinkPartition { peers }, "us-east-1");
     wait_until(async || cluster.get(0, "/v1/status").await.1["has_quorum"] == false).await;
+    let start_slot = cluster.get(0, "/v1/status").await.1["newest_slot"].as_u64().unwrap();
     let intent = Intent { window_ms: 60_000, ..create_intent("relayed", 0) };
     let wait_for_outcome = wait_until(async || cluster.get(1, "/v1/intents/relayed").await.0 == 200);
     tokio::select! {
         answer = cluster.post_intent(0, &intent, 60_000) => panic!("answer={answer:?} without a quorum"),
         () = wait_for_outcome => {}
     }
+    // A hold would last for 146 slots.
+    let answer = cluster.get(1, "/v1/intents/relayed").await.1;
+    assert!(answer["pinned_slot"].as_u64().unwrap() < start_slot + 100, "start_slot={start_slot} answer={answer}");
 }
 
 #[tokio::test]
