@@ -1,4 +1,5 @@
-//! Repeats the charge notices that a peer has missed while it was silent or did not hear this executor.
+//! Repeats the charge notices that a peer has missed while it was silent or did not hear this executor, and near a
+//! cap those that any peer may have lost.
 //!
 //! The peers' sums complete a count only seconds later, and only if one of them is complete. Notices name their intents,
 //! so they can be merged: any quorum includes a voter of every landing, and its members then each count all of them.
@@ -19,6 +20,11 @@ const MAX_ANNOUNCED_RESOURCE_COUNT: usize = 20;
 const MAX_NOTICE_COUNT: usize = 1_024;
 /// A shard remembers this many landings whose charges it lacks.
 const MAX_UNCOUNTED_COUNT: usize = 4 * MAX_NOTICE_COUNT;
+/// The peers' sums include a landing after about this long.
+const RECENT_LANDING_AGE_US: u64 = 2_000_000;
+/// Near a cap, a shard repeats the notices of its recent landings at most this often, unless it has more than so many.
+const REPEAT_INTERVAL_US: u64 = 50_000;
+const MAX_RECENT_LANDING_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReturnedPeers {
@@ -40,6 +46,7 @@ pub(super) struct MissedCharges {
     /// The newest landings that it could not count, and their order.
     uncounted_keys: HashSet<IntentKey>,
     uncounted_order: VecDeque<IntentKey>,
+    next_repeat_us: u64,
 }
 
 pub(super) fn create_notice(spending: &SpendingMeter, terms: IntentTerms, mut request: RequestSummary) -> Message {
@@ -55,6 +62,24 @@ impl Context<'_> {
             landings.pop_front();
         }
         landings.push_back(CountedLanding { counted_us: self.now_us, terms, request });
+    }
+
+    /// Sends the notices of the recent landings ahead of a vote near a cap. Heartbeats do not show that a peer has lost one.
+    pub fn repeat_recent_notices(&mut self) {
+        if self.now_us < self.shared.missed_charges.next_repeat_us {
+            return;
+        }
+        self.shared.missed_charges.next_repeat_us = self.now_us + REPEAT_INTERVAL_US;
+        let (spending, peers) = (self.queries.get_spending(), self.get_reachable_peers());
+        let Some(period_start_s) = spending.find_period_start_s() else { return };
+        let start_us =
+            self.to_monotonic_us(period_start_s * 1000).max(self.now_us.saturating_sub(RECENT_LANDING_AGE_US));
+        let landings = &self.shared.missed_charges.landings;
+        let recent = landings.range(landings.partition_point(|landing| landing.counted_us < start_us)..);
+        if recent.len() <= MAX_RECENT_LANDING_COUNT && !peers.is_empty() {
+            let notices = recent.map(|landing| create_notice(spending, landing.terms, landing.request.clone()));
+            self.effects.messages.extend(notices.map(|notice| (peers, notice, Delivery::REPAIR)));
+        }
     }
 
     /// Notes that the intent has landed in bytes whose charge is unknown here.

@@ -31,15 +31,21 @@ fn start_world_in_new_period() -> World {
     world
 }
 
-/// Five quorums in turn each land at least 7 of a cap of 30. Each executor is in three of them.
-fn spend_in_changing_quorums(mut world: World, fault: impl Fn(&mut World, [usize; 2]) -> Vec<FaultId>) -> u64 {
+/// Five quorums in turn each land at least 7 times `burst_count`. Each executor is in three of them.
+fn spend_in_changing_quorums(
+    mut world: World,
+    burst_count: u64,
+    fault: impl Fn(&mut World, [usize; 2]) -> Vec<FaultId>,
+) -> u64 {
     for first in ALL {
         let faults = fault(&mut world, [(first + 3) % 5, (first + 4) % 5]);
         world.run_for(100 * MS);
         let earlier_sum = sum_transfers(&world);
-        for intent_number in (10 * first as u64..).take(7) {
-            if sum_transfers(&world) < earlier_sum + 7 {
-                world.fire_trigger(&create_capped_trigger(&world, intent_number, first));
+        for burst_number in (10 * first as u64..).take(7) {
+            if sum_transfers(&world) < earlier_sum + 7 * burst_count {
+                for intent_number in (burst_number * burst_count..).take(burst_count as usize) {
+                    world.fire_trigger(&create_capped_trigger(&world, intent_number, first));
+                }
                 world.run_for(30 * MS);
             }
         }
@@ -56,21 +62,31 @@ fn changing_quorums_do_not_exceed_a_cap() {
         Settings { deferred_lookup_fraction: 1.0, shard_count: 4, ..create_settings() },
         Settings { chain: Some(SLOW_CHAIN), ..create_settings() },
     ] {
-        let sum = spend_in_changing_quorums(start_capped_world(settings, 30), |world, absent| {
+        let sum = spend_in_changing_quorums(start_capped_world(settings, 30), 1, |world, absent| {
             vec![world.apply_fault(PARTITION.with_targets(absent))]
         });
         assert!((28..=30).contains(&sum), "sum={sum}");
     }
 }
 
-/// See `bug-cap-under-concurrency.md`. The heartbeats pass, so no executor knows that a peer has missed its notices.
+/// The heartbeats pass, so no executor knows that a peer has missed its notices.
+fn spend_under_message_loss(burst_count: u64) -> u64 {
+    let world = start_capped_world(create_settings(), 30 * burst_count);
+    spend_in_changing_quorums(world, burst_count, |world, absent| vec![drop_messages(world, &ALL, &absent)])
+}
+
+#[test]
+fn few_landings_in_quorums_that_change_without_a_silence_do_not_exceed_a_cap() {
+    let sum = spend_under_message_loss(1);
+    assert!((21..=30).contains(&sum), "sum={sum}");
+}
+
+/// See `bug-cap-under-concurrency.md`.
 #[test]
 #[should_panic(expected = "more than the cap landed")]
 fn known_issue_quorums_that_change_without_a_silence_exceed_a_cap() {
-    let sum = spend_in_changing_quorums(start_capped_world(create_settings(), 30), |world, absent| {
-        vec![drop_messages(world, &ALL, &absent)]
-    });
-    assert!(sum <= 30, "more than the cap landed: sum={sum}");
+    let sum = spend_under_message_loss(20);
+    assert!(sum <= 600, "more than the cap landed: sum={sum}");
 }
 
 #[test]
