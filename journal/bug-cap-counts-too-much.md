@@ -20,14 +20,18 @@ In 34002334 a peer's small unconfirmed amount held up a large refund, which is n
 
 The checker no longer excuses a voter that lacked an outcome. It waits for the reports instead, and then permits only what has landed.
 
+Before a charge is presumed, the voter [asks a quorum](bug-presumed-landing-is-refunded.md) for the landing.
+
 **What cannot be known.** While a peer is down, a presumed amount stays: that peer may be the only voter that saw the landing. It affects only its executor, so
 a refusal needs three of them (`presumed_landing_is_not_refunded_while_a_peer_that_may_know_it_is_down`). And the reports are sums: a presumed landing is
 refunded wrongly if every peer that has counted it lacks as much of this executor's other landings. With two peers down, the one executor is enough for a refusal
 (`known_issue_presumed_landing_refuses_an_intent_while_two_peers_are_down`). No rule avoids that: the three see the same if the other two have landed the intent with its vote, and its node has omitted the landing.
 
-**A sum that is dated ahead** (`wrong_clock_at_start_freezes_cap`) counts until that time. One wrong clock no longer causes it, but a majority of them can. Moving such a sum into the present period was tried and
-undone: an executor cannot tell it from clocks that have stepped back, and their return then reopened the period, so twice the cap landed (`clock_step_back_resets_cap`, by an independent tester, a model). The tests are
-`clocks_that_step_far_back_and_return_do_not_open_a_period_again` and `known_issue_sum_that_wrong_clocks_have_dated_ahead_outlasts_its_period`.
+**A sum that is dated ahead** (`wrong_clock_at_start_freezes_cap`) counted until that time. One wrong clock no longer causes it, but a majority of them can. Moving such a sum into the present period at once was tried and
+undone: an executor cannot tell it from clocks that have stepped back, and their return then reopened the period, so twice the cap landed (`clock_step_back_resets_cap`, by an independent tester, a model).
+It now moves once the time has had no step for a whole period. Whichever time was wrong, the sum's true period has ended by then. It ends with the period to which it moves, so a cap stays frozen for up to two periods, and
+a restart begins that wait again. Clocks that are behind for over a period and then return open a new one, as any forward step of a majority does. The tests are
+`clocks_that_step_far_back_and_return_do_not_open_a_period_again`, `clocks_that_step_back_after_a_steady_period_do_not_open_one_again` and `sum_that_wrong_clocks_have_dated_ahead_ends_within_two_periods`.
 
 **Cost.** Two new kinds of log record, in version 5. An executor with a cap sends its reports also while it has spent nothing.
 

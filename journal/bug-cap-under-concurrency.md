@@ -18,6 +18,7 @@ The tests below are in the simulator's `sequencer.rs` and `missed_charges.rs`.
 | With executors down, a burst filled only part of a cap. | Split votes kept their reservations until the expiry, and an executor refused an admitted intent before the refunds could arrive. | A vote that the closes keep out of every certificate is refunded at once. A refund goes to the intents that the sequencer admits. | `votes_that_precede_a_refusal_of_the_sequencer_are_refunded_in_time_to_fill_the_cap` |
 | With one executor dead and 180 ms left, a burst filled 10 to 60% of a cap. | Distant executors voted at the last moment at which they could replace the sequencer too, although its vote was due in time. | After one failure, they wait until that vote is overdue, if the order fits the window. | `burst_with_short_windows_fills_a_cap_while_one_executor_is_down` |
 | With syncs of up to 20 ms and one executor dead, 46 of 45 landed. | The sequencer's vote counted as lost while it waited for its sync. | That timeout includes the recent sync time. | `slow_sync_of_the_sequencer_does_not_pass_for_a_lost_vote` |
+| Quorums changed while messages were lost and heartbeats arrived: 37 of 30 landed. | No executor knew that a peer had missed its notices. | Near a cap, a vote is preceded by the notices of the shard's last 2 s of landings, at most every 50 ms and only if those are at most 32. | `few_landings_in_quorums_that_change_without_a_silence_do_not_exceed_a_cap` |
 
 ## Measured in the simulator
 
@@ -48,10 +49,13 @@ undetected while another executor is down.
 
 ## What remains
 
-The notices are repeated only after a silence, and take a round trip. Take a cap of 3, and five intents of 1, each voted by another three consecutive executors of a ring while
-the messages to the other two are lost. Each executor sees three intents. It cannot tell this run from one in which the other two do not exist, and there its vote is needed for
+Repeated notices take a delay, and a busy shard repeats them only after a silence. Take a cap of 3, and five intents of 1, each voted by another three consecutive executors of a ring while
+the messages to the other two and all repeats are lost. Each executor sees three intents. It cannot tell this run from one in which the other two do not exist, and there its vote is needed for
 the third to land. So a vote that rests on its executor's own count either exceeds the cap or refuses intents that fit it
-(`known_issue_quorums_that_change_without_a_silence_exceed_a_cap`).
+(`known_issue_quorums_that_change_without_a_silence_exceed_a_cap`, in which 860 of 600 land).
+
+Repeating without the limit of 32 took a ring of bursts from 438 to 300 of 300. It was not kept, because a busy shard would send up to 82,000 notices per second while a burst exhausts its cap, against 2,560 with the limit.
+Those two figures are computed, and no benchmark was run.
 
 An exact cap needs every charge to pass a sequencer that has first collected a quorum's reservations, also far from the cap, and no vote at the last moment. That was not built. In `global`, a
 Tokyo intent that meets the loss of us-east then needs the detection, a round trip to a quorum and its own votes, which is more than its window. An operator who needs a hard limit can configure 3/5 of it.

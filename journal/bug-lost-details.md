@@ -22,9 +22,8 @@ The start of the next range is stored, so it outlasts a restart.
 
 **Cost:** two short connections per executor every 5 s.
 
-The first comparison of a process follows a whole interval of service. With an earlier one, `short_window_does_not_congest_links_that_carry_the_load` missed 35 intents, although
-no key was copied and the simulator charges no link for a stream: only the random draws had shifted. That workload is at the edge of its link. With or without the comparison it misses 1,200 to 4,400
-of 15,000 intents on five of the seeds 42 to 48, which is not fixed.
+The first comparison of a process follows a whole interval of service. That delay was chosen because `short_window_does_not_congest_links_that_carry_the_load` missed 35 intents with an earlier one, but the
+comparison was not the cause: no key was copied, and only the random draws had shifted. The test's links did not carry its load, and it was [replaced](bug-narrow-links-use-up-ids.md).
 
 **Tests:** `omitted_landing_reaches_the_outcome_stream`, `landing_that_two_connected_executors_overlook_reaches_their_outcome_streams`,
 `landing_of_a_fee_payer_that_was_added_during_a_partition_reaches_the_outcome_stream`.
@@ -53,6 +52,8 @@ which takes up to 2 s and happens at most once a minute.
 
 **What remains:** a reader that passes the outcome before its completion gets it under every token's filter. The transaction's bytes do not depend on the token, so a cut-off executor sees the same
 run whichever token sent the request. Its stream must have the outcome within 1 s, so it either gives it to a filter that it does not match, or withholds it from the one that it does. It does the first, and shows that the token is unknown.
+Letting a filtered stream wait at such an outcome until its completion was built and not kept. On real processes, after each of three partitions of 2.5 s, it delayed a later outcome of the reader's own token
+by 2.7, 62 and 62 s, against 0.2 s: completions rewrite segments, and so run once a minute. A reader could instead ask the peers for each such outcome, which was not built, and does not help a cut-off executor.
 **Expected failure:** `known_issue_cut_off_executor_lists_a_landing_without_its_token`.
 
 After a partition that outlasts the retention, no peer has the details any more, and the landing is kept. That costs 146 bytes each, and changes no answer. Three active peers without it would prove it slot-bound, as in a repair.

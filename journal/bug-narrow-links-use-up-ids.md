@@ -28,5 +28,7 @@ Counting the inbound queue too made Tokyo reject what it could land, 21,562 inst
 `short_window_does_not_congest_links_that_carry_the_load` passed by its seed, because its links did not carry the load. At its 27 Mbit/s a queue grows with windows of 140 and of 300 ms,
 and a run of 8 s misses with its own seed too. At 28 Mbit/s one of two seeds builds a queue, and at 30 neither does. The test now uses 31 Mbit/s for twice as long with two seeds.
 It also bounds the traffic of short windows at 1% above that of long ones, which the misses had shown only indirectly. The overloaded case is an expected failure.
+The new test fails with the relay for which the old one was written: a run misses 9,526 of 29,994 intents, against none. That relay's commit, 2f88137, is not in the history, so it was rebuilt from
+[its description](avoidable-misses.md): a neighbor of the ingress relays to each other region that is over a third of the remaining window away, less a margin of 20 or of 40 ms.
 
 **Tests.** `overloaded_links_with_deep_buffers_reject_triggers_that_cannot_land`, and the two [expected failures](bug-misses-with-a-live-quorum.md).
