@@ -1,4 +1,4 @@
-# A new fee payer that no disk has recorded, and a cap that counts too little
+# A new fee payer that no disk has recorded
 
 **Found by** 10,000 fresh simulator seeds from 91000000 on, at 73deae6. Two failed, and both fail in the same way on a build from just before 6ec0838. Neither was shown on real processes.
 
@@ -20,6 +20,4 @@ or only make a peer do less (a stop, the retention floor).
 **Tests.** `fee_payer_changes.rs` in the simulator, `recovery_discards_the_last_slot_of_a_key_that_a_peer_still_watches`, and `stop_on_an_empty_directory_is_confirmed_only_after_three_peers_have_synced_its_start`.
 `executor_that_is_refilling_its_disk_confirms_a_stop` prolonged its refill with two stalled disks, which is that unsafe case. It now stalls only the source of the bulk.
 
-**Seed 91002331: a voter counts 12 of 13.** Its node omits landings, all receipts are lost, and all three executors lose power. It was not traced.
-
-**Expected failure.** `known_issue_voter_with_omitted_landings_counts_too_little_after_a_power_loss`.
+Seed 91002331 had [another cause](bug-presumed-landing-is-refunded.md).
