@@ -97,3 +97,38 @@ pub(super) fn recover_hashes(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_types::{ExecutorSet, IntentKey, Outcome, OutcomeStatus, RefusalReason};
+
+    use super::*;
+    use crate::store::page::compute_index_hash;
+
+    #[test]
+    fn parity_of_the_previous_release_gives_the_hashes_of_a_sparse_segment() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout { directory: directory.path().to_owned(), segment_capacity: 256 };
+        let create_key = |sequence: u64| IntentKey(u128::from(sequence).to_le_bytes());
+        let (mut records, mut parity) = (vec![Record::Dropped; 256], Parity::default());
+        for sequence in (256..512).step_by(3) {
+            parity.add_record(sequence, Digest::from_key(sequence, create_key(sequence)));
+            records[sequence as usize - 256] = Record::Intact(Outcome {
+                key: create_key(sequence),
+                status: OutcomeStatus::Refused { reason: RefusalReason::QuorumTimeout },
+                pinned_slot: None,
+                action_hash: None,
+                voters: ExecutorSet::EMPTY,
+                is_slot_bound: false,
+                details: Default::default(),
+            });
+        }
+        parity.write(&layout, 1).unwrap();
+        let (mut unknown_sequences, mut hashes) = (BTreeSet::from([286, 289, 292]), HashMap::new());
+        unknown_sequences.iter().for_each(|&sequence| records[sequence as usize - 256] = Record::Damaged);
+        let to_entry = |&sequence: &u64| (sequence, compute_index_hash(create_key(sequence)));
+        let expected = HashMap::from_iter(unknown_sequences.iter().map(to_entry));
+        recover_hashes(&layout, 1, &records, &mut unknown_sequences, &mut hashes);
+        assert_eq!((hashes, unknown_sequences.len()), (expected, 0));
+    }
+}
