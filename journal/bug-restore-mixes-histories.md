@@ -74,10 +74,14 @@ have lost a landing may have lost refusals too, and a restart must find the same
 
 **Found in the fix.** With every start treated as unverified, 2 of 600 random seeds never recovered. An executor whose node had omitted a recent landing searched that block before its sources had scanned it. The search now ends at the slot that all three have followed.
 
-**Tests.** `upgrades.rs` in the simulator, and `rescan_that_never_ends_delays_an_unverified_store_for_thirty_seconds`.
+On a real validator, the first version ran at the pace of the audit for thefts, and timed out before a landing in the last minute before the stop. It now has the node's full rate.
 
-**Open.** The search does not see a landing whose block is purged, is past the retention, has a retired fee payer, or is not reached in time. On Solana that is nearly all of the history: the search has a sixth of a node's spare
-request rate, and was not run there. Waiting without a limit would break promise 1 for three intact disks, for hours per day of history. At the full rate, one pass over the address index could not be ended by the activation, and would delay the live blocks.
+**Measured** on real processes with data of 2571404, once each on the simulated ledger and on a validator: three mixed stores waited, and gave the first signature once a fourth executor had started. Three intact ones started alone.
+
+**Tests.** `upgrades.rs` in the simulator, `old_blocks_have_no_gap_during_a_recovery`, and `rescan_that_never_ends_delays_an_unverified_store_for_thirty_seconds`.
+
+**Open.** The search does not see a landing whose block is purged, is past the retention, has a retired fee payer, or is not reached in time. On Solana that is nearly all of the history, because a node's default request rate
+supplies about 45 blocks per second. Waiting without a limit would break promise 1 for three intact disks, for hours per day of history. The address index is faster, but the activation cannot interrupt a pass over it, which would then delay the live blocks.
 **Expected failure:** `known_issue_three_unverified_stores_without_their_peers_or_old_blocks_land_an_id_twice`.
 
 **Limit.** A landing that all five stores lack, without a repeated key, is outside the fault model and is not detected.

@@ -12,7 +12,15 @@ So is everything from a peer that does not know the new frame, which is why the 
 
 **Measured** with the tester's script, as the time until three executors have recovered:
 
-4 million outcomes took 7.9 s, and the next start 6.5 s (one run of a development build, at a load of 290 on 32 cores).
+| Binary | Outcomes | First start, each run | Next start |
+| --- | --- | --- | --- |
+| 0a8c98f | 4 million | 23.7 s | 10.8 s |
+| With the fix | 4 million | 7.9 and 15.0 s | 6.5 and 7.9 s |
+| 0a8c98f | 12 million | 73.5 s | 67.3 s |
+| With the fix | 12 million | 9.7 and 20.4 s | 4.2 and 9.2 s |
+| 6ec0838, which compares nothing | 12 million | 8.0 s | 5.3 s |
+
+The fix ran as a development build and the others as releases, at loads of 85 to 300 on 32 cores. In the faster run with 12 million, the sums took 1.8 s. The script's stores are equal.
 
 **Cost:** one more sequential read of the store, so the first start still grows with the history. The sums take about 50 bytes of memory per group.
 

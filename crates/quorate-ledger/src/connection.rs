@@ -281,6 +281,11 @@ pub trait LedgerConnection: Send + Sync {
         self.subscribe_blocks(from_slot)
     }
 
+    /// Like [`Self::subscribe_skipped_blocks`] at the full rate, for an executor that does not serve yet.
+    fn subscribe_old_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        self.subscribe_blocks(from_slot)
+    }
+
     /// Returns the number of nodes that a quorum may share.
     fn count_shared_fallbacks(&self) -> usize {
         0

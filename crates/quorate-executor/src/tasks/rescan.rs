@@ -31,7 +31,7 @@ impl Tasks {
         };
         let connection = self.node.get_driver().ledger.get_connection();
         let subscribe =
-            |slot| Ok(connection.subscribe_skipped_blocks(slot).map_err(convert_error)?.messages.map(convert_block));
+            |slot| Ok(connection.subscribe_old_blocks(slot).map_err(convert_error)?.messages.map(convert_block));
         if let Some((slot, key)) = block_on(self.node.rescan_blocks(first_slot..=*slots.end(), subscribe)) {
             tracing::error!(slot, %key, "the outcome store lacks a landing, as after a partial restore");
         }

@@ -350,6 +350,11 @@ impl LedgerConnection for SolanaConnection {
         Ok(self.follow_source(BlockSource { key_lister: Arc::default(), limiter, ..self.blocks.clone() }, from_slot))
     }
 
+    fn subscribe_old_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
+        // A pass over the address index cannot be interrupted, and would go on after the activation.
+        Ok(self.follow_source(BlockSource { key_lister: Arc::default(), ..self.blocks.clone() }, from_slot))
+    }
+
     fn count_shared_fallbacks(&self) -> usize {
         self.settings.shared_rpc_urls.len()
     }
