@@ -29,5 +29,6 @@ in `authority/ca-strict.pem`, which the operator hands out, and the run above wa
 supports constraints on DNS names, and the next machine at the host has another name, so neither regression returns. One authority per machine was the other plan, but it
 needs a chain that grows with each replacement.
 
-**Open.** A certificate from 6ec0838 or earlier has no such name, and only `ca-strict.pem` rejects it. Its replacement gets one. Expected failure:
+**Open.** A certificate from 6ec0838 or earlier has no such name, and only `ca-strict.pem` rejects it. Its replacement gets one. New certificates for all executors under a new authority would exclude it,
+but a bot with that `ca.pem` would reject every executor that has not restarted yet. That was not built. Expected failure:
 `known_issue_default_file_accepts_a_replaced_machine_of_an_earlier_release`.

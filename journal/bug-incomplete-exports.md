@@ -71,13 +71,13 @@ within 1 s of the lost ones, and a token that no copy names as no rival while ev
 - A last status call that failed counted as "no refill". An executor that was refilled during the export, answered look-ups and then failed had its copies count as originals.
   That call is now repeated. If it fails for good or shows a new repair, the export has a gap unless the copies of every outcome agree and a quorum of the others has originals.
 - An export read only the copies within 1 s of its period. If the deciding copy was lacking and the others lay on both sides of the whole period, no stream listed the outcome.
-  While a copy may be lacking, it now also reads every later outcome. A quorum of originals outside the period always has one there, unless the median precedes the period.
+  While a copy may be lacking, it now also reads all earlier or all later outcomes, whichever are fewer. A quorum of originals that is outside the period of the median has a copy on each side.
 - A repair reports only the time of its new copy, and the lost time was taken to be within 1 s of that. It now counts as any time. A restore does too, because the status does not tell
   them apart. While executors are down, the export reads those periods for outcomes without a quorum of originals.
 - An executor that hung was waited for at each check of its refills, and each time for 30 s once the quorum needed it. A tester (a model) saw an export take 152 s, and left no script.
   With two executors down and a refilled third paused, 0a8c98f took 95 s. An executor is now left out after its first timeout, and the timeout is 8 s once the quorum is lost.
 
-**Cost.** With both bounds, and an executor down or a disk replaced, restored or repaired, the time of an export grows with the outcomes after its period. With two executors down and a third
+**Cost.** With both bounds, and an executor down or the period's copies lost on a disk, an export reads up to half of the history. A debug build on a busy machine read 30,000 to 40,000 outcomes per second. With two executors down and a third
 that has ever restored or repaired an outcome, every export with a bound exits with 3. An executor that fails during an export can give exit code 3.
 
 **Open.** If a majority of the disks is refilled from a copy that is over 1 s late, or that names another token than most did, no disk shows the earlier value. No rule of the export can fix that.

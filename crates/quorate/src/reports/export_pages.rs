@@ -64,6 +64,11 @@ impl OutcomePages {
         Ok(Vec::new())
     }
 
+    /// Returns whether the rows that have been read start in the first half of the store.
+    pub fn starts_in_first_half(&self) -> bool {
+        2 * self.position.saturating_sub(self.row_count as u64) < self.end_position.unwrap_or(0)
+    }
+
     fn is_behind(&self, other: &Self) -> bool {
         // Outcomes of format version 1 have no time.
         let is_behind = match (self.time_ms, other.time_ms) {

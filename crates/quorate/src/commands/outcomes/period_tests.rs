@@ -147,13 +147,28 @@ async fn no_export_without_a_gap_differs_from_that_of_the_original_copies() {
 }
 
 #[tokio::test]
-async fn later_outcomes_are_read_only_while_a_copy_of_the_period_may_be_lacking() {
-    let executors = create_executors(&[5_000; EXECUTOR_COUNT]);
-    store_copy(&executors[4], 5_000, Some(REPLACEMENT));
-    for (period_ms, expected_count, expected) in [(30_000..40_000, 0, false), (4_000..6_000, 1, true)] {
-        assert_eq!(count_rows(&executors, period_ms.clone()).await, Ok(expected_count));
-        let requests = std::mem::take(&mut executors[0].state.lock().unwrap().stream_requests);
-        let is_open_ended = |request: &StreamOutcomesRequest| request.since_ms.is_some() && request.until_ms.is_none();
-        assert_eq!(requests.iter().any(is_open_ended), expected, "period_ms={period_ms:?}");
+async fn export_reads_the_fewest_other_outcomes_that_can_show_a_lacking_copy() {
+    let repair = Period { since_ms: 30_000, until_ms: 30_001 };
+    // Each case has the outcome's time, its refill, the export's period, and the other period that it reads.
+    for (time_ms, refill, period_ms, expected) in [
+        (5_000, REPLACEMENT, 30_000..40_000, None),
+        (5_000, REPLACEMENT, 8_000..10_000, Some((Some(9_000), None))),
+        (15_000, REPLACEMENT, 8_000..10_000, Some((Some(0), Some(9_000)))),
+        (30_000, repair, 8_000..10_000, Some((Some(29_000), Some(31_001)))),
+    ] {
+        let executors = create_executors(&[time_ms; EXECUTOR_COUNT]);
+        store_copy(&executors[4], time_ms, Some(refill));
+        assert_eq!(count_rows(&executors, period_ms.clone()).await, Ok(0));
+        // The first request is for the period itself.
+        let requests = executors[1].state.lock().unwrap().stream_requests.split_off(1);
+        let actual = Vec::from_iter(requests.iter().map(|request| (request.since_ms, request.until_ms)));
+        assert_eq!(actual, Vec::from_iter(expected), "time_ms={time_ms} period_ms={period_ms:?}");
     }
+}
+
+#[tokio::test]
+async fn outcome_of_another_period_that_most_executors_have_dropped_is_no_gap() {
+    let executors = create_executors(&[30_000]);
+    repair_copy(&executors[4], 30_000);
+    assert_eq!(count_rows(&executors, 40_000..50_000).await, Ok(0));
 }
