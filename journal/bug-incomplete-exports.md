@@ -76,6 +76,7 @@ within 1 s of the lost ones, and a token that no copy names as no rival while ev
   them apart. While executors are down, the export reads those periods for outcomes without a quorum of originals.
 - An executor that hung was waited for at each check of its refills, and each time for 30 s once the quorum needed it. A tester (a model) saw an export take 152 s, and left no script.
   With two executors down and a refilled third paused, 0a8c98f took 95 s. An executor is now left out after its first timeout, and the timeout is 8 s once the quorum is lost.
+- An executor that two endpoints of `client.toml` reach counted twice, as a tester (a model) read. It now counts once.
 
 **Cost.** With both bounds, and an executor down or the period's copies lost on a disk, an export reads up to half of the history. A debug build on a busy machine read 30,000 to 40,000 outcomes per second. With two executors down and a third
 that has ever restored or repaired an outcome, every export with a bound exits with 3. An executor that fails during an export can give exit code 3.
