@@ -9,3 +9,6 @@ would have now. Stored hashes are unchanged.
 The first version took the default at the outcome's pin, and another tester (a model) showed in `conflict_changes_after_retirement` that a retirement changes it. That has no test of its own.
 
 **Test.** `naming_the_fee_payer_that_ran_is_no_conflict`.
+
+**After a retirement**, as an independent tester (a model) read, a resend whose instructions name that fee payer as a signer was compared with the default, and `conflict` became true.
+The fee payer that ran now counts as configured there (`fee_payer_that_the_instructions_name_is_no_conflict_after_its_retirement`).

@@ -63,7 +63,11 @@ impl ActionValidator {
                 Some(_) => return None,
                 None => {
                     let default = self.message_builder.get_default_fee_payer(pin_slot);
-                    Some(self.message_builder.find_signing_fee_payer(&view).unwrap_or(default))
+                    Some(
+                        self.message_builder
+                            .find_signing_fee_payer(&view, outcome.details.fee_payer)
+                            .unwrap_or(default),
+                    )
                 }
             };
             let other_body = view.encode().ok()?;

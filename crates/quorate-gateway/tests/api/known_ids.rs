@@ -3,7 +3,7 @@
 use quorate_api::Intent;
 use quorate_gateway::{NodeState, Rejection, Reply};
 use quorate_protocol::{ActionHash, Answer, FeePayerId, IntentKey, Outcome, PendingReason};
-use quorate_transaction::{Action, Address, FeePayer, TransactionOptions, encode_body};
+use quorate_transaction::{AccountMeta, Action, Address, FeePayer, Instruction, TransactionOptions, encode_body};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create_intent, get_error};
@@ -62,6 +62,20 @@ async fn naming_the_fee_payer_that_ran_is_no_conflict() {
         let action = Action::Liquidation { version: 1, position: other };
         assert_eq!(get_conflict(fixture.submit(&Intent { action, ..resend }).await), true);
     }
+}
+
+#[tokio::test]
+async fn fee_payer_that_the_instructions_name_is_no_conflict_after_its_retirement() {
+    let (fixture, retired) = (Fixture::start(), Address::from([9; 32]));
+    let instruction = Instruction::new_with_bytes(Address::default(), &[], vec![AccountMeta::new(retired, true)]);
+    let action = Action::Instructions { instructions: vec![instruction], lookup_tables: Vec::new() };
+    let first = Intent { action, ..create_intent_with_retired_fee_payer("a") };
+    let mut outcome = create_outcome(IntentKey::from_intent_id("a"));
+    outcome.action_hash = Some(ActionHash::from_body(&[&encode_body(&first.action, &first.options).unwrap()]));
+    outcome.details.time_ms = std::num::NonZeroU64::new(1);
+    outcome.details.fee_payer = Some(FeePayerId::from_address(retired.as_array()));
+    fixture.engine.add_outcomes([outcome]);
+    assert_eq!(get_conflict(fixture.submit(&Intent { options: TransactionOptions::default(), ..first }).await), false);
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Validates requests and builds their messages. It holds no secret, so a checker can run it too.
 
 use bytes::Bytes;
-use quorate_types::{BuildError, Fingerprint, PeriodCaps, RefusalReason, Request, Slot, TokenId};
+use quorate_types::{BuildError, FeePayerId, Fingerprint, PeriodCaps, RefusalReason, Request, Slot, TokenId};
 use smallvec::SmallVec;
 use solana_address::Address;
 use xxhash_rust::xxh3::xxh3_64;
@@ -86,13 +86,16 @@ impl MessageBuilder {
         Ok(self)
     }
 
-    /// Returns the fee payer of a request that names none and pins `pinned_slot`.
-    /// Returns the first configured fee payer that the instructions of `body` name as a signer.
-    pub(crate) fn find_signing_fee_payer(&self, body: &BodyView<'_>) -> Option<Address> {
+    /// Returns the first signer in the instructions of `body` that is a configured fee payer or has the id `retired`.
+    pub(crate) fn find_signing_fee_payer(&self, body: &BodyView<'_>, retired: Option<FeePayerId>) -> Option<Address> {
         let input = (body.strategy_name == instructions::NAME).then_some(body.input)?;
-        instructions::iter_signers(input).find(|signer| self.signers.fee_payers.contains(signer)).copied()
+        let is_retired = |signer: &Address| retired.is_some_and(|id| id == FeePayerId::from_address(signer.as_array()));
+        instructions::iter_signers(input)
+            .find(|signer| self.signers.fee_payers.contains(signer) || is_retired(signer))
+            .copied()
     }
 
+    /// Returns the fee payer of a request that names none and pins `pinned_slot`.
     pub fn get_default_fee_payer(&self, pinned_slot: Slot) -> Address {
         self.signers.get_default_fee_payer(pinned_slot)
     }
@@ -223,7 +226,7 @@ impl MessageBuilder {
             .map_err(ValidationError::from_invalid_action)?;
         let named_fee_payer = match body.options.fee_payer {
             Some(address) => self.signers.check_fee_payer(&address).map(|()| Some(address))?,
-            None => self.find_signing_fee_payer(body),
+            None => self.find_signing_fee_payer(body, None),
         };
         let compute_unit_limit = match body.options.compute_unit_limit {
             Some(limit) => limit,
