@@ -170,12 +170,12 @@ fn tables_take_the_requests_of_the_polls_at_the_lowest_rate_limit() {
     wait_until(|| load_table(&fixture, 1).is_some());
     fixture.chain.lock().advances_with_polls = true;
     load_table_continuously(Arc::clone(fixture.connection.get_table_cache().unwrap()));
-    // Without the precedence, each read comes with over three other calls.
+    // Fifty reads come with about 30 other calls, and without the precedence with about 80.
     let table_address = TABLE.to_string();
     wait_until(|| {
         let read_indexes =
             fixture.chain.lock().calls.iter().positions(|call| call["params"][0][0] == table_address).collect_vec();
-        read_indexes.windows(51).any(|indexes| indexes[50] - indexes[0] - 50 < 75)
+        read_indexes.windows(51).any(|indexes| indexes[50] - indexes[0] - 50 < 50)
     });
 }
 
