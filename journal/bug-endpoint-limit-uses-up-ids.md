@@ -6,7 +6,12 @@
 
 **Fix.** A copy with under 350 ms left counts at once, or from its second offer if it goes to the leaders, whose stream credit returns quickly. Each endpoint with tips has a state of its own, which rejects only the intents that have no other.
 
-RESULTS
+| of 480 intents, refused | before | after |
+| --- | --- | --- |
+| No tip, a window of 300 ms | 327 and 332 | 19; 129 in a run at a load average of about 400 |
+| A tip, a window of 2 s | 260 and 199 | 0 in three runs |
+
+The rest were accepted before the limit had been reached, or at an ingress whose own limit had room.
 
 **Cost.** A short burst above the limit gets 503s for 250 ms, although a repeat might have sent some of those intents.
 

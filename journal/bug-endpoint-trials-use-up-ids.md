@@ -20,6 +20,7 @@ refusals. But the endpoint received a transaction that no quorum had matched, al
 
 **An endpoint that holds transactions beyond a short window** used up every id, because its missing replies look like those of a long route. The blocks tell them apart: a long route lands its transactions.
 After three abandoned requests in a row and 16 blocks without a landing of that endpoint, each further one is a failure, so it gets only the trials. A landing or a reply ends that at once.
+On a validator, 60 s of holding refused 28 of 300 intents instead of all, and an endpoint that forwards at once and replies after 600 ms still landed 100 of 100. Service returned 19 s after the endpoint, with the next trial.
 An endpoint that always replies late is therefore also down while none of its transactions land for another cause, such as an empty fee payer. The test is `endpoint_that_holds_transactions_beyond_a_short_window_is_down_until_one_lands`.
 
 **Cost.** An endpoint that is down in its first 2 s gets five probes per second from each executor.

@@ -26,6 +26,8 @@ Another independent tester (a model) restarted an ingress after the cluster had 
 **Fix.** While its price is above the floor, an executor copies each peer's list every 4 s, and at once after a start. The file `own-prices` keeps the list through a restart of all. A list has at most 1,024 prices, first those that the node reports.
 Each copy adds 2 s to a price's age, so that passing it around cannot keep it.
 
+On a validator, every ingress then paid 5,000 lamports after a restart of one, a restart of all, a rolling restart and a pause.
+
 **Not chosen.** Taking a peer's market price for the first 150 blocks fails in a rolling restart, where no peer has run that long.
 
 **Cost.** Up to one catch-up connection per second and one small synced write per 2 s for each executor, and two more frames, which an earlier release rejects without harm. The file has no times, so after a long downtime

@@ -40,7 +40,7 @@ Those cover the step from the scanner's slots to the stored range, in place of a
 | A crash between an alarm and the write of the ranges repeated the alarm. | They are two files. | The block of the last alarm raises none. |
 | A second cold start that read a skipped theft did not count it. | It took the block for a replay, because a later one had raised an alarm. | A block in the stored ranges always raises its alarms. |
 
-A range that no node keeps stays in the file, and costs one search and one warning per hour. A block between two gaps is found only in a round whose random pivot hits its run.
+On a validator, three executors whose nodes lacked the fifth block before a theft raised no alarm, and now raise one each. A range that no node keeps stays in the file, and costs one search and one warning per hour. A block between two gaps is found only in a round whose random pivot hits its run.
 
 **Fewer full scans.** Only a fee payer's balance says anything about landings, so a funded authority without a recent transaction no longer fails the checks. The limit of 4,096 named blocks is now 256,000, or under 100 MB by estimate.
 A failed attempt delays the next by four times its duration, so attempts add at most a quarter to a full scan. Tests: `funded_authority_without_a_listed_transaction_forces_no_full_scan` and `recovery_skips_the_blocks_between_thousands_with_landings`.
