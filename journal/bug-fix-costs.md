@@ -58,3 +58,31 @@ One run each at b47fb7c, on a quiet machine with 32 vCPUs. The shared times of o
 | Seconds 122 to 153 of the random workload 20270111 | 84,522 | Earlier runs missed 26,811 to 76,356 |
 
 At 73deae6, all 27 mutations were caught, and [2 of 10,000 fresh seeds](bug-unsynced-fee-payer-refuses-landing.md) failed. The only later change to the core withdrew [a fix](bug-one-way-cut-blocks-restart.md).
+
+## With peer protocol 7
+
+`peak.toml` on a quiet machine with 32 vCPUs, alternately on 2571404 and on c780f06. No run had a violation.
+
+| Run | Commit | Missed of 1,202,440 | p99 above the floor, ms | Executor CPU per intent, µs | Bytes between regions per intent |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2571404 | 0 | 4.3, 4.3, 4.9 | 64 | 603 |
+| 2 | c780f06 | 0 | 3.4, 3.3, 3.7 | 64 | 616 |
+| 3 | 2571404 | 0 | 3.3, 3.2, 3.7 | 62 | 604 |
+| 4 | c780f06 | **7,580** | 122, 172, 172 | 62 | 620 |
+| 5 | 2571404 | **15,359** | unbounded, 51, unbounded | 61 | 605 |
+| 6 | c780f06 | 0 | 3.5, 3.4, 3.8 | 65 | 615 |
+
+Runs 4 and 5 followed each other, and each missed for a few seconds, mostly by rejections. No CPU time was stolen, so a stall of the shared disk is the guess; it was not traced.
+Otherwise the fixes cost 2% more traffic, and no latency or CPU time that these runs can show.
+
+The other workloads, on c780f06, had no violation either:
+
+| Workload | Missed with a quorum | Missed with colliding requests |
+| --- | --- | --- |
+| `all-disks-slow.toml` | 0; 0; 0 | |
+| `quorum-returns.toml` | 0; 0; 0 | 1,154; 1,152; 1,155 |
+| `two-executors-fail.toml` | 2; 12; 4 | 241; 240; 240 |
+| `gray-regions.toml`, one run | 1 | 15 |
+| `ledger-outage.toml`, `restart-without-margin.toml`, `bad-links.toml` and `restarts.toml`, one run each | 0 | |
+
+At cdb504a, 10,000 fresh seeds from 95000000 passed.

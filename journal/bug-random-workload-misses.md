@@ -20,6 +20,17 @@ The faults around each period of over 1,000 misses were then repeated alone, in 
 | 11, 141 to 145 | 24,331 | Bandwidth caps end while us-east recovers behind them. | It repeats with the preceding cold start (26,811 to 76,356 in three runs), and hardly without (106). About 95,000 intents are still open when the caps end, and the only quorum falls behind while it finishes them and serves two recoveries. Open, [see below](#after-bandwidth-caps). |
 | 09, 323; 09, 351; 11, 155 to 157 | 12,323; 1,595; 30,034 | A delay or a second power loss begins. | None repeats alone, nor do the first and the last on a preloaded history. Not traced. |
 
+## On 0a8c98f
+
+The same 380 s of the first seed and of a new one, three times each on a quiet machine. No run had a violation, and the testbed's emulator or ledger was saturated for 1 to 5% of each.
+
+| Seed | Missed without an excuse | Missed with colliding requests | Slowest restart |
+| --- | --- | --- | --- |
+| 20270109 | 89,851; 83,229; 82,865 (0.55 to 0.59%) | 18,880; 18,282; 18,276 | 24.0, 14.3 and 14.8 s |
+| 20270112 | 20,243; 23,468; 9,833 (0.06 to 0.15%) | 15,526; 15,540; 15,526 | 5.5, 4.5 and 5.5 s |
+
+The periods of these misses were not traced, and the whole 30 minutes were not repeated.
+
 ## After a pause of all
 
 In the simulator, pauses of 0.5 and 1 s cost no later trigger at 2,000 or 40,000/s. After one of 3 s, the triggers of the first 40 to 60 ms are rejected at both rates, and at 40,000/s another 2% of that
