@@ -77,7 +77,7 @@ Otherwise the fixes cost 2% more traffic, and no latency or CPU time that these 
 
 The other workloads, on c780f06, had no violation either:
 
-| Workload | Missed with a quorum | Missed with colliding requests |
+| Workload | Missed with a quorum | Contested misses |
 | --- | --- | --- |
 | `all-disks-slow.toml` | 0; 0; 0 | |
 | `quorum-returns.toml` | 0; 0; 0 | 1,154; 1,152; 1,155 |

@@ -24,7 +24,7 @@ The faults around each period of over 1,000 misses were then repeated alone, in 
 
 The same 380 s of the first seed and of a new one, three times each on a quiet machine. No run had a violation, and the testbed's emulator or ledger was saturated for 1 to 5% of each.
 
-| Seed | Missed without an excuse | Missed with colliding requests | Slowest restart |
+| Seed | Missed without an excuse | Contested misses | Slowest restart |
 | --- | --- | --- | --- |
 | 20270109 | 89,851; 83,229; 82,865 (0.55 to 0.59%) | 18,880; 18,282; 18,276 | 24.0, 14.3 and 14.8 s |
 | 20270112 | 20,243; 23,468; 9,833 (0.06 to 0.15%) | 15,526; 15,540; 15,526 | 5.5, 4.5 and 5.5 s |
