@@ -17,7 +17,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from solana_helpers import SOL, Cluster, build_action, build_transfer, is_cpu_contended, run_dev_cluster, send_request
+from solana_helpers import SOL, Cluster, build_action, build_transfer, run_dev_cluster, send_request
 from swap_load import Market, SwapLoad
 
 SAMPLE_INTERVAL_S = 0.5
@@ -41,7 +41,6 @@ class Result:
     answer_p50_s: float
     answer_max_s: float
     usage: Usage
-    was_cpu_contended: bool
 
 
 def read_cpu_s(pid: int) -> float:
@@ -115,11 +114,10 @@ def run_condition(market: Market, name: str, duration_s: float, rate_per_s: floa
         with SwapLoad(market, rate_per_s) as load:
             CONDITIONS[name](cluster)
             usage = measure_usage(cluster, duration_s)
-            was_cpu_contended = is_cpu_contended()
     finally:
         cluster.run_command("heal")
-    times_s = round(statistics.median(load.answer_times_s), 2), round(max(load.answer_times_s), 2)
-    return Result(load.check_answers(), load.error_counts, *times_s, usage, was_cpu_contended)
+    times_s = statistics.median(load.answer_times_s), max(load.answer_times_s)
+    return Result(load.check_answers(), load.error_counts, round(times_s[0], 2), round(times_s[1], 2), usage)
 
 
 def measure_table_latency(market: Market, sample_count: int) -> dict[str, list[float]]:

@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import functools
 import hashlib
 import json
 import os
@@ -33,23 +32,12 @@ SOL = 1_000_000_000
 CONFIRMED = {"commitment": "confirmed"}
 # Refusals that a busy machine causes. A test that needs a landing fires a new id after one.
 TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "stale_pin"}
-# The share of time, in percent, in which tasks waited for a CPU. Above it, a node or an executor can miss a timeout.
-MAX_CPU_PRESSURE_PERCENT = 10
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def check_network_isolation() -> None:
     interfaces = [name for _, name in socket.if_nameindex() if not name.startswith(("sit", "tunl"))]
     assert interfaces == ["lo"], f"interfaces={interfaces}; a validator needs a network namespace with only loopback"
-
-
-def is_cpu_contended() -> bool:
-    """Returns whether the kernel reports that tasks have waited for a CPU in about the last 10 s."""
-    try:
-        average = Path("/proc/pressure/cpu").read_text().split()[1]
-    except OSError:
-        return os.getloadavg()[0] > len(os.sched_getaffinity(0))
-    return float(average.removeprefix("avg10=")) > MAX_CPU_PRESSURE_PERCENT
 
 
 def wait_until(description: str, poll: Callable[[], T | None], interval_s: float = 0.05) -> T:
@@ -225,15 +213,10 @@ class Cluster:
         return wait_until(f"{intent_id} has an outcome", poll_outcome)
 
     def submit_intent(self, action: Json, query: str = "wait_ms=60000", **fields: object) -> Json:
-        """Returns the first answer that is not a transient refusal. A 503 fails unless the CPUs are contended."""
-
-        def call_once(request: Json) -> tuple[int, Any] | None:
-            status, answer = self.call_api(0, f"/v1/intents?{query}", request)
-            return None if status == 503 and is_cpu_contended() else (status, answer)
-
+        """Returns the first answer that is not a transient refusal."""
         for _ in range(8):
             request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action, **fields}
-            status, answer = wait_until("the request is taken", functools.partial(call_once, request))
+            status, answer = self.call_api(0, f"/v1/intents?{query}", request)
             assert status in (200, 202), f"status={status}, answer={answer}"
             if answer.get("reason") not in TRANSIENT_REASONS:
                 return dict(answer)

@@ -10,17 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from run_conditions import Result, apply_gap, run_condition
-from solana_helpers import (
-    SOL,
-    TRANSIENT_REASONS,
-    Cluster,
-    Json,
-    build_action,
-    build_transfer,
-    create_address,
-    wait_until,
-)
+from run_conditions import apply_gap, run_condition
+from solana_helpers import SOL, Cluster, Json, build_action, build_transfer, create_address, wait_until
 from swap_load import Market
 
 
@@ -35,18 +26,7 @@ from swap_load import Market
     ],
 )
 def test_swaps_land_while_nodes_misbehave(market: Market, condition: str, expected_problem: str | None) -> None:
-    """Every run checks its answers against the chain. One whose windows or samples were lost while the CPUs were
-    contended says nothing about the nodes' fault, so the test waits for another. It never passes with a refusal."""
-
-    def find_conclusive_result() -> Result | None:
-        result = run_condition(market, condition, duration_s=3, rate_per_s=5)
-        reasons = set(result.outcomes) - {"submitted"}
-        is_complete = not reasons and expected_problem in [None, *result.usage.problems]
-        is_starved = result.was_cpu_contended and reasons <= TRANSIENT_REASONS | {"window_passed"}
-        print(result)
-        return result if is_complete or not is_starved else None
-
-    result = wait_until("a run has enough CPU time", find_conclusive_result)
+    result = run_condition(market, condition, duration_s=3, rate_per_s=5)
     assert set(result.outcomes) == {"submitted"}, result
     assert expected_problem in [None, *result.usage.problems], result
 

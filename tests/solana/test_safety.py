@@ -21,7 +21,6 @@ from solana_helpers import (
     build_transfer,
     compute_intent_address,
     create_address,
-    is_cpu_contended,
     wait_until,
 )
 from solders.pubkey import Pubkey
@@ -59,24 +58,20 @@ def held_transactions(cluster: Cluster) -> Iterator[dict[Pubkey, str]]:
         server.shutdown()
 
 
-def send_around_expiry(cluster: Cluster, held_transactions: dict[Pubkey, str]) -> bool:
-    """Returns whether a transaction has landed in its expiry block. Only contended CPUs may prevent that."""
+@pytest.mark.tower
+def test_bytes_land_in_their_expiry_block_and_in_no_later_one(
+    cluster: Cluster, held_transactions: dict[Pubkey, str]
+) -> None:
     node, recipient = cluster.node, create_address()
     action = build_action([build_transfer(cluster.fee_payer, recipient, SOL)])
     pinned_slot = cluster.call_api(0, "/v1/status")[1]["pin_slot"] + 4
     expiry_slot = pinned_slot + cluster.lifetime_slots
     intent_ids = [uuid.uuid4().hex for _ in range(48)]
-    request = {"window_ms": 2500, "pinned_slot": pinned_slot, "action": action}
-    statuses = {cluster.call_api(0, "/v1/intents?wait_ms=0", request | {"intent_id": each})[0] for each in intent_ids}
+    for intent_id in intent_ids:
+        request = {"intent_id": intent_id, "window_ms": 2500, "pinned_slot": pinned_slot, "action": action}
+        assert cluster.call_api(0, "/v1/intents?wait_ms=0", request)[0] == 202
     addresses = [compute_intent_address(intent_id) for intent_id in intent_ids]
-
-    def is_all_held() -> bool:
-        return all(address in held_transactions for address in addresses)
-
-    wait_until("every transaction is held or has expired", lambda: is_all_held() or node.get_height() > expiry_slot)
-    if statuses != {202} or not is_all_held():
-        assert is_cpu_contended(), f"not every transaction is held: statuses={statuses}"
-        return False
+    wait_until("every transaction is held", lambda: all(address in held_transactions for address in addresses))
 
     # Eight transactions go out during each block, from three before the expiry to two after it.
     for index, address in enumerate(addresses):
@@ -84,21 +79,11 @@ def send_around_expiry(cluster: Cluster, held_transactions: dict[Pubkey, str]) -
         wait_until("the block is due", lambda height=height: node.get_height("processed") >= height, 0.002)
         node.send_bytes(held_transactions[address])
         time.sleep(0.01)
-    was_cpu_contended = is_cpu_contended()
     outcomes = check_outcomes(
         cluster, {intent_id: [] for intent_id in intent_ids}, lambda: node.get_balance(recipient) / SOL
     )
+    assert max(outcome["slot"] for outcome in outcomes if outcome["status"] == "submitted") == expiry_slot
     assert {outcome.get("reason") for outcome in outcomes[-16:]} == {"ledger_timeout"}
-    last_slot = max((outcome["slot"] for outcome in outcomes if outcome["status"] == "submitted"), default=0)
-    assert last_slot == expiry_slot or (last_slot < expiry_slot and was_cpu_contended), f"last_slot={last_slot}"
-    return bool(last_slot == expiry_slot)
-
-
-@pytest.mark.tower
-def test_bytes_land_in_their_expiry_block_and_in_no_later_one(
-    cluster: Cluster, held_transactions: dict[Pubkey, str]
-) -> None:
-    wait_until("a transaction lands in its expiry block", lambda: send_around_expiry(cluster, held_transactions))
 
 
 @pytest.mark.tower
