@@ -71,7 +71,7 @@ and messages in both runs, and get a request for x. Serving it breaks promise 4 
 
 That assumes that the thief has every secret. A MAC under another secret would expose a thief who has only the fee payer's key. **It breaks no promise of the brief once all executors have it,** and was not built because it is not small.
 The intent address has no room: it is the key and a constant, and clients compute it to find their transactions. So the MAC needs another account or instruction, which changes every transaction's bytes, and refuses those that are now within 16 bytes of the size limit.
-Old and new executors would then never match, which breaks promise 1 in a rolling upgrade while two of each are up. Every executor would also store that secret beside the key, so a thief who has copied one machine's files would still suspend the three.
+Old and new executors would then never match, which breaks promise 1 in a rolling upgrade while two of each are up; an upgrade that stops the cluster avoids that. Every executor would also store that secret beside the key, so a thief who has copied one machine's files would still suspend the three.
 **Expected failure:** `known_issue_foreign_landing_suspends_the_only_quorum`.
 
 **When the partition heals,** a copy that is still waiting has announced the later incarnation, so the original exits when it hears of it. Whichever process

@@ -30,7 +30,7 @@ On a validator, every ingress then paid 5,000 lamports after a restart of one, a
 
 **Not chosen.** Taking a peer's market price for the first 150 blocks fails in a rolling restart, where no peer has run that long.
 
-**Cost.** Up to one catch-up connection per second and one small synced write per 2 s for each executor, and two more frames, which an earlier release rejects without harm. The file has no times, so after a long downtime
+**Cost.** Up to one catch-up connection per second and one small synced write per 2 s for each executor, and two more frames, which are part of version 7 of the peer protocol. The file has no times, so after a long downtime
 its prices are ignored for 90 s too. An executor that returns from a pause can overpay until its next copy, which takes a few round trips.
 
 **Tests.** `restarted_ingress_recognizes_the_clusters_own_price_in_the_list_of_a_peer`, `copy_of_an_own_price_does_not_extend_its_life` and `test_restarted_ingress_does_not_take_the_clusters_price_for_the_market`.

@@ -8,7 +8,7 @@
 The landings of 64 slots form a group, so stores that stopped at different times or have different retentions differ in few groups. Refusals have no common slot, and form 4,096 groups by key.
 
 Equal 128-bit sums mean equal sets of keys, so the requester gets every outcome that the full list gave it. A store's sums end before its first damaged record, and everything after them is listed as before.
-So is everything from a peer that does not know the new frame, which is why the protocol's version is unchanged.
+So is the whole store if the exchange of the sums fails.
 
 **Measured** with the tester's script, as the time until three executors have recovered:
 
@@ -22,6 +22,6 @@ So is everything from a peer that does not know the new frame, which is why the 
 
 The fix ran as a development build and the others as releases, at loads of 85 to 300 on 32 cores. In the faster run with 12 million, the sums took 1.8 s. The script's stores are equal.
 
-**Cost:** one more sequential read of the store, so the first start still grows with the history. The sums take about 50 bytes of memory per group.
+**Cost:** one more sequential read of the store, so the first start still grows with the history. The sums take about 50 bytes of memory per group. The new frames raise the peer protocol to version 7, so an upgrade from 0a8c98f stops the cluster.
 
 **Tests:** `upgrade_lists_only_the_keys_of_the_slots_in_which_two_stores_differ` (1,020 keys without the fix, none with it), `peer_that_returns_after_the_upgrade_lists_no_shared_key`, and those in `key_digests.rs`.

@@ -138,7 +138,7 @@ mod tests {
         }]);
         let mut bytes = Vec::new();
         frame.write_to(&mut bytes).unwrap();
-        assert_eq!(hex::encode(&bytes), format!("1d000000060201{}0101ac02090001000000", "07".repeat(16)));
+        assert_eq!(hex::encode(&bytes), format!("1d000000070201{}0101ac02090001000000", "07".repeat(16)));
         assert_eq!(CatchUpFrame::read_from(&mut &bytes[..]).unwrap(), frame);
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{DecodeError, check_version, decode_value, encode_value};
 use crate::{ExecutorIndex, Incarnations, MAX_EXECUTOR_COUNT};
 
-pub const PROTOCOL_VERSION: u8 = 6;
+pub const PROTOCOL_VERSION: u8 = 7;
 
 /// How many of its own earlier vectors an executor still recognizes by hash.
 const HISTORY_LENGTH: usize = 16;

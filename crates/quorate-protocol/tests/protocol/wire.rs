@@ -57,10 +57,10 @@ proptest! {
     }
 
     #[test]
-    fn other_format_version_is_rejected(version in 7..=u8::MAX, mut bytes: Vec<u8>) {
+    fn other_format_version_is_rejected(version in 8..=u8::MAX, mut bytes: Vec<u8>) {
         bytes.insert(0, version);
-        let error = DecodeError::Version { actual: version, expected: 6 };
-        prop_assert_eq!(LogRecord::decode(&bytes), Err(error.clone()));
+        prop_assert_eq!(LogRecord::decode(&bytes), Err(DecodeError::Version { actual: version, expected: 6 }));
+        let error = DecodeError::Version { actual: version, expected: 7 };
         prop_assert_eq!(HeaderCodec::new(&Incarnations::default()).decode_header(1, &mut &bytes[..]), Err(error));
     }
 }

@@ -121,8 +121,8 @@ impl<D: Driver> Node<D> {
         true
     }
 
-    /// Returns `stream` after `peer` has compared this store's digests. After a failure, as with a release that does not know
-    /// them, it returns a new stream from `connect`, on which the peer leaves nothing out.
+    /// Returns `stream` after `peer` has compared this store's digests. After a failure, such as a timeout or a frame that is too
+    /// long, it returns a new stream from `connect`, on which the peer leaves nothing out.
     pub(super) async fn send_key_digests<S: CatchUpStream>(
         &self,
         peer: ExecutorIndex,
