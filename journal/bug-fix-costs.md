@@ -86,3 +86,7 @@ The other workloads, on c780f06, had no violation either:
 | `ledger-outage.toml`, `restart-without-margin.toml`, `bad-links.toml` and `restarts.toml`, one run each | 0 | |
 
 At cdb504a, 10,000 fresh seeds from 95000000 passed.
+
+## Directory format 6
+
+The files `pending-landings`, `own-prices` and `idle-balances` are new, and `parity` groups a sparse segment differently. The first start raises the version of the control files in place, which is no move. 0a8c98f then rejects the directory.

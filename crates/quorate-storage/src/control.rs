@@ -12,7 +12,7 @@ use crate::error::{DecodeError, Result, StorageError};
 use crate::file::StorageFile;
 
 /// The version of a data directory. Opening one of an earlier version upgrades it.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 const COPY_BYTES: usize = 512;
 /// The offset of the second copy. Version 1 had it at [`COPY_BYTES`].

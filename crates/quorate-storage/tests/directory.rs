@@ -60,10 +60,10 @@ fn identity_survives_one_damaged_4_kib_sector_and_is_never_guessed() {
 #[test]
 fn another_format_version_is_not_corruption() {
     let root = tempfile::tempdir().unwrap();
-    let record = ControlRecord { magic: *b"QRID", version: 6, update_count: 0, values: [0; 4] };
+    let record = ControlRecord { magic: *b"QRID", version: 7, update_count: 0, values: [0; 4] };
     fs::write(root.path().join("identity"), record.encode().repeat(2)).unwrap();
     let result = DataDirectory::open(root.path(), CLUSTER_ID, 0);
-    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 5, actual: 6, .. })));
+    assert!(matches!(result, Err(StorageError::UnsupportedVersion { expected: 6, actual: 7, .. })));
 }
 
 #[test]

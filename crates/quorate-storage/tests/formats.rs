@@ -46,7 +46,7 @@ fn files_match_their_golden_checksums() {
         ["identity", "log/000000000001.segment", "outcomes/0000000000.segment", "outcomes/0000000000-0000000001.index"];
     let actual =
         names.map(|name| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&fs::read(root.path().join(name)).unwrap())));
-    let expected = ["9bdab1a1de77e6bc", "fb0262cedce274e9", "42911e5dbc9d21b2", "2686c489ba9a21a2"];
+    let expected = ["36b841f28e481ef2", "fb0262cedce274e9", "42911e5dbc9d21b2", "2686c489ba9a21a2"];
     assert_eq!(actual, expected);
 }
 

@@ -68,7 +68,7 @@ pub(super) fn recover_hashes(
     let Some(stored) = unknown_sequences.first().and_then(|_| Parity::read(layout, segment_number)) else { return };
     let first_sequence = segment_number * layout.segment_capacity;
     let sequences = first_sequence..first_sequence + records.len() as u64;
-    // The previous release grouped the records of a sparse segment by their sequence numbers.
+    // Format version 5 grouped the records of a sparse segment by their sequence numbers.
     for positions in [Vec::from_iter(iter_positions(first_sequence, records)), Vec::from_iter(sequences.clone())] {
         let get_position = |sequence: u64| positions[(sequence - first_sequence) as usize];
         let get_groups = |sequence| list_groups(get_position(sequence));
@@ -106,7 +106,7 @@ mod tests {
     use crate::store::page::compute_index_hash;
 
     #[test]
-    fn parity_of_the_previous_release_gives_the_hashes_of_a_sparse_segment() {
+    fn parity_of_format_version_5_gives_the_hashes_of_a_sparse_segment() {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout { directory: directory.path().to_owned(), segment_capacity: 256 };
         let create_key = |sequence: u64| IntentKey(u128::from(sequence).to_le_bytes());
