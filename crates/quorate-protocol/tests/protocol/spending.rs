@@ -570,6 +570,14 @@ fn list_admissions(meter: &SpendingMeter, times_s: impl Iterator<Item = u64>) ->
     times_s.map(is_admitted).collect()
 }
 
+/// See `bug-cap-counts-too-much.md`.
+#[test]
+#[should_panic(expected = "the cap counts too much")]
+fn known_issue_sum_that_wrong_clocks_have_dated_ahead_outlasts_its_period() {
+    let meter = step_back_after_spending(86_400, 61);
+    assert_eq!(list_admissions(&meter, 62..=120).last(), Some(&true), "the cap counts too much");
+}
+
 #[test]
 fn sum_that_wrong_clocks_have_dated_ahead_ends_within_two_periods() {
     let meter = step_back_after_spending(86_400, 61);
