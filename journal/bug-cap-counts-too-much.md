@@ -31,7 +31,7 @@ refunded wrongly if every peer that has counted it lacks as much of this executo
 undone: an executor cannot tell it from clocks that have stepped back, and their return then reopened the period, so twice the cap landed (`clock_step_back_resets_cap`, by an independent tester, a model).
 It now moves once the time has had no step for a whole period. Whichever time was wrong, the sum's true period has ended by then. It ends with the period to which it moves, so a cap stays frozen for up to two periods, and
 a restart begins that wait again. Clocks that are behind for over a period and then return open a new one, as any forward step of a majority does. The tests are
-`clocks_that_step_far_back_and_return_do_not_open_a_period_again`, `clocks_that_step_back_after_a_steady_period_do_not_open_one_again` and `sum_that_wrong_clocks_have_dated_ahead_ends_within_two_periods`.
+`clocks_that_step_far_back_and_return_do_not_open_a_period_again`, `clocks_that_step_back_after_a_steady_period_do_not_open_one_again` and `sum_that_wrong_clocks_have_dated_ahead_ends_within_two_periods`. The rest has the expected failure `known_issue_sum_that_wrong_clocks_have_dated_ahead_outlasts_its_period`.
 
 **Cost.** Two new kinds of log record, in version 5. An executor with a cap sends its reports also while it has spent nothing.
 
