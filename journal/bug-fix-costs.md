@@ -85,7 +85,8 @@ The other workloads, on c780f06, had no violation either:
 | `gray-regions.toml`, one run | 1 | 15 |
 | `ledger-outage.toml`, `restart-without-margin.toml`, `bad-links.toml` and `restarts.toml`, one run each | 0 | |
 
-At cdb504a, 10,000 fresh seeds from 95000000 passed.
+At cdb504a, 10,000 fresh seeds from 95000000 passed. All 27 mutations were caught, 18 there and 9 at 263a764. The only later change to the protocol crate raised the peer protocol's version.
+At 2fce437, `quorate demo` had no miss and no violation, and `tests/audit/run_upgrade_audit.py` upgraded a loaded cluster of 2571404 with every answer intact.
 
 ## Directory format 6
 
