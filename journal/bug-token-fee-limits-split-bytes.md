@@ -11,3 +11,5 @@ ingress was not enough, because a strategy's number of signatures is known only 
 **Cost.** About three bytes per request with a market price. Equal requests of such tokens now collide even if neither limit binds.
 
 **Test.** `requests_of_tokens_with_different_fee_limits_differ_and_each_has_the_same_bytes_under_both_limits` in `quorate-transaction`.
+
+Its script passes on 7eb1caa. It now ends in a setup error, because it raises the market price by the cluster's own bids, which no longer count as the market's.
