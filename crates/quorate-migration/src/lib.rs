@@ -1,0 +1,1 @@
+//! Converts the configuration and the data of earlier releases. No other crate reads their formats.
