@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::compiler::MessageCompiler;
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost};
-use super::intent_address::reject_intent_addresses;
+use super::intent_address::reject_reserved_addresses;
 use super::memo_cost::check_memo_cost;
 use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
@@ -221,7 +221,7 @@ impl MessageBuilder {
         is_temporary_signer: TemporarySignerCheck<'a>,
     ) -> Result<ResolvedBody<'a>, ValidationError> {
         let strategy = self.registry.find_strategy(body.strategy_name, body.strategy_version)?;
-        reject_intent_addresses(body.input.addresses)?;
+        reject_reserved_addresses(body.input.addresses)?;
         call_strategy(strategy, || strategy.validate_input(body.input))?
             .map_err(ValidationError::from_invalid_action)?;
         let named_fee_payer = match body.options.fee_payer {

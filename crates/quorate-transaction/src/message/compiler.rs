@@ -14,7 +14,7 @@ use solana_instruction::Instruction;
 
 use super::buffer_pool::{release_buffer, take_buffer};
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG};
-use super::intent_address::reject_intent_addresses;
+use super::intent_address::reject_reserved_addresses;
 use super::{
     ComputeBudget, KeySet, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, SIGNATURE_BYTES,
     VERSION_0_PREFIX, encode_intent_address,
@@ -83,7 +83,7 @@ impl<'a> MessageCompiler<'a> {
                 references.push(key_index);
             }
         }
-        reject_intent_addresses(keys.get_keys().iter().copied())?;
+        reject_reserved_addresses(keys.get_keys().iter().copied())?;
         static_mask |= signer_mask;
         Ok(Self { instructions, keys, signer_mask, writable_mask, static_mask, references, added_budget: None })
     }

@@ -16,7 +16,7 @@ pub(crate) const FRAME_COMPUTE_UNITS: u32 = 300;
 const REQUEST_HEAP_FRAME_TAG: u8 = 1;
 pub(super) const SET_COMPUTE_UNIT_LIMIT_TAG: u8 = 2;
 pub(super) const SET_COMPUTE_UNIT_PRICE_TAG: u8 = 3;
-const SET_LOADED_DATA_SIZE_TAG: u8 = 4;
+pub(super) const SET_LOADED_DATA_SIZE_TAG: u8 = 4;
 
 const LAMPORTS_PER_SIGNATURE: u64 = 5_000;
 const MAX_INSTRUCTION_ACCOUNT_COUNT: usize = 255;

@@ -3,6 +3,7 @@
 use quorate_types::IntentKey;
 use solana_address::Address;
 
+use super::decode_record_address;
 use crate::ValidationError;
 
 const SUFFIX: [u8; 16] = *b"quorate.intent.1";
@@ -18,14 +19,18 @@ pub fn decode_intent_address(address: &Address) -> Option<IntentKey> {
     (suffix == SUFFIX).then_some(IntentKey(key))
 }
 
-/// Fails if one of `addresses` is an intent address. A search for that intent would find this action's transaction.
-pub(crate) fn reject_intent_addresses<'a>(
+/// Fails if one of `addresses` is an intent address or a record address. A search for that intent, or for the group's epoch
+/// records, would find this action's transaction.
+pub(crate) fn reject_reserved_addresses<'a>(
     addresses: impl IntoIterator<Item = &'a Address>,
 ) -> Result<(), ValidationError> {
-    match addresses.into_iter().find(|address| decode_intent_address(address).is_some()) {
+    let is_reserved =
+        |address: &&Address| decode_intent_address(address).is_some() || decode_record_address(address).is_some();
+    match addresses.into_iter().find(is_reserved) {
         None => Ok(()),
         Some(address) => Err(ValidationError::from_invalid_action(format!(
-            "the action names {address}; addresses that end in the bytes \"quorate.intent.1\" are reserved"
+            "the action names {address}; addresses that end in the bytes {:?} are reserved",
+            String::from_utf8_lossy(&address.as_array()[16..])
         ))),
     }
 }

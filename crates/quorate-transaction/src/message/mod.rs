@@ -4,6 +4,7 @@ mod buffer_pool;
 mod builder;
 mod compiler;
 pub(crate) mod compute_budget;
+mod epoch_record;
 mod intent_address;
 mod key_set;
 mod memo_cost;
@@ -13,6 +14,10 @@ mod unsigned_transaction;
 
 pub use builder::MessageBuilder;
 pub use compute_budget::{ComputeBudget, MAX_COMPUTE_UNIT_LIMIT, compute_fee_lamports};
+pub use epoch_record::{
+    MAX_RECORD_MEMO_BYTES, RECORD_FEE_LAMPORTS, RecordMemo, RecordSizeError, RecordTransaction,
+    build_record_transaction, decode_record_address, decode_record_memo, encode_record_address,
+};
 pub use intent_address::{decode_intent_address, encode_intent_address};
 pub(crate) use key_set::KeySet;
 pub use parser::{MessageVersion, ParseError, ParsedInstruction, ParsedLookup, ParsedTransaction, parse_transaction};

@@ -5,8 +5,8 @@ use solana_address::Address;
 use solana_hash::Hash;
 
 use super::{
-    ComputeBudget, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, VERSION_0_PREFIX,
-    decode_intent_address,
+    ComputeBudget, MAX_ACCOUNT_COUNT, MAX_INSTRUCTION_COUNT, MAX_TRANSACTION_BYTES, RecordMemo, VERSION_0_PREFIX,
+    decode_intent_address, decode_record_memo,
 };
 use crate::ValidationError;
 use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
@@ -78,6 +78,11 @@ impl<'a> ParsedTransaction<'a> {
         let memo =
             instructions.skip(1).last().filter(|entry| has_budget && *self.get_program(entry) == MEMO_PROGRAM)?;
         IntentKey::from_hex(memo.data)
+    }
+
+    /// Returns the epoch record, if the transaction has the layout of one.
+    pub fn get_record(&self) -> Option<RecordMemo> {
+        decode_record_memo(self.account_keys)
     }
 
     pub fn get_program(&self, instruction: &ParsedInstruction<'_>) -> &'a Address {

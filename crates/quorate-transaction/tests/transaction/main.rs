@@ -4,6 +4,7 @@ mod body;
 mod compiler;
 mod control;
 mod determinism;
+mod epoch_record;
 mod fee_payer;
 mod fixture;
 mod golden_vectors;
