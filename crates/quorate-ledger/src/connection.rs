@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
-use quorate_types::{Execution, ExecutionError, IntentKey, Signature, Slot};
+use quorate_types::{Execution, ExecutionError, IntentKey, RecordEntry, Signature, Slot};
 
 use crate::{Receipt, TableCache};
 
@@ -152,14 +152,18 @@ pub struct LinkStatus {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     pub slot: Slot,
+    /// The block's timestamp, in Unix milliseconds. Every node gives the same one.
+    pub time_ms: u64,
     pub transactions: Vec<BlockEntry>,
     /// Each signer other than a fee payer, with the index of its transaction.
     pub cosigners: Vec<(usize, Address)>,
+    /// The transactions that name a record address, in the order of execution.
+    pub records: Vec<RecordEntry>,
 }
 
 impl Block {
     pub fn new(slot: Slot, transactions: Vec<BlockEntry>) -> Self {
-        Self { slot, transactions, cosigners: Vec::new() }
+        Self { slot, time_ms: 0, transactions, cosigners: Vec::new(), records: Vec::new() }
     }
 
     pub fn add_transaction(&mut self, entry: BlockEntry, cosigners: &[Address]) {

@@ -3,6 +3,7 @@
 use quorate_ledger::wire::*;
 use quorate_ledger::{Block, BlockEntry, LedgerIdentity};
 use quorate_transaction::{Account, Address, Hash, MAX_TRANSACTION_BYTES, SlotUpdate, Snapshot};
+use quorate_types::RecordEntry;
 use quorate_types::{IntentKey, Signature};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,13 +25,16 @@ fn datagrams_match_golden_vectors() {
     let identity = LedgerIdentity { genesis_hash: Hash::new_from_array([9; 32]), max_blockhash_age: 150 };
     let hello = Hello { identity, newest_slot: 3, finality_slots: 32, has_receipts: true };
     let receipts = [Verdict::AlreadyProcessed { slot: 0x0102 }, Verdict::Rejected(RejectionCause::BlockhashNotFound)]
-        .map(|verdict| Receipt { tag, verdict });
+        .map(|verdict| Receipt { tag, verdict, time_ms: 9 });
     let cases = [
         (
             Datagram::Submission { sender_index: 3, tag, bytes: &[7, 8] },
             format!("010103{tag_hex}02000708{}", repeat_hex(0, 1230)),
         ),
-        (Datagram::Receipts(receipts[..].into()), format!("010202{tag_hex}01020100000000{tag_hex}05000000000000")),
+        (
+            Datagram::Receipts(receipts[..].into()),
+            format!("010702{tag_hex}01020100000000090000000000{tag_hex}05000000000000090000000000"),
+        ),
         (Datagram::Probe { nonce: 1 }, format!("010501{}", repeat_hex(0, 1250))),
         (
             Datagram::ProbeReply { nonce: 1, hello },
@@ -60,6 +64,8 @@ fn frames_match_golden_vectors() {
         fee_payer: Address::new_from_array([5; 32]),
         intent_key: Some(IntentKey([6; 16])),
     };
+    let record =
+        RecordEntry { group: 10, signature: entry.signature, fee_payer: entry.fee_payer, memo: vec![11].into() };
     let cases = [
         (FeedFrame::SubscribeState, "020000000101".to_string()),
         (FeedFrame::ResumeState { known_slot: 7 }, "0a00000001070700000000000000".to_string()),
@@ -67,20 +73,28 @@ fn frames_match_golden_vectors() {
         (
             FeedFrame::Snapshot(Snapshot {
                 slot: 7,
+                time_ms: 9,
                 fee_estimate: 8,
                 blockhashes: vec![Hash::new_from_array([3; 32])],
                 accounts: accounts.clone(),
             }),
-            format!("8700000001030700000000000000080000000000000001000000{blockhash_hex}{accounts_hex}"),
-        ),
-        (
-            FeedFrame::Update(SlotUpdate { slot: 7, fee_estimate: 8, blockhash, accounts }),
-            format!("83000000010407000000000000000800000000000000{blockhash_hex}{accounts_hex}"),
-        ),
-        (
-            FeedFrame::Block(Block::new(7, vec![entry, BlockEntry { intent_key: None, ..entry }])),
             format!(
-                "c0000000010507000000000000000200000003{signature}{}{}00{signature}",
+                "8f000000010807000000000000000900000000000000080000000000000001000000{blockhash_hex}{accounts_hex}"
+            ),
+        ),
+        (
+            FeedFrame::Update(SlotUpdate { slot: 7, time_ms: 9, fee_estimate: 8, blockhash, accounts }),
+            format!("8b0000000109070000000000000009000000000000000800000000000000{blockhash_hex}{accounts_hex}"),
+        ),
+        (
+            FeedFrame::Block(Block {
+                time_ms: 9,
+                records: vec![record],
+                ..Block::new(7, vec![entry, BlockEntry { intent_key: None, ..entry }])
+            }),
+            format!(
+                "33010000010a07000000000000000900000000000000010000000a000000{}{signature}01000b0200000003{signature}{}{}00{signature}",
+                repeat_hex(5, 32),
                 repeat_hex(5, 32),
                 repeat_hex(6, 16),
                 signature = repeat_hex(4, 64)
@@ -106,9 +120,10 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> FeedFrame {
         })
         .collect();
     let (slot, fee_estimate, blockhash) = (rng.random(), rng.random(), Hash::new_from_array(rng.random()));
+    let time_ms = rng.random();
     match rng.random_range(0..3) {
-        0 => FeedFrame::Snapshot(Snapshot { slot, fee_estimate, blockhashes: vec![blockhash; 3], accounts }),
-        1 => FeedFrame::Update(SlotUpdate { slot, fee_estimate, blockhash, accounts }),
+        0 => FeedFrame::Snapshot(Snapshot { slot, time_ms, fee_estimate, blockhashes: vec![blockhash; 3], accounts }),
+        1 => FeedFrame::Update(SlotUpdate { slot, time_ms, fee_estimate, blockhash, accounts }),
         _ => {
             let transactions = (0..rng.random_range(0..8)).map(|_| BlockEntry {
                 execution: Default::default(),
@@ -116,7 +131,13 @@ fn generate_frame(rng: &mut ChaCha8Rng) -> FeedFrame {
                 fee_payer: Address::new_from_array([rng.random_range(0..3); 32]),
                 intent_key: rng.random_bool(0.7).then(|| IntentKey(rng.random())),
             });
-            let mut block = Block::new(slot, transactions.collect());
+            let mut block = Block { time_ms, ..Block::new(slot, transactions.collect()) };
+            block.records.extend((0..rng.random_range(0..3)).map(|_| RecordEntry {
+                group: rng.random(),
+                signature: Signature(rng.random()),
+                fee_payer: Address::new_from_array(rng.random()),
+                memo: generate_bytes(rng, 40).into(),
+            }));
             block
                 .cosigners
                 .extend((0..block.transactions.len() / 2).map(|index| (index, Address::new_from_array(rng.random()))));

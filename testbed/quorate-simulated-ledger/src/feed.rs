@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quorate_ledger::Block;
 use quorate_ledger::wire::{FRAME_HEADER_BYTES, FeedFrame, Hello, get_frame_length};
 use quorate_protocol::Slot;
-use quorate_transaction::MAX_PIN_AGE_SLOTS;
+use quorate_transaction::{MAX_PIN_AGE_SLOTS, Snapshot};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, watch};
@@ -65,7 +65,8 @@ impl FeedServer {
         let request = timeout(REQUEST_TIMEOUT, read_request(&mut stream)).await??;
         let hello = Hello { newest_slot: self.view.updates.borrow().slot, ..self.view.hello };
         timeout(WRITE_TIMEOUT, stream.write_all(&FeedFrame::Hello(hello).encode())).await??;
-        let load_frame = |view: &LedgerView, slot| Ok(encode_update(&view.market, slot));
+        let load_frame =
+            |view: &LedgerView, slot| Ok(encode_update(view.market.get_update(slot), view.history.read_time_ms(slot)?));
         match request {
             FeedFrame::ResumeState { known_slot }
                 if hello.newest_slot.checked_sub(known_slot).is_some_and(|count| count <= MAX_RESUMED_SLOT_COUNT) =>
@@ -94,8 +95,8 @@ impl FeedServer {
             return Ok(snapshot.clone());
         }
         let view = self.view.clone();
-        let frame = spawn_blocking(move || FeedFrame::Snapshot(view.market.get_snapshot(slot)).encode().into());
-        Ok(cached.insert((slot, frame.await?)).clone())
+        let frame = spawn_blocking(move || load_snapshot_frame(&view, slot)).await??;
+        Ok(cached.insert((slot, frame)).clone())
     }
 
     /// Sends the frame of `from_slot` and of every later slot, until the subscriber disconnects. The newest slot's
@@ -131,10 +132,15 @@ impl FeedServer {
     }
 }
 
+fn load_snapshot_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
+    let snapshot = Snapshot { time_ms: view.history.read_time_ms(slot)?, ..view.market.get_snapshot(slot) };
+    Ok(FeedFrame::Snapshot(snapshot).encode().into())
+}
+
 fn load_block_frame(view: &LedgerView, slot: Slot) -> Result<Bytes> {
-    let mut block = Block::new(slot, Vec::new());
+    let mut block = Block { time_ms: view.history.read_time_ms(slot)?, ..Block::new(slot, Vec::new()) };
     for landed in view.history.read_block(slot)? {
-        block.add_transaction(landed.arrival.to_block_entry(), &landed.arrival.cosigners);
+        landed.arrival.add_to_block(&mut block);
     }
     Ok(encode_block(&view.genesis.chain, block))
 }

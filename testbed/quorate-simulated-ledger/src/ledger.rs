@@ -17,6 +17,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, watch};
 
+use crate::pipeline::block_times::BlockTimes;
 use crate::pipeline::body_writer::run_body_writer;
 use crate::pipeline::committer::{AbandonedBlock, Committer, VerdictCounts};
 use crate::pipeline::publisher::{Publication, Publisher};
@@ -134,6 +135,7 @@ impl Ledger {
             admission,
             open_block,
             transaction_count,
+            block_times: BlockTimes::load(&history, genesis.max_blockhash_age)?,
             slot_duration: settings.slot_duration,
             sync_interval: settings.sync_interval,
             ended_slots,

@@ -58,7 +58,7 @@ pub fn recover_ledger(settings: &LedgerSettings) -> Result<RecoveredLedger> {
         ensure!(frame.slot == expected_slot, "corrupt log: expected_slot={expected_slot}, actual_slot={}", frame.slot);
         for arrival in frame.iter_accepted() {
             admission.admit_transaction(&arrival.signature, arrival.reference_slot);
-            open_block.add_transaction(arrival.to_block_entry(), &arrival.cosigners);
+            arrival.add_to_block(&mut open_block);
         }
         if let Some(ended_at_ns) = frame.slot_ended_at_ns {
             index.append_slot(&open_block.transactions, frames.get_offset(), ended_at_ns)?;

@@ -4,10 +4,12 @@ use std::collections::HashMap;
 
 use quorate_protocol::node::BlockEntry;
 use quorate_protocol::{Execution, ExecutionError, IntentKey, Slot};
+use quorate_types::RecordEntry;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Settings;
+use crate::history::EPOCH_US;
 use crate::transaction::Transaction;
 
 /// The block that is open at time zero.
@@ -42,9 +44,16 @@ pub struct LandedTransaction {
     pub execution: Execution,
 }
 
+#[derive(Clone, Debug)]
+pub struct LandedRecord {
+    pub record: RecordEntry,
+    pub pinned_slot: Slot,
+    pub slot: Slot,
+}
+
 /// What becomes of a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reception {
+pub enum Reception {
     /// It has landed in this slot, now or earlier.
     Landed(Slot),
     /// It arrives again after this many microseconds.
@@ -75,6 +84,8 @@ pub struct Ledger {
     pub landings: Vec<LandedTransaction>,
     /// The executions in abandoned blocks, in order of arrival.
     pub abandoned: Vec<LandedTransaction>,
+    /// The epoch records, in order of arrival.
+    pub records: Vec<LandedRecord>,
     /// The indexes of each intent's landings.
     indexes: HashMap<IntentKey, Vec<usize>>,
 }
@@ -99,6 +110,7 @@ impl Ledger {
             first_kept_slot: 0,
             landings,
             abandoned,
+            records: Vec::new(),
             indexes,
         }
     }
@@ -125,6 +137,11 @@ impl Ledger {
         let period_count = index / SCHEDULE_BLOCK_COUNT as u64;
         let period = self.schedule[SCHEDULE_BLOCK_COUNT - 1].end_interval;
         (period_count * period + self.get_scheduled_block(slot).end_interval) * self.slot_us
+    }
+
+    /// Returns the timestamp of the block of `slot`, which is its start, in Unix milliseconds.
+    pub fn get_time_ms(&self, slot: Slot) -> u64 {
+        (EPOCH_US + self.get_end_us(slot.saturating_sub(1)) - FIRST_SLOT.saturating_sub(slot) * self.slot_us) / 1000
     }
 
     fn get_scheduled_block(&self, slot: Slot) -> ScheduledBlock {
@@ -183,6 +200,33 @@ impl Ledger {
         }
         self.add_landing(landing);
         Reception::Landed(slot)
+    }
+
+    /// Like [`Self::receive_transaction`] for an epoch record with the blockhash of `pinned_slot`.
+    pub fn receive_record(&mut self, now_us: u64, pinned_slot: Slot, record: RecordEntry) -> Reception {
+        if now_us >= self.get_expiry_us(pinned_slot) {
+            return Reception::Dropped;
+        }
+        let is_duplicate = |landed: &&LandedRecord| landed.pinned_slot == pinned_slot && landed.record == record;
+        if let Some(landed) = self.records.iter().find(is_duplicate) {
+            return Reception::Landed(landed.slot);
+        }
+        let slot = self.get_newest_slot(now_us) + 1;
+        if let Some(chain) = self.chain.filter(|_| self.is_unreliable) {
+            if self.random.random_bool(chain.queued_fraction) {
+                return Reception::Deferred(self.random.random_range(0..2 * self.lifetime_slots * self.slot_us));
+            }
+            if self.get_scheduled_block(slot).has_fork && now_us < self.get_end_us(slot - 1) + self.slot_us {
+                return Reception::Dropped;
+            }
+        }
+        self.records.push(LandedRecord { record, pinned_slot, slot });
+        Reception::Landed(slot)
+    }
+
+    /// Returns the epoch records of the block of `slot`, in block order.
+    pub fn read_records(&self, slot: Slot) -> impl Iterator<Item = &RecordEntry> {
+        self.records.iter().filter(move |landed| landed.slot == slot).map(|landed| &landed.record)
     }
 
     /// Returns the block of `slot` as executors scan it. One that does not await finality takes an abandoned block.

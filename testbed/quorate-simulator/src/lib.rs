@@ -25,7 +25,7 @@ pub use client::{CallId, Hedging, Pin, Trigger};
 pub use costs::Costs;
 pub use fault::{Fault, FaultKind, RollbackScope};
 pub use history::{History, IntentHistory, StopEvent};
-pub use ledger::ChainSettings;
+pub use ledger::{ChainSettings, LandedRecord, Reception};
 pub use scenario::{RunReport, Scenario, Step, run_seed};
 pub use settings::{CapSettings, Settings, create_topology};
 pub use transaction::ActionKind;

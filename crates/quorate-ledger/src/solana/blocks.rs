@@ -160,7 +160,7 @@ impl BlockReader {
                 "the block of height {height} has an invalid transaction of {fee_payer}"
             )));
         }
-        Ok(Block { slot: height, transactions: block.transactions, cosigners: block.cosigners })
+        Ok(Block { cosigners: block.cosigners, ..Block::new(height, block.transactions) })
     }
 }
 

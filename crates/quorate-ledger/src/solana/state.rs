@@ -46,6 +46,7 @@ impl StateReader {
             let accounts = if age == 0 { &bank.accounts[..] } else { &[] };
             let snapshot = Snapshot {
                 slot: bank.position.height - age,
+                time_ms: 0,
                 blockhashes: bank.blockhashes[..bank.blockhashes.len() - age as usize].to_vec(),
                 fee_estimate: self.compute_unit_price,
                 accounts: self.watched_addresses.iter().copied().zip(accounts.iter().cloned()).collect(),

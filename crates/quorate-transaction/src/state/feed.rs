@@ -24,6 +24,8 @@ impl Account {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
     pub slot: Slot,
+    /// The timestamp of the slot's block, in Unix milliseconds.
+    pub time_ms: u64,
     /// The blockhashes of consecutive slots, oldest first. The last is that of `slot`.
     pub blockhashes: Vec<Hash>,
     /// Micro-lamports per compute unit.
@@ -35,6 +37,8 @@ pub struct Snapshot {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SlotUpdate {
     pub slot: Slot,
+    /// The timestamp of the slot's block, in Unix milliseconds.
+    pub time_ms: u64,
     pub blockhash: Hash,
     /// Micro-lamports per compute unit.
     pub fee_estimate: u64,

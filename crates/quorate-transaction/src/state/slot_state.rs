@@ -17,6 +17,7 @@ pub const BLOCKHASH_HISTORY_SLOTS: usize = 1024;
 #[derive(Clone)]
 pub struct SlotState {
     slot: Slot,
+    time_ms: u64,
     fee_estimate: u64,
     blockhashes: Arc<[Hash]>,
     accounts: AccountMap,
@@ -45,6 +46,7 @@ impl SlotState {
     pub fn from_snapshot(snapshot: &Snapshot) -> Self {
         let mut state = Self {
             slot: snapshot.slot,
+            time_ms: snapshot.time_ms,
             fee_estimate: snapshot.fee_estimate,
             blockhashes: get_suffix(&snapshot.blockhashes, BLOCKHASH_HISTORY_SLOTS).into(),
             accounts: AccountMap::new(),
@@ -74,6 +76,7 @@ impl SlotState {
         let older_blockhashes = get_suffix(&self.blockhashes, BLOCKHASH_HISTORY_SLOTS - 1);
         let mut state = Self {
             slot: update.slot,
+            time_ms: update.time_ms,
             fee_estimate: update.fee_estimate,
             blockhashes: older_blockhashes.iter().copied().chain([update.blockhash]).collect(),
             accounts: self.accounts.clone(),
@@ -85,6 +88,11 @@ impl SlotState {
 
     pub fn get_slot(&self) -> Slot {
         self.slot
+    }
+
+    /// Returns the timestamp of the slot's block, in Unix milliseconds.
+    pub fn get_time_ms(&self) -> u64 {
+        self.time_ms
     }
 
     /// Returns the estimate in micro-lamports per compute unit.

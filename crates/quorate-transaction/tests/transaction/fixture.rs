@@ -90,6 +90,7 @@ pub fn create_snapshot(overrides: &[(Address, Account)]) -> Snapshot {
     accounts.extend(assets.iter().map(|asset| asset.oracle).zip(prices).chain(overrides.iter().cloned()));
     Snapshot {
         slot: SLOT,
+        time_ms: SLOT * 400,
         blockhashes: (SLOT - 150..=SLOT).map(get_blockhash).collect(),
         fee_estimate: FEE_ESTIMATE,
         accounts,

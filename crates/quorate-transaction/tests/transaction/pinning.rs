@@ -16,7 +16,7 @@ use crate::fixture::*;
 
 fn create_update(slot: Slot) -> SlotUpdate {
     let accounts = vec![(get_asset(0).oracle, OraclePrice(99 * MILLION - slot).to_account())];
-    SlotUpdate { slot, blockhash: get_blockhash(slot), fee_estimate: slot, accounts }
+    SlotUpdate { slot, time_ms: slot * 400, blockhash: get_blockhash(slot), fee_estimate: slot, accounts }
 }
 
 #[test]

@@ -87,6 +87,7 @@ impl ExpectedTransactions {
         };
         let update = SlotUpdate {
             slot,
+            time_ms: 0,
             blockhash: self.market.get_blockhash(slot),
             fee_estimate: self.market.get_fee_estimate(slot),
             accounts: address

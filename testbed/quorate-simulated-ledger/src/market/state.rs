@@ -12,7 +12,8 @@ use crate::market::random::{Random, Stream};
 use crate::market::traders::CHANGE_PERIOD_SLOTS;
 use crate::market::{ASSET_COUNT, AccountClass, SAMPLE_POSITION_COUNT, get_lookup_table_address};
 
-/// Computes accounts on demand and stores none, so it is cheap to create and to clone.
+/// Computes accounts on demand and stores none, so it is cheap to create and to clone. It has no clock: the ledger sets
+/// the `time_ms` of its snapshots and updates.
 #[derive(Clone, Debug)]
 pub struct Market {
     pub(crate) random: Random,
@@ -58,7 +59,7 @@ impl Market {
         accounts.extend(self.list_trader_accounts(slot, 0, 1));
         let oldest_slot = slot.saturating_sub(BLOCKHASH_HISTORY_SLOTS as Slot - 1);
         let blockhashes = (oldest_slot..=slot).map(|slot| self.get_blockhash(slot)).collect();
-        Snapshot { slot, blockhashes, fee_estimate: self.get_fee_estimate(slot), accounts }
+        Snapshot { slot, time_ms: 0, blockhashes, fee_estimate: self.get_fee_estimate(slot), accounts }
     }
 
     /// Returns what changes in `slot`: every price, the fee estimate, and one in 500 positions and portfolios.
@@ -66,7 +67,13 @@ impl Market {
         let first_index = (CHANGE_PERIOD_SLOTS - slot % CHANGE_PERIOD_SLOTS) % CHANGE_PERIOD_SLOTS;
         let traders = self.list_trader_accounts(slot, first_index as usize, CHANGE_PERIOD_SLOTS as usize);
         let accounts = self.list_oracles(slot).chain(traders).collect();
-        SlotUpdate { slot, blockhash: self.get_blockhash(slot), fee_estimate: self.get_fee_estimate(slot), accounts }
+        SlotUpdate {
+            slot,
+            time_ms: 0,
+            blockhash: self.get_blockhash(slot),
+            fee_estimate: self.get_fee_estimate(slot),
+            accounts,
+        }
     }
 
     /// Returns the account at `address` at the end of `slot`.

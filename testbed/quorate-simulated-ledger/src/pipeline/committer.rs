@@ -16,6 +16,7 @@ use quorate_ledger::wire::{Datagram, MAX_RECEIPT_COUNT};
 use quorate_ledger::{Block, DatagramSocket, Receipt, RejectionCause, Verdict, get_unix_time_ns};
 use quorate_types::Signature;
 
+use super::block_times::BlockTimes;
 use super::body_writer::AcceptedBodies;
 use super::publisher::EndedSlot;
 use super::{CheckedSubmission, ReplyTarget, VerifiedBatch};
@@ -61,6 +62,7 @@ pub struct Committer {
     pub admission: Admission,
     pub open_block: Block,
     pub transaction_count: u64,
+    pub block_times: BlockTimes,
     pub slot_duration: Duration,
     pub sync_interval: Duration,
     pub ended_slots: SyncSender<EndedSlot>,
@@ -144,7 +146,7 @@ impl Committer {
                 arrival.verdict = self.decide_verdict(&arrival);
             }
             if arrival.verdict.is_accepted() {
-                self.open_block.add_transaction(arrival.to_block_entry(), &arrival.cosigners);
+                arrival.add_to_block(&mut self.open_block);
                 self.transaction_count += 1;
                 byte_ranges.push(entry.byte_range);
             }
@@ -173,7 +175,7 @@ impl Committer {
     fn commit_frame(&mut self, commit: &mut Commit, is_slot_end: bool) -> Result<()> {
         let slot = self.admission.get_open_slot();
         commit.frame.slot = slot;
-        commit.frame.slot_ended_at_ns = is_slot_end.then(get_unix_time_ns);
+        commit.frame.slot_ended_at_ns = is_slot_end.then(|| self.block_times.get_slot_end_ns());
         self.log.append_frame(&commit.frame)?;
         self.log.sync_frames()?;
         let log_offset = self.log.get_end_offset();
@@ -187,12 +189,17 @@ impl Committer {
         }
         let verdicts = commit.frame.arrivals.drain(..).map(|arrival| arrival.verdict);
         let has_receipt = |(target, _): &_| self.chain.is_default() || matches!(target, ReplyTarget::Rpc(_));
-        send_receipts(&self.socket, commit.reply_targets.drain(..).zip(verdicts).filter(has_receipt));
+        send_receipts(
+            &self.socket,
+            &self.block_times,
+            commit.reply_targets.drain(..).zip(verdicts).filter(has_receipt),
+        );
         for bodies in commit.bodies.drain(..) {
             // A slow disk costs bodies, never receipts. The body writer reports the gap.
             let _ = self.accepted_bodies.try_send(bodies);
         }
-        if is_slot_end {
+        if let Some(ended_at_ns) = commit.frame.slot_ended_at_ns {
+            self.block_times.end_slot(ended_at_ns);
             self.admission.end_slot(self.market.get_blockhash(slot));
         }
         Ok(())
@@ -200,13 +207,21 @@ impl Committer {
 }
 
 /// Sends each verdict to its sender only, in as few datagrams as possible.
-fn send_receipts(socket: &DatagramSocket, replies: impl Iterator<Item = (ReplyTarget, Verdict)>) {
+fn send_receipts(
+    socket: &DatagramSocket,
+    block_times: &BlockTimes,
+    replies: impl Iterator<Item = (ReplyTarget, Verdict)>,
+) {
     let mut receipts_by_source = hashbrown::HashMap::<_, (RecvMeta, Vec<Receipt>)>::new();
     for (target, verdict) in replies {
         match target {
             ReplyTarget::Datagram { request, tag } => {
                 let entry = receipts_by_source.entry(request.addr).or_insert_with(|| (request, Vec::new()));
-                entry.1.push(Receipt { tag, verdict });
+                entry.1.push(Receipt {
+                    tag,
+                    verdict,
+                    time_ms: verdict.get_landing_slot().map_or(0, |slot| block_times.get_time_ms(slot)),
+                });
             }
             ReplyTarget::Rpc(sender) => _ = sender.send(verdict),
         }

@@ -9,6 +9,7 @@
 //! The committer takes batches in the order of arrival, whichever verifier finishes first. The queues are the
 //! standard library's, which block without yielding first; on a busy machine each yield costs a time slice.
 
+pub mod block_times;
 pub mod body_writer;
 pub mod committer;
 pub mod publisher;

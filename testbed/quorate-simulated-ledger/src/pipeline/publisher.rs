@@ -10,6 +10,7 @@ use bytes::Bytes;
 use quorate_ledger::Block;
 use quorate_ledger::wire::FeedFrame;
 use quorate_protocol::Slot;
+use quorate_transaction::SlotUpdate;
 use tokio::sync::watch;
 
 use crate::ChainOptions;
@@ -40,8 +41,8 @@ pub struct Publisher {
     pub blocks: watch::Sender<Publication>,
 }
 
-pub fn encode_update(market: &Market, slot: Slot) -> Bytes {
-    FeedFrame::Update(market.get_update(slot)).encode().into()
+pub fn encode_update(update: SlotUpdate, time_ms: u64) -> Bytes {
+    FeedFrame::Update(SlotUpdate { time_ms, ..update }).encode().into()
 }
 
 pub fn encode_block(chain: &ChainOptions, mut block: Block) -> Bytes {
@@ -54,9 +55,11 @@ impl Publisher {
         loop {
             let slot = self.index.get_slot_count();
             // The update does not depend on transactions, so it is ready before the slot ends.
-            let update_frame = encode_update(&self.market, slot);
-            let Ok(EndedSlot { block, log_offset, ended_at_ns }) = ended_slots.recv() else { return Ok(()) };
+            let time_ms = self.history.read_time_ms(slot)?;
+            let update_frame = encode_update(self.market.get_update(slot), time_ms);
+            let Ok(EndedSlot { mut block, log_offset, ended_at_ns }) = ended_slots.recv() else { return Ok(()) };
             assert_eq!(block.slot, slot, "the committer skipped a slot");
+            block.time_ms = time_ms;
             self.newest_slot.store(slot, Ordering::Release);
             self.updates.send_replace(Publication { slot, frame: Some(update_frame) });
 

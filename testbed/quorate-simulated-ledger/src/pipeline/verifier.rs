@@ -14,7 +14,8 @@ use hashbrown::HashSet;
 use parking_lot::Mutex;
 use quorate_ledger::{RejectionCause, Verdict};
 use quorate_protocol::{Digest, Signature};
-use quorate_transaction::{Address, ParseError, ParsedTransaction, parse_transaction};
+use quorate_transaction::{Address, ParseError, ParsedTransaction, RecordMemo, parse_transaction};
+use quorate_types::RecordEntry;
 
 use super::{Batch, CheckedSubmission, VerifiedBatch, VerifierQueue};
 use crate::store::Arrival;
@@ -78,6 +79,7 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
             intent_key: None,
             reference_slot: None,
             fee_lamports: None,
+            record: None,
             verdict: Verdict::Rejected(RejectionCause::InvalidSignature),
         };
         let mut blockhash = None;
@@ -89,6 +91,14 @@ fn check_batch(batch: &Batch, verified_digests: Option<&VerifiedDigests>) -> (Ve
                 arrival.fee_payer = transaction.fee_payer;
                 arrival.cosigners.extend(transaction.account_keys.iter().take(transaction.signatures.len()).skip(1));
                 arrival.intent_key = transaction.get_intent_key();
+                arrival.record = transaction.get_record().map(|RecordMemo { group, bytes }| {
+                    Box::new(RecordEntry {
+                        group,
+                        fee_payer: arrival.fee_payer,
+                        signature: arrival.signature,
+                        memo: bytes,
+                    })
+                });
                 arrival.fee_lamports = transaction.compute_fee_lamports().ok();
                 if arrival.fee_lamports.is_none() {
                     arrival.verdict = Verdict::Rejected(RejectionCause::Malformed);

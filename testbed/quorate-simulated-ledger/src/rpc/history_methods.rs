@@ -200,5 +200,5 @@ fn find_filter_ordinal(view: &LedgerView, name: &str, text: &Option<String>) -> 
 }
 
 fn read_block_time(view: &LedgerView, slot: Slot) -> Result<u64, RpcError> {
-    Ok(view.history.get_index().read_entry(slot)?.ended_at_ns / 1_000_000_000)
+    Ok(view.history.read_time_ms(slot)? / 1000)
 }

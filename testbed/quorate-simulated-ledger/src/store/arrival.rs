@@ -1,10 +1,11 @@
 //! The compact record of one submission that reached the ledger.
 
 use bytes::{Buf, BufMut};
-use quorate_ledger::wire::{DecodeError, take_array};
-use quorate_ledger::{BlockEntry, Verdict};
+use quorate_ledger::wire::{DecodeError, decode_record, encode_record, take_array};
+use quorate_ledger::{Block, BlockEntry, Verdict};
 use quorate_protocol::{Digest, Execution, IntentKey, Signature, Slot};
 use quorate_transaction::Address;
+use quorate_types::RecordEntry;
 
 /// The sender index of a transaction that arrived through JSON-RPC.
 pub const RPC_SENDER_INDEX: u8 = u8::MAX;
@@ -14,6 +15,7 @@ const INTENT_KEY_FLAG: u8 = 2;
 const REFERENCE_SLOT_FLAG: u8 = 4;
 const FEE_FLAG: u8 = 8;
 const COSIGNERS_FLAG: u8 = 16;
+const RECORD_FLAG: u8 = 32;
 const SLOT_BYTES: usize = 6;
 
 /// One submission, accepted or not. `signature` and `fee_payer` are zero if the transaction did not parse.
@@ -35,9 +37,16 @@ pub struct Arrival {
     pub verdict: Verdict,
     /// Only for a transaction that parsed.
     pub fee_lamports: Option<u64>,
+    /// Boxed, because few arrivals have one.
+    pub record: Option<Box<RecordEntry>>,
 }
 
 impl Arrival {
+    pub fn add_to_block(&self, block: &mut Block) {
+        block.add_transaction(self.to_block_entry(), &self.cosigners);
+        block.records.extend(self.record.as_deref().cloned());
+    }
+
     pub fn to_block_entry(&self) -> BlockEntry {
         BlockEntry {
             signature: self.signature,
@@ -49,7 +58,7 @@ impl Arrival {
 
     /// Appends: flags (1 byte), sender (1), time (8), size (2), verdict (7), digest (16), signature (64), and as the
     /// flags say: fee payer (32; omitted if it equals `previous_fee_payer`), intent key (16), reference slot (6),
-    /// fee (8), number of cosigners (1) and their addresses (32 each).
+    /// fee (8), number of cosigners (1) and their addresses (32 each), and the epoch record.
     pub(super) fn encode(&self, previous_fee_payer: &Address, output: &mut Vec<u8>) {
         let has_fee_payer = self.fee_payer != *previous_fee_payer;
         output.put_u8(
@@ -57,7 +66,8 @@ impl Arrival {
                 + u8::from(self.intent_key.is_some()) * INTENT_KEY_FLAG
                 + u8::from(self.reference_slot.is_some()) * REFERENCE_SLOT_FLAG
                 + u8::from(self.fee_lamports.is_some()) * FEE_FLAG
-                + u8::from(!self.cosigners.is_empty()) * COSIGNERS_FLAG,
+                + u8::from(!self.cosigners.is_empty()) * COSIGNERS_FLAG
+                + u8::from(self.record.is_some()) * RECORD_FLAG,
         );
         output.put_u8(self.sender_index);
         output.put_u64_le(self.arrived_at_ns);
@@ -80,6 +90,9 @@ impl Arrival {
         if !self.cosigners.is_empty() {
             output.put_u8(self.cosigners.len() as u8);
             self.cosigners.iter().for_each(|signer| output.put_slice(signer.as_ref()));
+        }
+        if let Some(record) = &self.record {
+            encode_record(record, output);
         }
     }
 
@@ -104,6 +117,7 @@ impl Arrival {
             cosigners: (0..if flags & COSIGNERS_FLAG == 0 { 0 } else { input.try_get_u8()? })
                 .map(|_| take_array(input).map(Address::new_from_array))
                 .collect::<Result<_, _>>()?,
+            record: (flags & RECORD_FLAG != 0).then(|| decode_record(input).map(Box::new)).transpose()?,
         })
     }
 }

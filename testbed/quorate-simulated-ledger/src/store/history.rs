@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use quorate_protocol::{Signature, Slot};
 
-use super::{Arrival, BodyReader, FrameReader, SlotIndex};
+use super::{Arrival, BodyReader, FrameReader, SlotIndex, to_time_ms};
 
 const BODY_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -61,6 +61,11 @@ impl History {
 
     pub fn get_index(&self) -> &SlotIndex {
         &self.index
+    }
+
+    /// Returns the timestamp of `slot`, in Unix milliseconds. The slot before it must be complete.
+    pub fn read_time_ms(&self, slot: Slot) -> Result<u64> {
+        Ok(to_time_ms(self.index.read_entry(slot.saturating_sub(1))?.ended_at_ns))
     }
 
     /// Returns the transactions of the complete `slot`.

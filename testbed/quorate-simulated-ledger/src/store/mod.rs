@@ -23,4 +23,4 @@ pub use genesis::Genesis;
 pub use history::{History, LandedTransaction};
 pub use log_frame::LogFrame;
 pub use records::{ArrivalReader, LedgerRecords};
-pub use slot_index::{IndexWriter, SlotEntry, SlotIndex};
+pub use slot_index::{IndexWriter, SlotEntry, SlotIndex, to_time_ms};

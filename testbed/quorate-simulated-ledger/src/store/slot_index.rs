@@ -30,6 +30,12 @@ pub struct SlotEntry {
     pub ended_at_ns: u64,
 }
 
+/// Returns the timestamp, in Unix milliseconds, of the block after the slot that ended at `ended_at_ns`. A block is
+/// dated by its start, so that its receipts can name its timestamp.
+pub fn to_time_ms(ended_at_ns: u64) -> u64 {
+    ended_at_ns / 1_000_000
+}
+
 pub struct SlotIndex {
     slots: File,
     signatures: File,

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use quorate_ledger::{Block, LedgerReply, RemoteLedger, Submission, Verdict};
+use quorate_ledger::{Block, LedgerReply, Receipt, RemoteLedger, Submission, Verdict};
 use quorate_protocol::{IntentKey, Signature, Slot};
 use quorate_simulated_ledger::market::Market;
 use quorate_simulated_ledger::{Ledger, LedgerSettings};
@@ -98,23 +98,27 @@ impl Fixture {
         Self::resume(settings, directory)
     }
 
-    /// Sends `transactions` in one batch and returns their verdicts.
+    /// Sends `transactions` in one batch and returns their receipts.
     pub fn submit_transactions(&self, transactions: &[&[u8]]) -> Vec<Verdict> {
+        self.collect_receipts(transactions).iter().map(|receipt| receipt.verdict).collect()
+    }
+
+    pub fn collect_receipts(&self, transactions: &[&[u8]]) -> Vec<Receipt> {
         let tags: Vec<_> = (0..transactions.len() as u64).map(create_key).collect();
         let submissions: Vec<_> =
             tags.iter().zip(transactions).map(|(&tag, bytes)| Submission { tag, bytes, deadline_us: 1 }).collect();
         assert_eq!(self.client.send_transactions(&submissions, &|| 0).sent_count, transactions.len());
-        let (mut verdicts, started_at) = (HashMap::new(), Instant::now());
-        while verdicts.len() < tags.len() {
-            assert!(started_at.elapsed() < TIMEOUT, "receipt_count={}, expected={}", verdicts.len(), tags.len());
+        let (mut receipts, started_at) = (HashMap::new(), Instant::now());
+        while receipts.len() < tags.len() {
+            assert!(started_at.elapsed() < TIMEOUT, "receipt_count={}, expected={}", receipts.len(), tags.len());
             let mut handle_reply = |reply| {
                 if let LedgerReply::Receipt(receipt) = reply {
-                    verdicts.insert(receipt.tag, receipt.verdict);
+                    receipts.insert(receipt.tag, receipt);
                 }
             };
             self.client.receive_receipts(TIMEOUT, &mut handle_reply);
         }
-        tags.iter().map(|tag| verdicts[tag]).collect()
+        tags.iter().map(|tag| receipts[tag]).collect()
     }
 
     /// Submits `transaction`, expects its acceptance, and returns its landing slot.

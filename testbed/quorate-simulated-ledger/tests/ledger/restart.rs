@@ -5,10 +5,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use quorate_ledger::Verdict;
+use quorate_ledger::{StateMessage, Verdict};
 use quorate_simulated_ledger::store::FrameReader;
 use quorate_simulated_ledger::{Ledger, LedgerRecords, LedgerSettings};
-use quorate_transaction::encode_intent_address;
+use quorate_transaction::{SigningKey, build_record_transaction, encode_intent_address};
+use quorate_types::RecordEntry;
 use serde_json::json;
 
 use crate::fixture::*;
@@ -48,6 +49,43 @@ fn restart_resumes_in_the_open_slot_and_remembers_duplicates() {
     let fixture = fixture.restart(freeze_slots);
     assert_eq!(fixture.read_blocks(slot, slot + 8), blocks);
     assert_eq!(fixture.submit_transactions(&[&second]), [Verdict::AlreadyProcessed { slot }]);
+}
+
+#[test]
+fn records_keep_their_order_and_every_interface_gives_one_timestamp() {
+    let record_payer = SigningKey::from_seed([9; 32]);
+    let create_record = |group, memo: &'static [u8], reference_slot| {
+        let blockhash = create_market().get_blockhash(reference_slot);
+        let built = build_record_transaction(&record_payer, group, memo, &blockhash).unwrap();
+        let fee_payer = record_payer.get_address();
+        (built.bytes, RecordEntry { group, fee_payer, signature: built.signature, memo: memo.into() })
+    };
+    let first = create_record(2, b"z", INITIAL_SLOT);
+    let second = create_record(1, &[0xff; 900], INITIAL_SLOT);
+    let third = create_record(2, b"", INITIAL_SLOT);
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
+    let slot = fixture.land_transaction(&first.0);
+    let fixture = fixture.restart(|_| {});
+    let (expired, intent) = (create_record(2, b"expired", 0).0, create_transaction(0, INITIAL_SLOT));
+    let receipts = fixture.collect_receipts(&[&second.0, &first.0, &expired, &intent, &third.0]);
+
+    let started_at_ms = quorate_ledger::get_unix_time_ns() / 1_000_000;
+    let fixture = fixture.restart(|settings| settings.slot_duration = Duration::from_millis(50));
+    let updates = fixture.client.resume_state(slot - 1, TIMEOUT).unwrap();
+    let blocks = fixture.read_blocks(slot, slot + 8);
+    assert_eq!(blocks[0].records, [first.1, second.1, third.1]);
+    assert!(blocks[1].time_ms >= started_at_ms && blocks.is_sorted_by(|left, right| left.time_ms < right.time_ms));
+    let time_ms = blocks[0].time_ms;
+    assert_eq!(Vec::from_iter(receipts.iter().map(|receipt| receipt.time_ms)), [time_ms, time_ms, 0, time_ms, time_ms]);
+    assert_eq!(fixture.collect_receipts(&[&intent])[0].time_ms, time_ms);
+    for (block, message) in blocks.iter().zip(updates) {
+        assert!(matches!(message.unwrap(), StateMessage::Update(update) if update.time_ms == block.time_ms));
+    }
+
+    let fixture = fixture.restart(freeze_slots);
+    assert_eq!(fixture.read_blocks(slot, slot + 8), blocks);
+    assert_eq!(fixture.call_method("getBlock", json!([slot]))["result"]["blockTime"], time_ms / 1000);
+    assert_eq!(fixture.collect_receipts(&[&intent])[0].time_ms, time_ms);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use quorate_ledger::{RejectionCause, Verdict};
 use quorate_protocol::{Digest, IntentKey, Signature};
 use quorate_simulated_ledger::store::*;
 use quorate_transaction::Address;
+use quorate_types::RecordEntry;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -22,6 +23,7 @@ fn create_arrival() -> Arrival {
         intent_key: Some(IntentKey([7; 16])),
         reference_slot: Some(8),
         fee_lamports: None,
+        record: None,
         verdict: Verdict::Accepted { slot: 9 },
     }
 }
@@ -76,6 +78,15 @@ fn log_frames_round_trip_and_any_damage_is_detected() {
             fee_lamports: rng.random_bool(0.5).then(|| rng.random()),
             verdict: [Verdict::AlreadyProcessed { slot: 1 }, Verdict::Rejected(RejectionCause::Malformed)]
                 [rng.random_range(0..2)],
+            record: rng.random_bool(0.2).then(|| {
+                let (fee_payer, signature) = (Address::new_from_array(rng.random()), Signature(rng.random()));
+                Box::new(RecordEntry {
+                    group: rng.random(),
+                    fee_payer,
+                    signature,
+                    memo: vec![7; rng.random_range(0..900)].into(),
+                })
+            }),
             ..create_arrival()
         });
         let frame = LogFrame { arrivals: arrivals.collect(), slot: rng.random(), slot_ended_at_ns: None };

@@ -8,6 +8,8 @@ use quorate_ledger::wire::Datagram;
 use quorate_ledger::{BlockEntry, LedgerReply, StateMessage, Verdict, get_unix_time_ns};
 use quorate_protocol::Digest;
 use quorate_simulated_ledger::LedgerRecords;
+use quorate_transaction::{SlotUpdate, Snapshot};
+use quorate_types::Slot;
 
 use crate::fixture::*;
 
@@ -119,31 +121,40 @@ fn blocks_hold_exactly_the_receipts_of_their_slot_for_live_and_late_subscribers(
     assert_eq!(fixture.read_blocks(0, last_slot)[INITIAL_SLOT as usize..], live_blocks);
 }
 
+fn get_expected_snapshot(fixture: &Fixture, slot: Slot) -> StateMessage {
+    let time_ms = fixture.read_blocks(slot, slot)[0].time_ms;
+    StateMessage::Snapshot(Snapshot { time_ms, ..create_market().get_snapshot(slot) })
+}
+
+fn get_expected_update(fixture: &Fixture, slot: Slot) -> StateMessage {
+    let time_ms = fixture.read_blocks(slot, slot)[0].time_ms;
+    StateMessage::Update(SlotUpdate { time_ms, ..create_market().get_update(slot) })
+}
+
 #[test]
 fn state_subscription_starts_four_slots_back_and_follows_the_market() {
     let fixture = Fixture::start(FROZEN_SLOT_MS);
-    let market = create_market();
     let mut messages = fixture.client.subscribe_state(TIMEOUT).unwrap().map(Result::unwrap);
-    assert_eq!(messages.next(), Some(StateMessage::Snapshot(market.get_snapshot(INITIAL_SLOT - 4))));
+    assert_eq!(messages.next(), Some(get_expected_snapshot(&fixture, INITIAL_SLOT - 4)));
     for slot in INITIAL_SLOT - 3..=INITIAL_SLOT {
-        assert_eq!(messages.next(), Some(StateMessage::Update(market.get_update(slot))));
+        assert_eq!(messages.next(), Some(get_expected_update(&fixture, slot)));
     }
 
     let fixture = Fixture::start(5);
     let mut messages = fixture.client.subscribe_state(TIMEOUT).unwrap().map(Result::unwrap);
     let Some(StateMessage::Snapshot(snapshot)) = messages.next() else { panic!("expected a snapshot") };
     for slot in snapshot.slot + 1..snapshot.slot + 20 {
-        assert_eq!(messages.next(), Some(StateMessage::Update(market.get_update(slot))));
+        assert_eq!(messages.next(), Some(get_expected_update(&fixture, slot)));
     }
 }
 
 #[test]
 fn resumed_state_subscription_needs_a_snapshot_only_after_an_old_or_unknown_slot() {
-    let (fixture, market) = (Fixture::start(FROZEN_SLOT_MS), create_market());
+    let fixture = Fixture::start(FROZEN_SLOT_MS);
     let read_first_message =
         |known_slot| fixture.client.resume_state(known_slot, TIMEOUT).unwrap().next().unwrap().unwrap();
-    assert_eq!(read_first_message(INITIAL_SLOT - 200), StateMessage::Update(market.get_update(INITIAL_SLOT - 199)));
+    assert_eq!(read_first_message(INITIAL_SLOT - 200), get_expected_update(&fixture, INITIAL_SLOT - 199));
     for known_slot in [INITIAL_SLOT - 201, INITIAL_SLOT + 1] {
-        assert_eq!(read_first_message(known_slot), StateMessage::Snapshot(market.get_snapshot(INITIAL_SLOT - 4)));
+        assert_eq!(read_first_message(known_slot), get_expected_snapshot(&fixture, INITIAL_SLOT - 4));
     }
 }

@@ -3,11 +3,11 @@
 //! | kind | fields after the kind (bytes) |
 //! | --- | --- |
 //! | 1 submission | sender index (1), tag (16), length (2), transaction, zeros up to [`SUBMISSION_BYTES`] |
-//! | 2 receipts | count (1), then per receipt: tag (16), verdict (7) |
 //! | 3 ping | nonce (8), sender's time (8), zeros (16), so that the pong is no larger |
 //! | 4 pong | the ping's nonce and time (16), newest slot (8), ledger's Unix time in nanoseconds (8) |
 //! | 5 probe | nonce (8), zeros up to [`SUBMISSION_BYTES`] |
 //! | 6 probe reply | the probe's nonce (8), [`Hello`] |
+//! | 7 receipts | count (1), then per receipt: tag (16), verdict (7), block's timestamp (6) |
 
 use std::borrow::Cow;
 
@@ -20,14 +20,15 @@ use super::{DecodeError, Hello, Verdict, WIRE_VERSION, take_array, take_kind, ta
 /// The size of a submission datagram. Segmentation offload requires equal sizes.
 pub const SUBMISSION_BYTES: usize = 21 + MAX_TRANSACTION_BYTES;
 /// The most receipts in one datagram, which is then no larger than a submission.
-pub const MAX_RECEIPT_COUNT: usize = (SUBMISSION_BYTES - 3) / (16 + Verdict::ENCODED_BYTES);
+pub const MAX_RECEIPT_COUNT: usize = (SUBMISSION_BYTES - 3) / (16 + Verdict::ENCODED_BYTES + TIME_BYTES);
 
 const SUBMISSION_KIND: u8 = 1;
-const RECEIPTS_KIND: u8 = 2;
 const PING_KIND: u8 = 3;
 const PONG_KIND: u8 = 4;
 const PROBE_KIND: u8 = 5;
 const PROBE_REPLY_KIND: u8 = 6;
+const RECEIPTS_KIND: u8 = 7;
+const TIME_BYTES: usize = 6;
 const PROBE_PADDING_BYTES: usize = SUBMISSION_BYTES - 10;
 const PING_PADDING_BYTES: usize = 16;
 
@@ -35,6 +36,8 @@ const PING_PADDING_BYTES: usize = 16;
 pub struct Receipt {
     pub tag: IntentKey,
     pub verdict: Verdict,
+    /// The timestamp that the block of the verdict's slot has or will have, in Unix milliseconds. Zero for a rejection.
+    pub time_ms: u64,
 }
 
 /// Values that the ledger echoes without interpreting them.
@@ -85,6 +88,7 @@ impl<'a> Datagram<'a> {
                 for receipt in receipts.iter() {
                     output.put_slice(&receipt.tag.0);
                     receipt.verdict.encode(output);
+                    output.put_uint_le(receipt.time_ms, TIME_BYTES);
                 }
             }
             Self::Ping(ping) => {
@@ -121,7 +125,10 @@ impl<'a> Datagram<'a> {
                 Ok(Self::Submission { sender_index, tag, bytes: take_slice(input, length.into())? })
             }
             RECEIPTS_KIND => (0..input.try_get_u8()?)
-                .map(|_| Ok(Receipt { tag: IntentKey(take_array(input)?), verdict: Verdict::decode(input)? }))
+                .map(|_| {
+                    let (tag, verdict) = (IntentKey(take_array(input)?), Verdict::decode(input)?);
+                    Ok(Receipt { tag, verdict, time_ms: input.try_get_uint_le(TIME_BYTES)? })
+                })
                 .collect::<Result<_, _>>()
                 .map(Self::Receipts),
             PING_KIND => {

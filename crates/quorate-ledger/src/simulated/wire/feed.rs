@@ -4,12 +4,13 @@
 //! | --- | --- |
 //! | 1 subscribe to state | |
 //! | 2 subscribe to blocks | first slot (8) |
-//! | 3 snapshot | slot (8), fee estimate (8), blockhash count (4), blockhashes (32 each, oldest first), accounts |
-//! | 4 update | slot (8), fee estimate (8), blockhash (32), accounts |
-//! | 5 block | slot (8), count (4), then per transaction: flags (1), signature (64), fee payer (32), intent key (16) |
 //! | 6 hello | [`Hello`]; the first frame of each subscription |
 //! | 7 resume the state | the newest slot that the subscriber has (8); the ledger may start with the next update |
+//! | 8 snapshot | slot (8), time (8), fee estimate (8), blockhash count (4), blockhashes (32 each, oldest first), accounts |
+//! | 9 update | slot (8), time (8), fee estimate (8), blockhash (32), accounts |
+//! | 10 block | slot (8), time (8), records, count (4), then per transaction: flags (1), signature (64), fee payer (32), intent key (16) |
 //!
+//! A time is the block's timestamp in Unix milliseconds. Records are a count (4), then each [`encode_record`].
 //! Accounts are a count (4), then per account: address (32), lamports (8), owner (32), data length (4), data. In a
 //! block, flag 1 marks a fee payer, which is omitted if it equals the previous one, and flag 2 marks an intent key.
 //! Flags 4, 8 and 16 mark an execution error (6), Solana's slot (8) and the fee (8), which follow in that order.
@@ -21,7 +22,8 @@ use bytes::{Buf, BufMut, Bytes};
 use quorate_transaction::{Account, Address, Hash, SlotUpdate, Snapshot};
 use quorate_types::{Execution, ExecutionError, IntentKey, Signature, Slot};
 
-use super::{DecodeError, Hello, WIRE_VERSION, take_array, take_kind, take_slice};
+use super::record::MIN_RECORD_BYTES;
+use super::{DecodeError, Hello, WIRE_VERSION, decode_record, encode_record, take_array, take_kind, take_slice};
 use crate::{Block, BlockEntry};
 
 pub const FRAME_HEADER_BYTES: usize = 4;
@@ -29,11 +31,11 @@ pub const MAX_FRAME_BYTES: usize = 1 << 30;
 
 const SUBSCRIBE_STATE_KIND: u8 = 1;
 const SUBSCRIBE_BLOCKS_KIND: u8 = 2;
-const SNAPSHOT_KIND: u8 = 3;
-const UPDATE_KIND: u8 = 4;
-const BLOCK_KIND: u8 = 5;
 const HELLO_KIND: u8 = 6;
 const RESUME_STATE_KIND: u8 = 7;
+const SNAPSHOT_KIND: u8 = 8;
+const UPDATE_KIND: u8 = 9;
+const BLOCK_KIND: u8 = 10;
 const FEE_PAYER_FLAG: u8 = 1;
 const INTENT_KEY_FLAG: u8 = 2;
 const ERROR_FLAG: u8 = 4;
@@ -70,6 +72,7 @@ impl FeedFrame {
             Self::Snapshot(snapshot) => {
                 output.put_u8(SNAPSHOT_KIND);
                 output.put_u64_le(snapshot.slot);
+                output.put_u64_le(snapshot.time_ms);
                 output.put_u64_le(snapshot.fee_estimate);
                 output.put_u32_le(snapshot.blockhashes.len() as u32);
                 snapshot.blockhashes.iter().for_each(|blockhash| output.put_slice(blockhash.as_ref()));
@@ -78,6 +81,7 @@ impl FeedFrame {
             Self::Update(update) => {
                 output.put_u8(UPDATE_KIND);
                 output.put_u64_le(update.slot);
+                output.put_u64_le(update.time_ms);
                 output.put_u64_le(update.fee_estimate);
                 output.put_slice(update.blockhash.as_ref());
                 encode_accounts(&update.accounts, &mut output);
@@ -106,12 +110,14 @@ impl FeedFrame {
             SUBSCRIBE_BLOCKS_KIND => Self::SubscribeBlocks { from_slot: input.try_get_u64_le()? },
             SNAPSHOT_KIND => Self::Snapshot(Snapshot {
                 slot: input.try_get_u64_le()?,
+                time_ms: input.try_get_u64_le()?,
                 fee_estimate: input.try_get_u64_le()?,
                 blockhashes: decode_list(input, 32, |input| take_array(input).map(Hash::new_from_array))?,
                 accounts: decode_accounts(input)?,
             }),
             UPDATE_KIND => Self::Update(SlotUpdate {
                 slot: input.try_get_u64_le()?,
+                time_ms: input.try_get_u64_le()?,
                 fee_estimate: input.try_get_u64_le()?,
                 blockhash: Hash::new_from_array(take_array(input)?),
                 accounts: decode_accounts(input)?,
@@ -184,6 +190,9 @@ fn decode_accounts(input: &mut &[u8]) -> Result<Vec<(Address, Account)>, DecodeE
 fn encode_block(block: &Block, output: &mut Vec<u8>) {
     output.reserve(block.transactions.len() * 90);
     output.put_u64_le(block.slot);
+    output.put_u64_le(block.time_ms);
+    output.put_u32_le(block.records.len() as u32);
+    block.records.iter().for_each(|record| encode_record(record, output));
     output.put_u32_le(block.transactions.len() as u32);
     let mut previous_fee_payer = &Address::default();
     for entry in &block.transactions {
@@ -215,7 +224,8 @@ fn encode_block(block: &Block, output: &mut Vec<u8>) {
 }
 
 fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
-    let slot = input.try_get_u64_le()?;
+    let (slot, time_ms) = (input.try_get_u64_le()?, input.try_get_u64_le()?);
+    let records = decode_list(input, MIN_RECORD_BYTES, decode_record)?;
     let mut fee_payer = Address::default();
     let transactions = decode_list(input, 65, |input| {
         let (flags, signature) = (input.try_get_u8()?, Signature(take_array(input)?));
@@ -233,5 +243,5 @@ fn decode_block(input: &mut &[u8]) -> Result<Block, DecodeError> {
     while !input.is_empty() {
         cosigners.push((input.try_get_u32_le()? as usize, Address::new_from_array(take_array(input)?)));
     }
-    Ok(Block { slot, transactions, cosigners })
+    Ok(Block { slot, time_ms, transactions, cosigners, records })
 }

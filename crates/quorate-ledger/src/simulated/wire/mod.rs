@@ -3,6 +3,7 @@
 mod datagram;
 mod feed;
 mod hello;
+mod record;
 mod verdict;
 
 use bytes::Buf;
@@ -10,6 +11,7 @@ use bytes::Buf;
 pub use datagram::{Datagram, MAX_RECEIPT_COUNT, Ping, Receipt, SUBMISSION_BYTES};
 pub use feed::{FRAME_HEADER_BYTES, FeedFrame, MAX_FRAME_BYTES, get_frame_length, read_frame};
 pub use hello::Hello;
+pub use record::{decode_record, encode_record};
 pub use verdict::{RejectionCause, Verdict};
 
 pub const WIRE_VERSION: u8 = 1;
