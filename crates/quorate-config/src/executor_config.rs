@@ -98,6 +98,8 @@ pub struct ExecutorConfig {
     pub authorities: Vec<KeyEntry>,
     /// Without it, intents have no temporary signer.
     pub signer_secret: Option<KeyEntry>,
+    /// Pays for the epoch records, and for nothing else.
+    pub record_payer: KeyEntry,
     /// All executors, this one included, by executor index.
     #[serde(rename = "executor")]
     pub executors: Vec<Member>,
@@ -146,9 +148,10 @@ impl ExecutorConfig {
         self.ledger.validate(&self.settings)?;
         validate_fee_payers(&self.fee_payers)?;
         check_range("number of authority entries", self.authorities.len(), 0..=MAX_AUTHORITY_COUNT)?;
-        let signers = self.authorities.iter().chain(&self.signer_secret).map(|entry| entry.address);
+        let signers = self.authorities.iter().chain(&self.signer_secret).chain([&self.record_payer]);
+        let signers = signers.map(|entry| entry.address);
         let fee_payers = self.fee_payers.iter().map(|entry| entry.address);
-        check_unique("the address of a fee_payer, an authority or signer_secret", fee_payers.chain(signers))?;
+        check_unique("the address of a fee_payer, an authority or another key", fee_payers.chain(signers))?;
         self.validate_members()
     }
 
@@ -233,6 +236,11 @@ impl ExecutorConfig {
             .and_then(|builder| builder.with_default_schedule(schedule.collect()))
             .and_then(|builder| builder.with_signer_secret(signer_secret).with_authorities(authorities))
             .map_err(ConfigError::from_message)
+    }
+
+    pub fn load_record_payer(&self) -> Result<SigningKey, ConfigError> {
+        let keypair = self.record_payer.load_keypair("record_payer", &self.base_directory)?;
+        Ok(SigningKey::from_seed(*keypair.expose_secret()))
     }
 
     /// Returns the identity that the API presents to bots, or `None` for plain HTTP on loopback.

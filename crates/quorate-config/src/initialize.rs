@@ -49,10 +49,11 @@ pub struct ClusterPlan {
     pub fee_payers: Vec<Keypair>,
     pub authorities: Vec<Keypair>,
     pub signer_secret: Keypair,
+    pub record_payer: Keypair,
 }
 
 impl ClusterPlan {
-    /// Returns a plan with default settings and limits, one new fee payer, a new signer secret, and no token or authority.
+    /// Returns a plan with default settings and limits, one new fee payer, new secrets, and no token or authority.
     pub fn new(topology: Topology, executors: Vec<ExecutorPlan>) -> Self {
         let fee_payers = vec![Keypair::generate(KeyAlgorithm::Ed25519)];
         Self {
@@ -64,6 +65,7 @@ impl ClusterPlan {
             fee_payers,
             authorities: Vec::new(),
             signer_secret: Keypair::generate(KeyAlgorithm::Ed25519),
+            record_payer: Keypair::generate(KeyAlgorithm::Ed25519),
         }
     }
 }
@@ -152,6 +154,7 @@ pub fn initialize_cluster(plan: &ClusterPlan, output_directory: &Path) -> Result
         for (keypair, entry) in plan.authorities.iter().chain([&plan.signer_secret]).zip(entries) {
             keypair.save(&config.base_directory.join(&entry.key_file))?;
         }
+        plan.record_payer.save(&config.base_directory.join(&config.record_payer.key_file))?;
         token_set.save(&config.get_tokens_path())?;
         config.save(&layout.get_executor_config_path(&config.name))?;
     }
@@ -208,6 +211,7 @@ fn build_config(
         fee_payers: plan.fee_payers.iter().enumerate().map(build_fee_payer).collect(),
         authorities: plan.authorities.iter().map(|key| KeyEntry::from_authority(key.get_public_key())).collect(),
         signer_secret: Some(KeyEntry::from_signer_secret(plan.signer_secret.get_public_key())),
+        record_payer: KeyEntry::from_record_payer(plan.record_payer.get_public_key()),
         executors: (0..names.len()).map(build_member).collect(),
         topology: plan.topology.clone(),
         base_directory: get_directory(&layout.get_executor_config_path(&name)).to_owned(),

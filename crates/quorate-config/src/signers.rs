@@ -25,6 +25,10 @@ impl KeyEntry {
         Self { address, key_file: "signer-secret.json".into() }
     }
 
+    pub fn from_record_payer(address: PublicKey) -> Self {
+        Self { address, key_file: "record-payer.json".into() }
+    }
+
     pub(crate) fn load_keypair(&self, table_name: &str, base_directory: &Path) -> Result<Keypair, ConfigError> {
         load_expected_keypair(table_name, self.address, &base_directory.join(&self.key_file))
     }

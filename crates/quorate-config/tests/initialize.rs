@@ -63,7 +63,7 @@ fn an_executor_holds_only_its_own_secrets() {
     let mut private_texts = HashSet::from([fs::read_to_string(cluster.layout.get_ca_key_path()).unwrap()]);
     for config in &cluster.configs {
         let paths = list_files(&config.base_directory);
-        assert_eq!(paths.len(), 10);
+        assert_eq!(paths.len(), 11);
         for path in paths {
             assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
             let text = fs::read_to_string(&path).unwrap();

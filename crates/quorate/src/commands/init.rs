@@ -41,6 +41,7 @@ fn print_summary(
         topology.get_quorum_size()
     ))?;
     print_line(format_args!("Default fee payer: {default_fee_payer}"))?;
+    print_line(format_args!("Record payer: {}; on Solana, fund it with 0.1 SOL", configs[0].record_payer.address))?;
     for (index, region) in topology.get_region_names().enumerate() {
         let floor_ms = topology.compute_floor_ms(index, topology.get_all_executors()).unwrap_or(f64::INFINITY);
         print_line(format_args!("Latency floor from {region}: {floor_ms:.2} ms"))?;

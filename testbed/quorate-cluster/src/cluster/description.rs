@@ -14,6 +14,7 @@ use super::directory::ClusterDirectory;
 pub struct ClusterDescription {
     pub api_token: String,
     pub fee_payer: String,
+    pub record_payer: String,
     pub lifetime_slots: u64,
     pub slot_ms: u64,
     pub topology: String,

@@ -29,7 +29,11 @@ pub fn get_page(address: SocketAddr, path: &str) -> Result<String> {
 
 /// Calls a JSON-RPC method that has no parameters, and returns its result.
 pub fn call_method(address: SocketAddr, method: &str) -> Result<Value> {
-    let body = json!({"jsonrpc": "2.0", "id": 1, "method": method}).to_string();
+    call_method_with_parameters(address, method, json!([]))
+}
+
+pub fn call_method_with_parameters(address: SocketAddr, method: &str, parameters: Value) -> Result<Value> {
+    let body = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}).to_string();
     let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
     let response = send_request(address, &format!("POST / HTTP/1.0\r\n{headers}\r\n\r\n{body}"), RPC_TIMEOUT)?;
     Ok(serde_json::from_str::<Value>(&response)?["result"].take())

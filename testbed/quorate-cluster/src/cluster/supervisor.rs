@@ -233,6 +233,7 @@ impl Supervisor {
         ClusterDescription {
             api_token: self.api_token.clone(),
             fee_payer: default_fee_payer.expect("a valid configuration has a fee payer").address.to_string(),
+            record_payer: config.record_payer.address.to_string(),
             lifetime_slots: config.settings.lifetime_slots,
             slot_ms: config.settings.slot_ms,
             topology: topology.get_name().to_owned(),

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorate_config::{LedgerConfig, PublicKey, Settings, SolanaConfig};
+use serde_json::json;
 
-use super::http::call_method;
+use super::http::{call_method, call_method_with_parameters};
 use super::readiness::POLLING_INTERVAL;
 use super::supervisor::{Supervisor, resolve_program};
 
@@ -16,6 +17,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(180);
 const WARP_SLOT: u64 = 1000;
 /// The validator has 160 ticks per second.
 const TICK_US: u64 = 6_250;
+const RECORD_PAYER_LAMPORTS: u64 = 1_000_000_000;
 /// The genesis hash in the configuration of a cluster whose validator has not run yet.
 const UNKNOWN_GENESIS_HASH: PublicKey = PublicKey([0; 32]);
 
@@ -94,7 +96,26 @@ impl Supervisor {
                 executor.config.save(&self.directory.get_executor_config_path(&executor.config.name))?;
             }
         }
-        Ok(())
+        let record_payer = self.executors[0].config.record_payer.address;
+        fund_account(self.network.ledger_rpc_address, record_payer, deadline).context("cannot fund the record payer")
+    }
+}
+
+/// Returns once `account` has a confirmed balance. An empty one gets an airdrop.
+fn fund_account(address: SocketAddr, account: PublicKey, deadline: Instant) -> Result<()> {
+    let mut is_requested = false;
+    loop {
+        let balance =
+            call_method_with_parameters(address, "getBalance", json!([account, {"commitment": "confirmed"}]))?;
+        if balance["value"].as_u64() > Some(0) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "the airdrop to {account} has not landed; is_requested={is_requested}");
+        if !is_requested {
+            let parameters = json!([account, RECORD_PAYER_LAMPORTS, {"commitment": "confirmed"}]);
+            is_requested = call_method_with_parameters(address, "requestAirdrop", parameters)?.is_string();
+        }
+        std::thread::sleep(POLLING_INTERVAL);
     }
 }
 
