@@ -1,7 +1,7 @@
 //! A frame of a catch-up stream, as it is and behind a correct length.
 #![no_main]
 
-use quorate_protocol::wire::CatchUpFrame;
+use quorate_wire::CatchUpFrame;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = CatchUpFrame::read_from(&mut &data[..]);

@@ -1,7 +1,7 @@
 //! A record of an executor's log.
 #![no_main]
 
-use quorate_protocol::wire::LogRecord;
+use quorate_wire::LogRecord;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Ok(record) = LogRecord::decode(data) {

@@ -1,8 +1,8 @@
 //! A sequence of packets between executors, separated by `PACKET_SEPARATOR` and each given a valid header.
 #![no_main]
 
-use quorate_protocol::Incarnations;
-use quorate_protocol::wire::{HeaderCodec, PacketCodec, decode_frame};
+use quorate_rules::Incarnations;
+use quorate_wire::{HeaderCodec, PacketCodec, decode_frame};
 
 const PACKET_SEPARATOR: u8 = 0xfe;
 

@@ -3,11 +3,11 @@
 
 use std::sync::LazyLock;
 
-use quorate_protocol::{IntentKey, Request, Slot};
 use quorate_simulated_ledger::market::{Market, get_testbed_limits};
 use quorate_transaction::{
     FeePayer, MessageBuilder, SlotState, StrategyRegistry, decode_body, encode_body, parse_transaction,
 };
+use quorate_types::{IntentKey, Request, Slot};
 
 const SLOT: Slot = 300;
 
@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let (key, body) = (IntentKey([1; 16]), data.to_vec().into());
     let request = Request { key, pinned_slot: SLOT, deadline_ms: 0, flags: Default::default(), token: None, body };
     if let Ok(message) = BUILDER.build_message(&request, &STATE) {
-        let built = message.attach_signature(quorate_protocol::Signature([0; 64]));
+        let built = message.attach_signature(quorate_types::Signature([0; 64]));
         assert!(parse_transaction(&built.bytes).is_ok());
     }
 });

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::ExecutorIndex;
 use quorate_transaction::{Limits, SignerSecret, SigningKey, StrategyRegistry, TransactionBuilder};
+use quorate_types::ExecutorIndex;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 

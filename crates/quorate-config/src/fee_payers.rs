@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, check_range, check_unique, check_value};

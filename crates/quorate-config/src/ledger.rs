@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use quorate_protocol::{MAX_PIN_AGE_SLOTS, SOLANA_MAX_PIN_AGE_SLOTS};
 use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LENDING_PROGRAM};
 use quorate_transaction::programs::{ASSOCIATED_TOKEN_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
 use quorate_transaction::{Address, Limits};
+use quorate_types::{MAX_PIN_AGE_SLOTS, SOLANA_MAX_PIN_AGE_SLOTS};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 

@@ -1,7 +1,8 @@
 //! The tunable values of an executor.
 
-use quorate_protocol::{Cluster, ClusterSettings, ExecutorIndex};
 use quorate_transaction::BLOCKHASH_HISTORY_SLOTS;
+use quorate_types::ExecutorIndex;
+use quorate_wire::{Cluster, ClusterSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, check_range};

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 pub use quorate_api::config::Token;
-use quorate_protocol::TokenId;
 use quorate_transaction::Limits;
+use quorate_types::TokenId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use indexmap::IndexMap;
-use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Quorums};
+use quorate_rules::Quorums;
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, WithPath, check_name, check_range, check_unique, check_value};

@@ -10,9 +10,9 @@ use quorate_config::{
     ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, IdentityFiles, InitializedCluster, KeyAlgorithm,
     Keypair, Machine, Scope, TlsFiles, TlsIdentity, TokenGrant, initialize_cluster,
 };
-use quorate_protocol::{IntentKey, Request};
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_transaction::{SlotWindow, StrategyRegistry, parse_transaction};
+use quorate_types::{IntentKey, Request};
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use quorate_config::Topology;
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 
 const GLOBAL: &str = include_str!("../../../topologies/global.toml");
 

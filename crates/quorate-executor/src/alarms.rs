@@ -3,8 +3,8 @@
 
 use parking_lot::Mutex;
 use quorate_api::format_signature;
-use quorate_protocol::{IntentKey, Signature, Slot};
 use quorate_storage::{AlarmRecord, DataDirectory, DirectoryState, StorageError};
+use quorate_types::{IntentKey, Signature, Slot};
 
 /// The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use quorate_config::{ConfigError, ConfigurationSummary, ExecutorConfig, Scope, TokenRecord};
-use quorate_protocol::{SpendingMeter, TokenId};
+use quorate_spending::SpendingMeter;
 use quorate_transaction::{ActiveBuilder, StrategyRegistry};
+use quorate_types::TokenId;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 

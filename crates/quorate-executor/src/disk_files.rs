@@ -1,13 +1,13 @@
 //! Opens the log and the outcome store, and decides what they have lost.
 
 use anyhow::Context;
-use quorate_protocol::node::{Replay, assess_disk_damage, replay_log};
-use quorate_protocol::wire::LogRecord;
+use quorate_recovery::{Replay, assess_disk_damage, replay_log};
 use quorate_scheduling::{Placement, start_threads};
 use quorate_storage::{
     DataDirectory, DirectoryState, Log, LogListener, OutcomeStore, RecordBatch, StorageError, StoreFingerprint,
     StoreOptions, salvage_log,
 };
+use quorate_wire::LogRecord;
 
 use crate::fingerprint::{
     FingerprintWriter, check_fingerprints, find_last_fingerprint, is_fingerprint, is_progress, lacks_digest,

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use quorate_gateway::{Preview, Reply, ReplySink, Simulation, Waiter};
-use quorate_protocol::{Answer, IntentKey, Request};
 use quorate_scheduling::Placement;
+use quorate_types::{Answer, IntentKey, Request};
 
 use crate::driver::{ProcessDriver, ProcessNode};
 use crate::failure::spawn_thread;

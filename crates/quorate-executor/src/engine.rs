@@ -8,10 +8,10 @@ use crossbeam_channel::Sender;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
-use quorate_protocol::node::{Backup, NodeState};
-use quorate_protocol::{HealthStatus, IntentKey, MAX_FEED_LAG_SLOTS, Outcome, RefusalReason, Request, Slot, TokenId};
 use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::{ActionValidator, list_instruction_keys};
+use quorate_types::{IntentKey, Outcome, RefusalReason, Request, Slot, TokenId};
+use quorate_wire::{Backup, HealthStatus, MAX_FEED_LAG_SLOTS, NodeState};
 use tokio::sync::watch;
 
 use crate::clock::get_monotonic_us;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use quorate_protocol::{Event, IntentKey, MAX_EXECUTOR_COUNT, RefusalReason};
+use quorate_types::{IntentKey, MAX_EXECUTOR_COUNT, RefusalReason};
+use quorate_voting::Event;
 
 /// The number of events in all shards' rings: 64 MB, or about 100,000 intents.
 const ROUTINE_EVENT_COUNT: usize = 1 << 20;
@@ -152,7 +153,7 @@ impl EventLog {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{Digest, ExecutorSet, RequestHash};
+    use quorate_types::{Digest, ExecutorSet, RequestHash};
 
     use super::*;
 

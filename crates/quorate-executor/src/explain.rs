@@ -2,7 +2,8 @@
 
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{ExplainedRequest, ExplainedVote, Explanation, Mismatch, TimelineEvent};
-use quorate_protocol::{Event, ExecutorSet, IntentKey, OutcomeSource, RequestHash};
+use quorate_types::{ExecutorSet, IntentKey, RequestHash};
+use quorate_voting::{Event, OutcomeSource};
 
 use crate::driver::ProcessDriver;
 use crate::event_log::TimedEvent;

@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{Incarnations, Slot};
+use quorate_rules::Incarnations;
 use quorate_storage::{OutcomeStore, RecordBatch, StorageError, StoreFingerprint};
+use quorate_types::Slot;
+use quorate_wire::LogRecord;
 
 const RECORD_TAG: u8 = 0;
 
@@ -23,7 +24,7 @@ pub fn find_last_fingerprint(batch: &RecordBatch) -> Option<StoreFingerprint> {
     batch.iter().filter(|record| is_fingerprint(record)).last().map(|record| StoreFingerprint::decode(&record[1..]))
 }
 
-/// Returns whether `store` matches each of the log's `fingerprints`. A gap may hide the newest retention floor.
+/// Returns whether `store` matches each of the log's `fingerprints`. A gap may hide the newest retention watermark.
 pub fn check_fingerprints(
     store: &OutcomeStore,
     fingerprints: &[StoreFingerprint],
@@ -35,20 +36,22 @@ pub fn check_fingerprints(
         && !fingerprints.iter().any(StoreFingerprint::has_digest)
     {
         // The progress that records a loss has no fingerprint, and relies on no outcome.
-        return Ok(records.iter().rfind(|record| is_progress(record)) == Some(&LogRecord::Progress(Box::default())));
+        return Ok(
+            records.iter().rfind(|record| is_progress(record)) == Some(&LogRecord::PersistentState(Box::default()))
+        );
     }
     let floors = records
         .iter()
-        .map(|record| if let LogRecord::Progress(progress) = record { progress.retention_floor } else { 0 });
-    let retention_floor = if has_gap { Slot::MAX } else { floors.max().unwrap_or(0) };
+        .map(|record| if let LogRecord::PersistentState(progress) = record { progress.retention_watermark } else { 0 });
+    let retention_watermark = if has_gap { Slot::MAX } else { floors.max().unwrap_or(0) };
     fingerprints.iter().try_fold(true, |is_match, fingerprint| {
-        Ok(is_match && store.matches_fingerprint(fingerprint, retention_floor)?)
+        Ok(is_match && store.matches_fingerprint(fingerprint, retention_watermark)?)
     })
 }
 
 /// Returns whether an executor has run on the log, and only with releases that log no digest.
 pub fn lacks_digest(fingerprints: &[StoreFingerprint], records: &[LogRecord]) -> bool {
-    let is_from_start = |record: &LogRecord| matches!(record, LogRecord::Progress(progress) if progress.incarnations != Incarnations::default());
+    let is_from_start = |record: &LogRecord| matches!(record, LogRecord::PersistentState(progress) if progress.incarnations != Incarnations::default());
     records.iter().any(is_from_start) && !fingerprints.iter().any(StoreFingerprint::has_digest)
 }
 
@@ -87,7 +90,7 @@ impl FingerprintWriter {
     /// calls the caller updates the fingerprint and syncs a progress.
     pub fn permit_retention(&self, store: &OutcomeStore, floor: Slot) {
         store.limit_retention(self.checkpoint_count.swap(store.get_synced_count(), Ordering::Relaxed));
-        store.set_retention_floor(floor);
+        store.set_retention_watermark(floor);
     }
 
     /// Adds `records` to `batch`, and the last fingerprint if they include a progress. It takes no lock.
@@ -112,5 +115,5 @@ impl FingerprintWriter {
 }
 
 pub fn is_progress(record: &LogRecord) -> bool {
-    matches!(record, LogRecord::Progress(_))
+    matches!(record, LogRecord::PersistentState(_))
 }

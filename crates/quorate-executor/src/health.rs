@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use quorate_config::ExecutorConfig;
 use quorate_gateway::Problem;
-use quorate_protocol::node::{Control, PeerChannel};
-use quorate_protocol::{
-    Budget, CapUsage, Condition, Coordinator, FeePayerId, HealthInput, HealthMonitor, HealthStatus, IntentCounts,
-    RefusalReason, Resource, Slot, TokenId,
-};
+use quorate_membership::{HealthInput, HealthMonitor, IntentCounts, MembershipTracker};
+use quorate_node::{FrameRouter, PeerChannel};
+use quorate_spending::CapUsage;
 use quorate_transaction::compute_fee_lamports;
+use quorate_types::{Budget, FeePayerId, RefusalReason, Resource, Slot, TokenId};
+use quorate_wire::{Condition, HealthStatus};
 
 use crate::driver::{ProcessDriver, ProcessNode};
 use crate::published_health::PublishedHealth;
@@ -51,12 +51,12 @@ impl HealthPublisher {
         now_us >= self.next_update_us
     }
 
-    pub fn update_health<C>(&mut self, now_us: u64, control: &mut Control<ProcessDriver, C>)
+    pub fn update_health<C>(&mut self, now_us: u64, control: &mut FrameRouter<ProcessDriver, C>)
     where
         C: PeerChannel<quorate_gateway::Waiter>,
     {
         self.next_update_us = now_us + UPDATE_INTERVAL_US;
-        self.update_ledger(control.get_coordinator());
+        self.update_ledger(control.get_tracker());
         let input = self.collect_input(control.get_followed_slot(), control.get_state().pin_slot);
         let health = control.update_health(now_us, &mut self.monitor, &input);
         self.published.publish_status(health, now_us);
@@ -66,11 +66,11 @@ impl HealthPublisher {
         }
     }
 
-    fn update_ledger(&self, coordinator: &Coordinator) {
+    fn update_ledger(&self, tracker: &MembershipTracker) {
         let ledger = &self.node.get_driver().ledger;
         ledger.get_connection().set_recovering(!self.node.is_ready());
         let is_independent = |peer, fallback_index: usize| {
-            let hashes = coordinator.get_peer_status(peer).heartbeat.health.node_hashes;
+            let hashes = tracker.get_peer_status(peer).heartbeat.health.node_hashes;
             hashes[0] != 0 && self.fallback_hashes.get(fallback_index).is_some_and(|hash| !hashes.contains(hash))
         };
         ledger.set_independent_peers(|index| self.node.get_cluster().peers.filter(|peer| is_independent(peer, index)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use quorate_gateway::{Preview, Reply, ReplySink, Waiter};
-use quorate_protocol::{Answer, IntentKey, Request, Slot};
+use quorate_types::{Answer, IntentKey, Request, Slot};
 
 /// Further calls keep their pins. All that are held start at once, ahead of new triggers.
 const MAX_HELD_COUNT: usize = 4096;
@@ -114,7 +114,7 @@ impl ReplySink for DiscardingSink {
 #[cfg(test)]
 mod tests {
     use quorate_gateway::Rejection;
-    use quorate_protocol::{PendingReason, RequestFlags};
+    use quorate_types::{PendingReason, RequestFlags};
 
     use super::*;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quorate_gateway::{Rejection, Reply, Waiter};
 use quorate_ledger::TableEntries;
-use quorate_protocol::Request;
 use quorate_transaction::{list_lookup_tables, pin_body};
+use quorate_types::Request;
 
 use crate::driver::{ProcessDriver, ProcessNode};
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_gateway::{Confirmation, Preview, Provisional, ReplySink, Waiter, format_signature};
-use quorate_protocol::{Execution, IntentKey, Signature, Slot};
+use quorate_types::{Execution, IntentKey, Signature, Slot};
 
 /// An entry lasts for one or two periods after its last use. That exceeds the longest wait of a client.
 const PERIOD: Duration = Duration::from_secs(61);

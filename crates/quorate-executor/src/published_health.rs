@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_protocol::node::NodeState;
-use quorate_protocol::{Condition, ExecutorIndex, HealthStatus};
+use quorate_types::ExecutorIndex;
+use quorate_wire::{Condition, HealthStatus, NodeState};
 use tokio::sync::watch;
 
 use crate::clock::get_monotonic_us;

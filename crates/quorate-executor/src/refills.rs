@@ -5,8 +5,8 @@
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use quorate_protocol::Outcome;
 use quorate_storage::{DataDirectory, OutcomeStore, StorageError};
+use quorate_types::Outcome;
 
 /// The end of the period of a recovery that is not complete.
 const OPEN_END_MS: u64 = u64::MAX;
@@ -102,7 +102,7 @@ fn find_last_time_ms(store: &OutcomeStore) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{ExecutorSet, IntentKey, OutcomeDetails, OutcomeStatus, RefusalReason};
+    use quorate_types::{ExecutorSet, IntentKey, OutcomeDetails, OutcomeStatus, RefusalReason};
 
     use super::*;
 

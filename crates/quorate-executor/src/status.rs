@@ -6,9 +6,11 @@ use quorate_api::proto::{CapStatus, FeePayerStatus, Period};
 use quorate_config::{ExecutorConfig, PublicKey};
 use quorate_gateway::{Configuration, ExecutorStatus, LedgerStatus, PeerStatus};
 use quorate_ledger::{RejectionCause, SendFailure};
-use quorate_protocol::node::NodeState;
-use quorate_protocol::{CapUsage, Coordinator, ExecutorIndex, FeePayerId, HealthStatus, Slot};
+use quorate_membership::MembershipTracker;
+use quorate_spending::CapUsage;
 use quorate_transport::PeerLinks;
+use quorate_types::{ExecutorIndex, FeePayerId, Slot};
+use quorate_wire::{HealthStatus, NodeState};
 
 use crate::clock::{get_monotonic_us, measure_wall_offset_us};
 use crate::driver::ProcessNode;
@@ -19,7 +21,7 @@ use crate::health::list_problems;
 pub struct StatusSources<'a> {
     pub node: &'a ProcessNode,
     pub config: &'a ExecutorConfig,
-    pub coordinator: &'a Coordinator,
+    pub tracker: &'a MembershipTracker,
     pub links: &'a PeerLinks,
     pub state: NodeState,
     pub followed_slot: Slot,
@@ -70,7 +72,7 @@ impl StatusSources<'_> {
             alarm_count: driver.alarms.get_count(),
             last_alarm: driver.alarms.describe_last_alarm(),
             recovery_wait: self
-                .coordinator
+                .tracker
                 .get_recovery_wait()
                 .map(|wait| wait.describe(self.config.topology.get_executor_names())),
             disk_free_bytes: disk_space.free_bytes,
@@ -85,7 +87,7 @@ impl StatusSources<'_> {
 
     /// An id that is bound to a slot below the floor got its outcome within `lifetime_slots` of that slot.
     fn estimate_retained_since_ms(&self) -> Option<u64> {
-        let (settings, floor) = (&self.config.settings, self.state.retention_floor);
+        let (settings, floor) = (&self.config.settings, self.state.retention_watermark);
         let retained_slot_count = self.followed_slot.saturating_sub(floor + settings.lifetime_slots);
         (floor > 0)
             .then(|| (self.node.get_timestamp_us() / 1000).saturating_sub(retained_slot_count * settings.slot_ms))
@@ -145,13 +147,13 @@ impl StatusSources<'_> {
     }
 
     fn collect_peer_status(&self, counters: &Counters, peer: ExecutorIndex) -> PeerStatus {
-        let status = self.coordinator.get_peer_status(peer);
+        let status = self.tracker.get_peer_status(peer);
         let newest_slot = self.get_ledger_slot();
         PeerStatus {
             name: self.config.topology.get_executor_names()[peer].clone(),
             region: self.config.get_region_name(peer).to_owned(),
             health: self.health.conditions[peer].to_state().to_owned(),
-            configuration_hash: (!self.coordinator.get_view().inactive.contains(peer))
+            configuration_hash: (!self.tracker.get_view().inactive.contains(peer))
                 .then(|| hex::encode(status.heartbeat.health.configuration_hash)),
             slot_lag: (!status.is_silent).then(|| newest_slot.saturating_sub(status.heartbeat.newest_slot)),
             clock_offset_ms: status.clock_offset_us.filter(|_| !status.is_silent).map(to_ms),

@@ -1,10 +1,9 @@
 //! What the first start does with the log and the spending counters of an earlier format version.
 
 use anyhow::Context;
-use quorate_protocol::Counters;
-use quorate_protocol::node::replay_log;
-use quorate_protocol::wire::{LogRecord, decode_value};
+use quorate_recovery::replay_log;
 use quorate_storage::{DataDirectory, Log, RecordBatch};
+use quorate_wire::{Counters, LogRecord, decode_value};
 
 const SPENDING_FILE_VERSION: u8 = 2;
 
@@ -51,14 +50,15 @@ pub fn migrate_spending_file(directory: &DataDirectory, log: &Log) -> anyhow::Re
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{Budget, Counter, Resource};
     use quorate_storage::{LogListener, StorageError, Ticket};
+    use quorate_types::{Budget, Resource};
+    use quorate_wire::Counter;
 
     use super::*;
 
     /// An intent's vote, two outcomes of it, and a progress record.
-    const VERSION_1_RECORDS: &str = include_str!("../../quorate-protocol/tests/protocol/version_1_log_records.txt");
-    const VERSION_2_RECORDS: &str = include_str!("../../quorate-protocol/tests/protocol/version_2_log_records.txt");
+    const VERSION_1_RECORDS: &str = include_str!("../../quorate-wire/tests/wire/version_1_log_records.txt");
+    const VERSION_2_RECORDS: &str = include_str!("../../quorate-wire/tests/wire/version_2_log_records.txt");
 
     struct IgnoringListener;
 

@@ -9,7 +9,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use quorate_api::{ApiError, Call, IntentHeader, Operation};
 use quorate_config::TokenHash;
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 
 use crate::calls::CallTable;
 use crate::engine::{Backup, Preview, Reply, ReplySink, Waiter};

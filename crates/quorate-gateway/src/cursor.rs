@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use quorate_api::ApiError;
-use quorate_protocol::ExecutorIndex;
 use quorate_storage::VERSION_1_EPOCH;
+use quorate_types::ExecutorIndex;
 
 /// The text is `v2.EXECUTOR.SEQUENCE.EPOCH`. Each store has its own order, and the epoch identifies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

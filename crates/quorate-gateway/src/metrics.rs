@@ -8,7 +8,8 @@ use prometheus::{
 };
 use quorate_api::proto::{CapStatus, ExecutorStatus, LatencyBucket, LedgerStatus, PeerStatus};
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
-use quorate_protocol::{Condition, RefusalReason};
+use quorate_types::RefusalReason;
+use quorate_wire::Condition;
 
 /// Dense around the round trips between regions, with bounds at the promise (150 ms) and the default window.
 const LATENCY_BOUNDS_MS: [u32; 21] =

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use quorate_api::format_unnamed_id;
 use quorate_api::proto::StoredOutcome;
-use quorate_protocol::{FeePayerId, Outcome, TokenId};
 use quorate_storage::OutcomeStore;
 use quorate_transaction::Address;
+use quorate_types::{FeePayerId, Outcome, TokenId};
 
 const TOKEN_PREFIX: &str = "token ";
 const FEE_PAYER_PREFIX: &str = "fee_payer ";

@@ -6,8 +6,8 @@ use std::time::Duration;
 use quorate_api::limits::MAX_OUTCOME_PAGE_LENGTH;
 use quorate_api::proto::{FindOutcomesRequest, FoundOutcomes, OutcomePage, StoredOutcome, StreamOutcomesRequest};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_protocol::{IntentKey, TokenId};
 use quorate_storage::{OutcomeFilter, VERSION_1_EPOCH};
+use quorate_types::{IntentKey, TokenId};
 use tokio::time::Instant;
 
 use crate::cursor::OutcomeCursor;
@@ -124,7 +124,7 @@ impl Service {
                 if let Some(outcome) = store.read(key).map_err(report_disk_error)? {
                     let outcome = names.describe_outcome(&outcome, &service.settings.executor_names);
                     found.outcomes.push(StoredOutcome { intent_id, ..outcome });
-                } else if bound_slot.is_some_and(|slot| slot < service.get_engine_state().retention_floor) {
+                } else if bound_slot.is_some_and(|slot| slot < service.get_engine_state().retention_watermark) {
                     found.outside_retention_ids.extend(intent_id);
                 }
             }

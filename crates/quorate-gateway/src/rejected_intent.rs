@@ -4,8 +4,8 @@
 //! error, and a known id gets its answer instead.
 
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
-use quorate_protocol::{ActionHash, Answer, PendingReason};
 use quorate_transaction::compute_action_hash;
+use quorate_types::{ActionHash, Answer, PendingReason};
 
 use crate::engine::Reply;
 use crate::service::Service;

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
 use quorate_config::{TokenSet, read_text};
-use quorate_protocol::{IntentKey, OutcomeStatus};
 use quorate_transaction::{RefusalReason, ValidationError};
+use quorate_types::{IntentKey, OutcomeStatus};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -106,7 +106,7 @@ impl Service {
     }
 
     /// Applies the present default fee payer, because a retirement removes the earlier ones from the schedule.
-    pub fn differs_only_by_named_fee_payer(&self, body: &[u8], outcome: &quorate_protocol::Outcome) -> bool {
+    pub fn differs_only_by_named_fee_payer(&self, body: &[u8], outcome: &quorate_types::Outcome) -> bool {
         self.engine.load_validator().differs_only_by_named_fee_payer(body, self.get_engine_state().pin_slot, outcome)
     }
 

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quorate_config::{ConfigError, ExecutorConfig, TlsIdentity};
-use quorate_protocol::{ExecutorIndex, Quorums};
+use quorate_rules::Quorums;
+use quorate_types::ExecutorIndex;
 
 #[derive(Debug)]
 pub struct GatewaySettings {

@@ -14,7 +14,7 @@ use quorate_api::limits::MAX_WAITING_CALL_COUNT;
 use quorate_api::proto::Configuration;
 use quorate_api::{ApiError, ErrorCode};
 use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
-use quorate_protocol::{MAX_EXECUTOR_COUNT, TokenId};
+use quorate_types::{MAX_EXECUTOR_COUNT, TokenId};
 use tokio::signal::unix::Signal;
 use tokio::sync::Semaphore;
 

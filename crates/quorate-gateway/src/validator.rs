@@ -7,8 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::limits::{MAX_PIN_LEAD_SLOTS, MAX_TRIGGER_LEAD_MS, MAX_WINDOW_MS, MIN_TRIGGERED_AT_MS};
 use quorate_api::{ApiError, ErrorCode, Intent, parse_intent_id};
-use quorate_protocol::{IntentKey, MAX_FEED_LAG_SLOTS, Request, RequestFlags, Slot, TokenId};
 use quorate_transaction::ActionValidator;
+use quorate_types::{IntentKey, Request, RequestFlags, Slot, TokenId};
+use quorate_wire::MAX_FEED_LAG_SLOTS;
 use tokio::sync::watch;
 
 use crate::engine::{NodeState, Rejection};
@@ -110,7 +111,7 @@ impl RequestValidator<'_> {
 
     /// Fails if an id with `bound_slot` can no longer be started or settled. Its outcome may still be stored.
     pub fn check_retention(&self, intent_id: &str, bound_slot: Option<Slot>) -> Result<(), ApiError> {
-        let oldest_slot = self.state.retention_floor;
+        let oldest_slot = self.state.retention_watermark;
         if bound_slot.is_some_and(|slot| slot < oldest_slot) {
             let message = format_args!("intent_id {intent_id:?} is older than the oldest retained slot, {oldest_slot}");
             return Err(ErrorCode::OutsideRetention.with_message(message));

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use quorate_api::proto::Provisional;
 use quorate_api::{ApiError, Intent, IntentStatus};
-use quorate_protocol::PendingReason;
+use quorate_types::PendingReason;
 use serde::Deserialize;
 
 use crate::calls::{CallEvent, CallTable};

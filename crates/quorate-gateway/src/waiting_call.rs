@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use quorate_api::{ApiError, ErrorCode, IntentStatus};
 use quorate_config::Scope;
-use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason, Slot};
 use quorate_storage::Probe;
+use quorate_types::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason, Slot};
 
 use crate::engine::{Rejection, Reply};
 use crate::rejected_intent::RejectedIntent;

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
 use quorate_types::{Execution, ExecutionError, IntentKey, RecordEntry, Signature, Slot};
+use quorate_wire::LedgerDelay;
 
 use crate::{Receipt, TableCache};
 

@@ -52,14 +52,14 @@ fn completion_reaches_every_segment_beside_inserts_and_survives_a_restart() {
 fn retention_waits_for_the_details_of_landings_that_it_may_have_to_drop() {
     let root = tempfile::tempdir().unwrap();
     let store = open_store(root.path()).unwrap();
-    store.set_retention_floor(1);
+    store.set_retention_watermark(1);
     insert_bare_outcomes(&store, 0..8 * SEGMENT_CAPACITY);
     store.sync().unwrap();
     wait_until(|| store.get_statistics().index_entry_count == 8 * SEGMENT_CAPACITY);
     let copies =
         Vec::from_iter((0..8 * SEGMENT_CAPACITY).map(|index| Outcome { is_slot_bound: true, ..create_outcome(index) }));
     wait_until(|| store.complete_outcomes(0..store.get_count(), &copies).unwrap());
-    store.set_retention_floor(10 * SEGMENT_CAPACITY);
+    store.set_retention_watermark(10 * SEGMENT_CAPACITY);
     // The newest segments stay readable in memory.
     wait_until(|| store.scan(0, 4 * SEGMENT_CAPACITY as usize).unwrap().outcomes.is_empty());
 }

@@ -88,11 +88,11 @@ fn damage_and_growth_keep_a_fingerprint_valid() {
 }
 
 #[test]
-fn dropped_outcomes_match_only_below_the_retention_floor() {
+fn dropped_outcomes_match_only_below_the_retention_watermark() {
     let root = tempfile::tempdir().unwrap();
     let fingerprint = create_history(root.path(), COUNT as usize, true);
     let store = open_store(root.path()).unwrap();
-    store.set_retention_floor(1024);
+    store.set_retention_watermark(1024);
     wait_until(|| store.get_statistics().index_entry_count == 0);
     drop(store);
     let copy = tempfile::tempdir().unwrap();
@@ -169,7 +169,7 @@ fn record_that_a_sparse_segment_without_its_header_lacks_is_quarantined() {
     let create = |index| Outcome { is_slot_bound: index < 100, ..create_outcome(index) };
     let fingerprint = create_store(root.path(), &Vec::from_iter((0..=COUNT).map(create)));
     let store = open_store(root.path()).unwrap();
-    store.set_retention_floor(100);
+    store.set_retention_watermark(100);
     wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
     drop(store);
     modify_file(&root.path().join("outcomes/0000000000.segment"), |bytes| {
@@ -188,7 +188,7 @@ fn outcomes_that_become_slot_bound_and_expire_keep_a_fingerprint_valid() {
     let store = open_store(root.path()).unwrap();
     let copies = Vec::from_iter((0..1024).map(|index| Outcome { is_slot_bound: true, ..create_outcome(index) }));
     assert!(store.complete_outcomes(0..1024, &copies).unwrap());
-    store.set_retention_floor(1024);
+    store.set_retention_watermark(1024);
     wait_until(|| store.get_statistics().index_entry_count == 0);
     assert!(store.matches_fingerprint(&fingerprint, 1024).unwrap());
 }
@@ -241,7 +241,7 @@ fn foreign_sparse_segment_that_is_copied_over_an_open_store_hides_no_key() {
     create_history(own.path(), COUNT as usize, false);
     create_history(other.path(), 0, true);
     let store = open_store(other.path()).unwrap();
-    store.set_retention_floor(1024);
+    store.set_retention_watermark(1024);
     wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
     let (store, name) = (open_store(own.path()).unwrap(), "outcomes/0000000000.segment");
     modify_file_in_place(&own.path().join(name), |bytes| *bytes = fs::read(other.path().join(name)).unwrap());

@@ -144,7 +144,7 @@ fn retention_drops_only_slot_bound_outcomes_below_the_floor() {
     let store = open_store(root.path()).unwrap();
     store.import(&outcomes).unwrap();
     wait_until_indexed(&store);
-    store.set_retention_floor(floor);
+    store.set_retention_watermark(floor);
     wait_until(|| store.scan(0, 8000).unwrap().outcomes.len() <= expected.len());
     wait_until(|| store.get_statistics().index_entry_count < 5000);
     drop(store);
@@ -175,7 +175,7 @@ fn search_without_a_filter_passes_over_a_long_run_of_dropped_outcomes() {
     }
     store.sync().unwrap();
     wait_until_indexed(&store);
-    store.set_retention_floor(DROPPED_COUNT);
+    store.set_retention_watermark(DROPPED_COUNT);
     wait_until(|| store.scan(DROPPED_COUNT - 1, 1).unwrap().outcomes.is_empty());
     let page = store.search(0, 1, &OutcomeFilter::default()).unwrap();
     assert_eq!(page.outcomes, [(DROPPED_COUNT, create_outcome(DROPPED_COUNT))]);

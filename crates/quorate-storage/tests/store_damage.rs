@@ -116,7 +116,7 @@ fn create_sparse_store(root: &Path) -> (PathBuf, Vec<Outcome>) {
     let create = |index| Outcome { is_slot_bound: index < 256 && index % 3 > 0, ..create_outcome(index) };
     let mut outcomes: Vec<_> = (0..4 * COUNT).map(create).collect();
     store.import(&outcomes).unwrap();
-    store.set_retention_floor(SEGMENT_CAPACITY);
+    store.set_retention_watermark(SEGMENT_CAPACITY);
     wait_until(|| store.scan(1, 1).unwrap().outcomes.is_empty());
     wait_until(|| store.find_last_dropped_time_ms() == Some(FIRST_TIME_MS + SEGMENT_CAPACITY - 1));
     outcomes.retain(|outcome| !outcome.is_slot_bound);
@@ -158,7 +158,7 @@ fn create_half_dropped_store(root: &Path) -> Vec<Outcome> {
     wait_until(|| store.get_statistics().index_entry_count == 1024 && store.get_statistics().run_count == 1);
     drop(store);
     let store = open_store(root).unwrap();
-    store.set_retention_floor(end_index);
+    store.set_retention_watermark(end_index);
     wait_until(|| store.scan(end_index - 1, 1).unwrap().outcomes.is_empty());
     outcomes.retain(|outcome| !outcome.is_slot_bound);
     outcomes
@@ -230,7 +230,7 @@ fn rewrite_of_a_segment_keeps_a_damaged_record_whose_index_page_is_damaged_too()
         modify_file_in_place(&segment_paths[0], |bytes| bytes[get_record_offset(9) + 20] ^= 1);
         modify_file_in_place(&run_paths[0], |bytes| bytes[2 * PAGE_BYTES..].fill(0));
         if is_retention {
-            store.set_retention_floor(SEGMENT_CAPACITY);
+            store.set_retention_watermark(SEGMENT_CAPACITY);
             wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty());
         } else {
             wait_until(|| store.complete_outcomes(0..1, &copies).unwrap());
@@ -363,7 +363,7 @@ fn records_of_a_sparse_segment_that_have_lost_their_index_entries_too_are_quaran
     let create = |index| Outcome { is_slot_bound: index < 100, ..create_outcome(index) };
     store.import(&Vec::from_iter((0..COUNT).map(create))).unwrap();
     store.sync().unwrap();
-    store.set_retention_floor(100);
+    store.set_retention_watermark(100);
     wait_until(|| store.scan(0, 1).unwrap().outcomes.is_empty() && store.get_statistics().table_count == 3);
     drop(store);
     let outcomes_path = root.path().join("outcomes");
@@ -383,7 +383,7 @@ fn adjacent_records_of_a_sparse_segment_are_quarantined_whatever_their_sequence_
     let create = |index| Outcome { is_slot_bound: !is_damaged(&index), ..create_outcome(index) };
     open().import(&Vec::from_iter((0..capacity).map(create))).unwrap();
     let store = open();
-    store.set_retention_floor(capacity);
+    store.set_retention_watermark(capacity);
     wait_until(|| store.scan(2, 1).unwrap().outcomes.is_empty());
     drop(store);
     let (directory, damaged) = (root.path().join("outcomes"), Vec::from_iter((0..capacity).filter(is_damaged)));

@@ -1,7 +1,8 @@
 //! One executor's links to all its peers, from frames to datagrams and back, without I/O or clock.
 
-use quorate_protocol::wire::{Frame, PacketCodec};
-use quorate_protocol::{Delivery, ExecutorIndex, ExecutorSet, Incarnations};
+use quorate_rules::Incarnations;
+use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_wire::{Delivery, Frame, PacketCodec};
 use rand::RngCore;
 
 use crate::link::{PeerLink, SegmentBatch};

@@ -3,7 +3,7 @@
 //! A probe is the byte 0x03 and zeros up to the full size, and its reply is the byte 0x04. Neither is authenticated: a
 //! forged reply only keeps the full size.
 
-use quorate_protocol::CONGESTION_DELAY_US;
+use quorate_wire::CONGESTION_DELAY_US;
 
 const PROBE: u8 = 3;
 pub const PROBE_REPLY: [u8; 1] = [4];

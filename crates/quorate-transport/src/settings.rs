@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use quorate_protocol::ExecutorIndex;
+use quorate_types::ExecutorIndex;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 /// When a link sends each datagram twice. Duplicates use only spare capacity in every mode.

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use quorate_protocol::ExecutorIndex;
+use quorate_types::ExecutorIndex;
 
 use crate::error::TransportError;
 use crate::link::{PeerLink, SegmentBatch};

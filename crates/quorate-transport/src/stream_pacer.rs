@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use quorate_protocol::{CONGESTION_DELAY_US, ExecutorIndex, MAX_EXECUTOR_COUNT};
+use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
+use quorate_wire::CONGESTION_DELAY_US;
 
 /// Below the delay at which a link limits its own repair traffic, so that catch-up yields first.
 const MAX_QUEUE_DELAY_US: u64 = CONGESTION_DELAY_US / 4;

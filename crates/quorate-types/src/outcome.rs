@@ -149,9 +149,9 @@ impl Outcome {
         self.get_signature() == other.get_signature()
     }
 
-    /// Returns whether a store keeps the outcome if it may drop those of slot-bound ids below `retention_floor`.
-    pub fn is_retained(&self, retention_floor: Slot) -> bool {
-        !self.is_slot_bound || self.pinned_slot.is_none_or(|slot| slot >= retention_floor)
+    /// Returns whether a store keeps the outcome if it may drop those of slot-bound ids below `retention_watermark`.
+    pub fn is_retained(&self, retention_watermark: Slot) -> bool {
+        !self.is_slot_bound || self.pinned_slot.is_none_or(|slot| slot >= retention_watermark)
     }
 
     pub fn get_signature(&self) -> Option<&Signature> {

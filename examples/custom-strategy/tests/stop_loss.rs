@@ -1,13 +1,13 @@
 //! The tests that every custom strategy should have: determinism, frozen versions and its own decisions.
 
 use custom_strategy::{StopLoss, create_registry};
-use quorate_protocol::{BuildError, IntentKey, Request, RequestFlags};
 use quorate_simulated_ledger::market::{AccountClass, Market};
 use quorate_transaction::builtin::Portfolio;
 use quorate_transaction::{
     Action, Address, FeePayer, Limits, PinnedState, RefusalReason, SlotState, SlotWindow, Snapshot, Strategy,
     StrategyInput, StrategyRegistry, TransactionBuilder, TransactionOptions, check_determinism, encode_body,
 };
+use quorate_types::{BuildError, IntentKey, Request, RequestFlags};
 
 const SLOT: u64 = 1_000;
 

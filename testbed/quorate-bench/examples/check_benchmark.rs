@@ -13,9 +13,9 @@ use quorate_bench::load::history::{
 };
 use quorate_bench::load::schedule::{Schedule, SlotGrid, Trigger, compute_stream_count};
 use quorate_bench::load::workload::Workload;
-use quorate_protocol::{Digest, IntentKey, Request, RequestFlags, Signature, Slot};
 use quorate_simulated_ledger::market::{Market, get_testbed_limits};
 use quorate_transaction::{FeePayer, MessageBuilder, SlotState, StrategyRegistry, TransactionOptions, encode_body};
+use quorate_types::{Digest, IntentKey, Request, RequestFlags, Signature, Slot};
 use rayon::prelude::*;
 
 const ORIGIN_US: i64 = 1_800_000_000_000_000;

@@ -7,6 +7,9 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
+use quorate_config::{ClientConfig, ExecutorConfig, Settings};
+
 use crate::checker::{CheckOptions, Summary, Timeline, check_ledger};
 use crate::load::clock::{Clock, convert_seconds_to_us};
 use crate::load::generator::{DrainPlan, Generator, GeneratorSettings, Protocol, RereadWindow, Run};
@@ -14,9 +17,6 @@ use crate::load::history::{Header, HistoryReader, Record};
 use crate::load::ledger_probe::LedgerProbe;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::{Workload, WorkloadOverrides};
-use anyhow::{Context, ensure};
-use quorate_config::{ClientConfig, ExecutorConfig, Settings};
-
 use crate::support::{RESEND_TIMEOUT, publish_report, register_cancellation, sleep_until};
 
 const PROGRESS_INTERVAL_US: i64 = 5_000_000;
@@ -109,7 +109,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
         is_finished.store(true, Ordering::Relaxed);
         result.and(sampler.join().expect("the clock sampler does not panic"))
     })?;
-    let progress = run.get_progress();
+    let progress = run.get_persistent_state();
     run.finish()?;
     println!("calls: {progress}\nhistory: {}", arguments.history.display());
     ensure!(!is_cancelled.load(Ordering::Relaxed), "interrupted; the history holds the calls so far");
@@ -119,7 +119,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
 fn print_progress(run: &Run, clock: Clock, origin_us: i64, is_finished: &AtomicBool) {
     let mut time_us = origin_us;
     while sleep_until(clock, time_us, is_finished) {
-        eprintln!("{:7.1} s  {}", (time_us - origin_us) as f64 / 1e6, run.get_progress());
+        eprintln!("{:7.1} s  {}", (time_us - origin_us) as f64 / 1e6, run.get_persistent_state());
         time_us += PROGRESS_INTERVAL_US;
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use quorate_config::Topology;
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 use serde::{Deserialize, Serialize};
 
 use crate::fault::{Fault, FaultKind};

@@ -1,7 +1,7 @@
 //! The record of what happened to a cluster, and when.
 
 use quorate_ledger::get_unix_time_ns;
-use quorate_protocol::ExecutorIndex;
+use quorate_types::ExecutorIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::active_fault::FaultId;

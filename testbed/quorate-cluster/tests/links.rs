@@ -10,8 +10,8 @@ use quorate_cluster::emulator::{
 };
 use quorate_ledger::get_unix_time_ns;
 use quorate_ledger::wire::{Datagram, Ping};
-use quorate_protocol::{Digest, IntentKey};
 use quorate_simulated_ledger::RelayBatch;
+use quorate_types::{Digest, IntentKey};
 
 const DELAY: Duration = Duration::from_millis(20);
 const TIMEOUT: Duration = Duration::from_secs(20);

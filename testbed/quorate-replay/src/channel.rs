@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use quorate_protocol::node::{CatchUpStream, Driver, Node, PeerChannel, Reply};
-use quorate_protocol::wire::{CatchUpFrame, Frame};
-use quorate_protocol::{Delivery, ExecutorIndex, ExecutorSet, Incarnations};
+use quorate_node::{Driver, Node, PeerChannel};
+use quorate_recovery::CatchUpStream;
+use quorate_rules::Incarnations;
 use quorate_transport::{LinkSettings, PeerLinks};
+use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_wire::{CatchUpFrame, Clock, Delivery, Frame, Reply};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

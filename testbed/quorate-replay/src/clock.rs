@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use futures::channel::oneshot;
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 
 pub const SLOT_US: u64 = 400_000;
 pub const FIRST_SLOT: Slot = 200;

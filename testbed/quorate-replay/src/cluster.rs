@@ -10,10 +10,11 @@ use bytes::{Bytes, BytesMut};
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use quorate_config::{Settings, Topology};
-use quorate_protocol::ExecutorIndex;
-use quorate_protocol::node::{Driver, Node, ShardInput, Task};
+use quorate_node::{Node, ShardInput, Task};
 use quorate_simulated_ledger::market::Market;
 use quorate_transaction::SigningKey;
+use quorate_types::ExecutorIndex;
+use quorate_wire::Clock as _;
 
 use crate::channel::MemoryStream;
 use crate::clock::{Clock, SLOT_US};

@@ -4,15 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::node::{
-    BuildBatch, Control, ControlInput, Driver, Node, NodeSettings, ShardInput, ShardWorker, Ticket, replay_log,
-};
-use quorate_protocol::wire::Frame;
-use quorate_protocol::{
-    Cluster, ExecutorIndex, IntentKey, MAX_BUILD_BATCH_COUNT, MAX_EXECUTOR_COUNT, Request, RequestFlags, TokenId,
-};
+use quorate_node::{BuildBatch, FrameRouter, Node, NodeSettings, RouterInput, ShardInput, ShardWorker};
+use quorate_recovery::replay_log;
 use quorate_transaction::{Action, TransactionOptions};
 use quorate_transport::Packet;
+use quorate_types::{ExecutorIndex, IntentKey, MAX_EXECUTOR_COUNT, Request, RequestFlags, TokenId};
+use quorate_voting::MAX_BUILD_BATCH_COUNT;
+use quorate_wire::{Cluster, Frame, Log, Ticket};
 
 use crate::channel::ReplayChannel;
 use crate::clock::WALL_OFFSET_US;
@@ -26,7 +24,7 @@ const CLIENT_TIMEOUT_US: u64 = 5_000_000;
 
 pub struct Executor {
     pub node: Arc<Node<ReplayDriver>>,
-    pub control: Control<ReplayDriver, ReplayChannel>,
+    pub control: FrameRouter<ReplayDriver, ReplayChannel>,
     /// By sender: the arrival time and the bytes of each datagram in flight.
     pub datagrams: [VecDeque<(u64, Bytes)>; MAX_EXECUTOR_COUNT],
     workers: Vec<ShardWorker<ReplayDriver>>,
@@ -42,7 +40,7 @@ pub struct Executor {
     packets: Vec<Packet>,
     frames: Vec<Frame>,
     shard_inputs: Vec<ShardInput<Waiter>>,
-    control_inputs: Vec<ControlInput<Waiter>>,
+    router_inputs: Vec<RouterInput<Waiter>>,
 }
 
 impl Executor {
@@ -54,7 +52,7 @@ impl Executor {
         let replay = replay_log(Vec::new(), true, 0);
         let node = Arc::new(Node::new(driver, Arc::new(cluster), NodeSettings::new(shard_count), &replay));
         let channel = ReplayChannel::new(Arc::clone(&node));
-        let mut control = Control::new(Arc::clone(&node), channel, replay, nonce);
+        let mut control = FrameRouter::new(Arc::clone(&node), channel, replay, nonce);
         control.set_fee_payers(&[fee_payer.to_bytes()]);
         Self {
             workers: (0..shard_count).map(|index| ShardWorker::new(Arc::clone(&node), index)).collect(),
@@ -70,7 +68,7 @@ impl Executor {
             packets: Vec::new(),
             frames: Vec::new(),
             shard_inputs: Vec::new(),
-            control_inputs: Vec::new(),
+            router_inputs: Vec::new(),
         }
     }
 
@@ -119,7 +117,7 @@ impl Executor {
             for Packet { sender, incarnations, frame_count } in self.packets.drain(..) {
                 self.control.handle_packet(now_us, sender, &incarnations, frames.by_ref().take(frame_count));
             }
-            self.control.finish_pass(now_us, &mut self.control_inputs);
+            self.control.finish_pass(now_us, &mut self.router_inputs);
         });
     }
 
@@ -152,9 +150,9 @@ impl Executor {
 
     /// Passes the receiver and the bytes of each datagram that is due to `on_datagram`.
     pub fn send_datagrams(&mut self, now_us: u64, mut on_datagram: impl FnMut(ExecutorIndex, &[u8])) {
-        std::mem::swap(&mut self.control_inputs, &mut self.node.get_driver().control_queue.borrow_mut());
+        std::mem::swap(&mut self.router_inputs, &mut self.node.get_driver().router_queue.borrow_mut());
         measure_stage(Stage::PeerSend, || {
-            self.control.finish_pass(now_us, &mut self.control_inputs);
+            self.control.finish_pass(now_us, &mut self.router_inputs);
             let ReplayChannel { links, schedule, .. } = &mut self.control.channel;
             links.close_packets(now_us, schedule.take_due_peers(now_us, self.node.is_batching(now_us)));
             links.flush(now_us, |receiver, batch| {

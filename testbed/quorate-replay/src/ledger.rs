@@ -1,8 +1,9 @@
 //! A ledger that accepts every transaction.
 
 use hashbrown::HashMap;
-use quorate_protocol::node::BlockEntry;
-use quorate_protocol::{Execution, FeePayerAddress, IntentKey, Signature, Slot};
+use quorate_node::BlockEntry;
+use quorate_rules::FeePayerAddress;
+use quorate_types::{Execution, IntentKey, Signature, Slot};
 
 use crate::clock::SLOT_US;
 

@@ -1,8 +1,8 @@
 //! The triggers, and the simulated speed of the executors.
 
 use clap::ValueEnum;
-use quorate_protocol::ExecutorIndex;
 use quorate_simulated_ledger::market::ActionKind;
+use quorate_types::ExecutorIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};

@@ -5,12 +5,12 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use quorate_protocol::{IntentKey, Request, RequestFlags, Signature};
 use quorate_simulated_ledger::market::{ActionKind, Market, get_lookup_table_address, get_testbed_limits};
 use quorate_transaction::{
     Action, ActiveBuilder, FeePayer, MAX_BATCH_SIZE, SlotWindow, StrategyRegistry, TransactionBuilder,
     TransactionOptions, check_batch_signer, parse_transaction,
 };
+use quorate_types::{IntentKey, Request, RequestFlags, Signature};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 use quorate_ledger::{RejectionCause, Verdict};
-use quorate_protocol::{Signature, Slot};
 use quorate_transaction::Hash;
+use quorate_types::{Signature, Slot};
 
 /// The first 16 bytes of a signature's scalar. It depends on a hash of the message, so a signer cannot choose it.
 type SignatureKey = [u8; 16];

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use quorate_protocol::{BuildError, BuiltTransaction, Digest, IntentKey, RefusalReason, Request, RequestFlags};
 use quorate_simulated_ledger::market::{
     AccountClass, ActionKind, Market, SAMPLE_POSITION_COUNT, corrupt_prices, get_lookup_table_address,
     get_testbed_limits,
@@ -11,6 +10,7 @@ use quorate_transaction::{
     Action, FeePayer, MessageVersion, SlotWindow, StrategyRegistry, TransactionBuilder, TransactionOptions,
     parse_transaction,
 };
+use quorate_types::{BuildError, BuiltTransaction, Digest, IntentKey, RefusalReason, Request, RequestFlags};
 
 const ACCOUNT_COUNT: usize = 600;
 const SLOT: u64 = 1_234;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, TokenId};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome, TokenId};
 
 use crate::history::{EPOCH_US, IntentHistory, StopEvent};
 use crate::ledger::LandedTransaction;

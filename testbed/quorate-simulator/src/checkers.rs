@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use quorate_protocol::{Answer, Event, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
+use quorate_types::{Answer, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, OutcomeStatus};
+use quorate_voting::Event;
 
 use crate::bookkeeping::{check_cap_is_kept, check_cap_is_refunded, check_outcome_details};
 use crate::history::{EPOCH_US, IntentHistory, StopEvent};

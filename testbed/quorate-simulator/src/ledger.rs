@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 
-use quorate_protocol::node::BlockEntry;
-use quorate_protocol::{Execution, ExecutionError, IntentKey, Slot};
-use quorate_types::RecordEntry;
+use quorate_node::BlockEntry;
+use quorate_types::{Execution, ExecutionError, IntentKey, RecordEntry, Slot};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -1,4 +1,4 @@
-//! Deterministic simulation and model check of `quorate-protocol`.
+//! Deterministic simulation and model check of the protocol.
 //!
 //! A [`World`] runs the real node core, through the real wire codecs, on a simulated network, disks,
 //! clocks and ledger. One seeded generator makes every choice, so a seed replays exactly. The world records a

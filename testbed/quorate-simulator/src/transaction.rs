@@ -3,9 +3,10 @@
 use std::num::NonZeroU8;
 
 use bytes::{BufMut, Bytes};
-use quorate_protocol::{
-    ActionHash, BuildError, BuiltTransaction, Digest, FeePayerAddress, FeePayerId, Fingerprint, IntentKey,
-    RefusalReason, Request, Resource, Signature, Slot,
+use quorate_rules::FeePayerAddress;
+use quorate_types::{
+    ActionHash, BuildError, BuiltTransaction, Digest, FeePayerId, Fingerprint, IntentKey, RefusalReason, Request,
+    Resource, Signature, Slot,
 };
 
 /// Every executor has the first, and the second while [`FaultKind::SecondFeePayer`](crate::FaultKind) is in force.

@@ -1,9 +1,9 @@
 //! The event loop, and the controls through which a scenario or a test drives it.
 
-use quorate_protocol::node::NodeState;
-use quorate_protocol::{
-    Answer, CapUsage, Coordinator, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot,
-};
+use quorate_membership::MembershipTracker;
+use quorate_spending::CapUsage;
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Outcome, Slot};
+use quorate_wire::NodeState;
 use rand::Rng;
 
 use crate::client::{CallId, Clients};
@@ -83,8 +83,8 @@ impl World {
         self.machines[index].process.as_ref()
     }
 
-    pub fn find_coordinator(&self, index: ExecutorIndex) -> Option<&Coordinator> {
-        self.find_process(index).map(Process::get_coordinator)
+    pub fn find_tracker(&self, index: ExecutorIndex) -> Option<&MembershipTracker> {
+        self.find_process(index).map(Process::get_tracker)
     }
 
     pub fn find_node_state(&self, index: ExecutorIndex) -> Option<NodeState> {
@@ -123,7 +123,7 @@ impl World {
     /// Returns whether every executor is active and sees every peer active.
     pub fn is_ready(&self) -> bool {
         let all = self.environment.settings.topology.get_all_executors();
-        let sees_all = |index| self.find_coordinator(index).is_some_and(|own| own.get_view().suspected.is_empty());
+        let sees_all = |index| self.find_tracker(index).is_some_and(|own| own.get_view().suspected.is_empty());
         self.find_active_executors() == all && all.iter().all(sees_all)
     }
 
@@ -147,7 +147,8 @@ impl World {
     pub fn find_missing_outcome(&self) -> Option<(ExecutorIndex, Outcome)> {
         let all = self.environment.settings.topology.get_all_executors();
         let stores: Vec<Vec<Outcome>> = all.iter().map(|index| self.list_outcomes(index)).collect();
-        let get_floor = |index| self.find_coordinator(index).map_or(0, |own| own.get_progress().retention_floor);
+        let get_floor =
+            |index| self.find_tracker(index).map_or(0, |own| own.get_persistent_state().retention_watermark);
         let floor = all.iter().map(get_floor).max().unwrap_or(0);
         let is_retained = |outcome: &&Outcome| {
             let request = &self.get_history().intents[&outcome.key].calls[0].request;
@@ -237,8 +238,8 @@ impl World {
         by_distance.sort_by_key(get_order);
         let is_serving =
             |&&index: &&ExecutorIndex| active.contains(index) && !self.environment.conditions[index].is_paused;
-        let default_slot = match by_distance.iter().find(is_serving).and_then(|&index| self.find_coordinator(index)) {
-            Some(coordinator) => coordinator.choose_pin_slot(),
+        let default_slot = match by_distance.iter().find(is_serving).and_then(|&index| self.find_tracker(index)) {
+            Some(tracker) => tracker.choose_pin_slot(),
             None => self.get_history().ledger.get_newest_slot(self.environment.now_us),
         };
         self.clients.start_call(&mut self.environment, trigger, by_distance[0], default_slot)

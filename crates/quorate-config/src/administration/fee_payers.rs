@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 
 use super::ClusterDirectory;
 use crate::error::{ConfigError, check_value};

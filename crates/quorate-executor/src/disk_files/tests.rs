@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Incarnation, Outcome, Progress};
+use quorate_rules::Incarnation;
 use quorate_storage::format::{BLOCK_BYTES, ControlRecord};
 use quorate_storage::{LogOptions, Ticket, create_preloaded_outcome};
+use quorate_types::Outcome;
+use quorate_wire::PersistentState;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -67,7 +69,7 @@ fn wait_until(mut predicate: impl FnMut() -> bool) {
 
 /// Adds the outcomes of `indexes`, and logs a progress whose `followed_slot` says that the store has all below `end_index`.
 /// The files' names and lengths do not depend on the timing of the background threads.
-fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_floor: u64) {
+fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_watermark: u64) {
     let (directory, DiskFiles { log, store, fingerprints }, _) = start_files(path).unwrap();
     directory.record_location().unwrap();
     // The log prepares two spare segments, and would write an empty frame during the imports.
@@ -85,16 +87,21 @@ fn extend_history(path: &Path, indexes: &[u64], end_index: u64, retention_floor:
     }
     fingerprints.update_fingerprint(&store).unwrap();
     let outcome_count = store.get_count();
-    let progress = Progress { followed_slot: end_index, outcome_count, retention_floor, ..Progress::from_init() };
+    let progress = PersistentState {
+        followed_slot: end_index,
+        outcome_count,
+        retention_watermark,
+        ..PersistentState::from_init()
+    };
     let mut batch = RecordBatch::new();
-    fingerprints.encode_records(&[LogRecord::Progress(Box::new(progress))], &mut batch);
+    fingerprints.encode_records(&[LogRecord::PersistentState(Box::new(progress))], &mut batch);
     let (log, _) = Log::open(&directory, IgnoringListener).unwrap();
     let mark = log.get_mark();
     log.append_mirrored(&batch);
     log.truncate_before(mark);
     drop(log);
-    if retention_floor > 0 {
-        store.set_retention_floor(retention_floor);
+    if retention_watermark > 0 {
+        store.set_retention_watermark(retention_watermark);
         wait_until(|| store.scan(0, 512).unwrap().outcomes.len() < 400);
     }
 }
@@ -122,7 +129,7 @@ fn copy_files(source: &Path, destination: &Path) {
 
 /// Asserts that a start either records a loss, or has or quarantines every outcome that the log claims. Returns the
 /// progress, unless the start fails.
-fn check_start(path: &Path) -> Option<Progress> {
+fn check_start(path: &Path) -> Option<PersistentState> {
     let (DiskFiles { store, .. }, Replay { progress, .. }) = open_files(path).ok()?;
     let outcomes = Vec::from_iter((0..1500).map(create_outcome));
     let is_required = |outcome: &&Outcome| progress.is_complete && outcome.is_retained(RETENTION_FLOOR);
@@ -188,8 +195,8 @@ fn log_of_an_earlier_release_beside_a_newer_store_is_a_loss() {
     let root = tempfile::tempdir().unwrap();
     extend_history(root.path(), &[0, 2], 1, 0);
     let (log, mut batch) = (open_files(root.path()).unwrap().0.log, RecordBatch::new());
-    let progress = Progress { followed_slot: 2, outcome_count: 2, ..Progress::from_init() };
-    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
+    let progress = PersistentState { followed_slot: 2, outcome_count: 2, ..PersistentState::from_init() };
+    batch.push_with(|output| LogRecord::PersistentState(Box::new(progress)).encode(output));
     let mark = log.get_mark();
     log.append(&batch);
     log.truncate_before(mark);
@@ -202,7 +209,7 @@ fn convert_to_earlier_release(path: &Path) {
     let (DiskFiles { log, .. }, Replay { mut progress, .. }) = open_files(path).unwrap();
     progress.incarnations.0[0] = Incarnation { slot: 1, counter: 1, nonce: 1 };
     let (mark, mut batch) = (log.get_mark(), RecordBatch::new());
-    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
+    batch.push_with(|output| LogRecord::PersistentState(Box::new(progress)).encode(output));
     log.append(&batch);
     log.truncate_before(mark);
     drop(log);
@@ -310,8 +317,8 @@ fn check_copy_after_retention(logged_floor: u64, merges_index: bool) -> bool {
         });
     };
     fingerprints.permit_retention(&store, 0);
-    let (mut batch, progress) = (RecordBatch::new(), Progress { retention_floor: logged_floor, ..progress });
-    fingerprints.encode_records(&[LogRecord::Progress(Box::new(progress))], &mut batch);
+    let (mut batch, progress) = (RecordBatch::new(), PersistentState { retention_watermark: logged_floor, ..progress });
+    fingerprints.encode_records(&[LogRecord::PersistentState(Box::new(progress))], &mut batch);
     log.append_mirrored(&batch);
     log.sync().unwrap();
     import_outcomes(300..600, 512);
@@ -347,7 +354,7 @@ fn known_issue_whole_store_whose_progress_2571404_has_reset_is_complete() {
     let root = tempfile::tempdir().unwrap();
     extend_history(root.path(), &[0, 1], 2, 0);
     let mut batch = RecordBatch::new();
-    batch.push_with(|output| LogRecord::Progress(Box::default()).encode(output));
+    batch.push_with(|output| LogRecord::PersistentState(Box::default()).encode(output));
     open_files(root.path()).unwrap().0.log.append(&batch);
     assert!(check_start(root.path()).unwrap().is_complete, "the disk cannot take part in a cold start");
 }
@@ -355,7 +362,7 @@ fn known_issue_whole_store_whose_progress_2571404_has_reset_is_complete() {
 /// Creates a backup, a continuation of it, and a refill. Their orders differ in a few outcomes.
 fn create_histories(root: &Path, random: &mut StdRng) -> [PathBuf; 3] {
     let paths = ["backup", "continuation", "refill"].map(|name| root.join(name));
-    let retention_floor = if random.random() { RETENTION_FLOOR } else { 0 };
+    let retention_watermark = if random.random() { RETENTION_FLOOR } else { 0 };
     let backup_count = *[700, 768, 1030].choose(random).unwrap();
     extend_history(&paths[0], &Vec::from_iter(0..backup_count), backup_count, 0);
     copy_files(&paths[0], &paths[1]);
@@ -367,7 +374,7 @@ fn create_histories(root: &Path, random: &mut StdRng) -> [PathBuf; 3] {
             let other_index = random.random_range(index..indexes.len().min(index + 60));
             indexes.swap(index, other_index);
         }
-        extend_history(path, &indexes, end_index, retention_floor);
+        extend_history(path, &indexes, end_index, retention_watermark);
     }
     paths
 }

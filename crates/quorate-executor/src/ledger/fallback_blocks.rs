@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quorate_ledger::Block;
-use quorate_protocol::node::FallbackCoverage;
-use quorate_protocol::{ExecutorIndex, ExecutorSet};
+use quorate_node::FallbackCoverage;
+use quorate_types::{ExecutorIndex, ExecutorSet};
 
 use super::LedgerState;
 

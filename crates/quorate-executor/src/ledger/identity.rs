@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use quorate_ledger::{LedgerIdentity, Subscription};
-use quorate_protocol::{ExpectedLedger, LedgerMismatch, OutcomeStatus, Signature, Slot};
+use quorate_rules::{ExpectedLedger, LedgerMismatch};
 use quorate_storage::{DataDirectory, OutcomeStore};
 use quorate_transaction::Hash;
+use quorate_types::{OutcomeStatus, Signature, Slot};
 
 use super::LedgerState;
 

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use quorate_ledger::Balance;
-use quorate_protocol::Slot;
 use quorate_storage::DataDirectory;
 use quorate_transaction::Address;
+use quorate_types::Slot;
 
 /// A balance is stored once it has lasted this long, so a busy fee payer causes no write.
 const MIN_IDLE_SLOTS: Slot = 150;

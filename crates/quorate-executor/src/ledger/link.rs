@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use quorate_ledger::{LinkStatus, RejectionCause, SendFailure, SendReport, Submission, Verdict};
-use quorate_protocol::{IntentKey, Slot};
 use quorate_transaction::Address;
+use quorate_types::{IntentKey, Slot};
 
 use super::LedgerState;
 

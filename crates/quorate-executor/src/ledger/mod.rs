@@ -18,8 +18,9 @@ use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerConnection, LedgerError, Subscription};
-use quorate_protocol::{LedgerDelay, Slot};
 use quorate_storage::{DataDirectory, OutcomeStore};
+use quorate_types::Slot;
+use quorate_wire::LedgerDelay;
 
 pub use self::connect::connect_ledger;
 use self::fallback_blocks::FallbackReaders;

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use quorate_ledger::{LedgerConnection, LedgerError, Subscription};
-use quorate_protocol::Slot;
 use quorate_transaction::SlotWindow;
+use quorate_types::Slot;
 
 use super::LedgerState;
 use crate::clock::get_monotonic_us;

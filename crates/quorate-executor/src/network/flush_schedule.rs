@@ -4,7 +4,8 @@
 //! interval is a small share of the link's delay, and a frame on a quiet link does not wait at all. Under a
 //! recurring backlog the CPU time matters more than a millisecond, so the interval is longer.
 
-use quorate_protocol::{Cluster, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_types::{ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_wire::Cluster;
 
 /// The link's one-way delay, divided by this, is its interval.
 const DELAY_PER_INTERVAL: u64 = 200;

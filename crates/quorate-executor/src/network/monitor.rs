@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use quorate_config::ExecutorConfig;
-use quorate_protocol::{CLOCK_TOLERANCE_US, Coordinator, ExecutorSet};
+use quorate_membership::{CLOCK_TOLERANCE_US, MembershipTracker};
+use quorate_types::ExecutorSet;
 
 use crate::clock::measure_wall_offset_us;
 use crate::driver::ProcessNode;
@@ -16,7 +17,7 @@ pub struct Monitor {
     config: Arc<ExecutorConfig>,
     skewed: ExecutorSet,
     next_report_us: u64,
-    reported_mismatch_counts: [u64; quorate_protocol::MAX_EXECUTOR_COUNT],
+    reported_mismatch_counts: [u64; quorate_types::MAX_EXECUTOR_COUNT],
 }
 
 impl Monitor {
@@ -30,12 +31,12 @@ impl Monitor {
         }
     }
 
-    pub fn record_sample(&mut self, coordinator: &Coordinator, now_us: u64) {
+    pub fn record_sample(&mut self, tracker: &MembershipTracker, now_us: u64) {
         let (names, wall_offset_us) = (self.config.topology.get_executor_names(), measure_wall_offset_us());
-        let (view, cluster) = (coordinator.get_view(), self.node.get_cluster());
+        let (view, cluster) = (tracker.get_view(), self.node.get_cluster());
         for index in cluster.members.iter().filter(|_| view.is_clock_bounded) {
             let own_offset_us = (index == cluster.get_own_index()).then(|| wall_offset_us - view.clock_offset_us);
-            let Some(offset_us) = own_offset_us.or(coordinator.get_peer_status(index).clock_offset_us) else {
+            let Some(offset_us) = own_offset_us.or(tracker.get_peer_status(index).clock_offset_us) else {
                 continue;
             };
             if offset_us.unsigned_abs() <= CLOCK_TOLERANCE_US {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_ledger::{Block, LedgerError};
-use quorate_protocol::{Signature, Slot};
 use quorate_storage::{DataDirectory, StorageError};
+use quorate_types::{Signature, Slot};
 
 use super::Tasks;
 use crate::alarms::Alarms;

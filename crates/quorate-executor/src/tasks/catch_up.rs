@@ -7,12 +7,13 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use quorate_protocol::node::{CatchUpStream, CopyCounts};
-use quorate_protocol::wire::CatchUpFrame;
-use quorate_protocol::{CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Slot};
+use quorate_node::CopyCounts;
+use quorate_recovery::CatchUpStream;
 use quorate_scheduling::{Placement, place_thread};
 use quorate_transaction::Hash;
 use quorate_transport::{IncomingStream, PeerStream, StreamEndpoint, StreamListener};
+use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
+use quorate_wire::{CatchUpFrame, CatchUpRequest, CatchUpScope};
 
 use super::Tasks;
 use crate::failure::exit_with_error;
@@ -85,7 +86,7 @@ impl Tasks {
         }));
     }
 
-    /// See [`quorate_protocol::node::Node::skip_blocks`].
+    /// See [`quorate_node::Node::skip_blocks`].
     pub(super) fn skip_blocks(&self, next_slot: Slot) -> Option<Slot> {
         let fallbacks = self.node.get_driver().ledger.list_fallback_coverages();
         let last_slot = block_on(self.node.skip_blocks(next_slot, &fallbacks, async |peer| self.connect(peer)))?;

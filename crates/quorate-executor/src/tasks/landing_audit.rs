@@ -11,10 +11,11 @@ use std::time::Duration;
 use futures::executor::block_on;
 use parking_lot::Mutex;
 use quorate_ledger::Block;
-use quorate_protocol::node::{CatchUpStream, ControlInput};
-use quorate_protocol::wire::CatchUpFrame;
-use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
+use quorate_node::RouterInput;
+use quorate_recovery::CatchUpStream;
 use quorate_storage::{DataDirectory, MAX_UNKNOWN_LANDING_COUNT, StorageError, compute_index_hash};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, Outcome, Slot};
+use quorate_wire::CatchUpFrame;
 
 use super::Tasks;
 use crate::alarms::AlarmCause;
@@ -112,19 +113,19 @@ pub struct FollowedSlotQueue {
 
 impl FollowedSlotQueue {
     /// Moves the reports of `inputs` into the queue, and appends those that wait no longer.
-    pub fn delay_reports<W>(&mut self, landings: &UnknownLandings, inputs: &mut Vec<ControlInput<W>>) {
+    pub fn delay_reports<W>(&mut self, landings: &UnknownLandings, inputs: &mut Vec<RouterInput<W>>) {
         let change_count = landings.change_count.load(Ordering::Relaxed);
         let attempted_count = landings.attempted_count.load(Ordering::Relaxed);
         if self.reports.is_empty() && change_count <= attempted_count {
             return;
         }
         inputs.retain(|input| {
-            let ControlInput::Followed { shard_index, slot } = *input else { return true };
+            let RouterInput::Followed { shard_index, slot } = *input else { return true };
             self.reports.push_back((change_count, shard_index, slot));
             false
         });
         while let Some((_, shard_index, slot)) = self.reports.pop_front_if(|report| report.0 <= attempted_count) {
-            inputs.push(ControlInput::Followed { shard_index, slot });
+            inputs.push(RouterInput::Followed { shard_index, slot });
         }
     }
 }
@@ -135,7 +136,7 @@ struct Evidence {
     outcomes: HashMap<IntentKey, Outcome>,
     /// The key hashes for which the executor is active, and has neither an unfinished intent nor a damaged record.
     complete_hashes: HashSet<u64>,
-    retention_floor: Slot,
+    retention_watermark: Slot,
 }
 
 impl Evidence {
@@ -167,7 +168,7 @@ impl UnknownLanding {
             return if has_all_replies || has_timed_out { Verdict::Foreign } else { Verdict::Undecided };
         }
         // The retention keeps a landing that is known only from its block.
-        if others.iter().any(|reply| self.slot < reply.retention_floor) {
+        if others.iter().any(|reply| self.slot < reply.retention_watermark) {
             Verdict::Dismissed
         } else {
             Verdict::Undecided
@@ -210,7 +211,7 @@ impl Tasks {
             .filter_map(|landing| Some((landing.key, driver.disk.store.read(landing.key).ok()??)))
             .collect();
         let complete_hashes = outcomes.keys().map(|&key| compute_index_hash(key)).collect();
-        let mut replies = vec![Evidence { outcomes, complete_hashes, retention_floor: 0 }];
+        let mut replies = vec![Evidence { outcomes, complete_hashes, retention_watermark: 0 }];
         let active_peers: ExecutorSet = cluster.peers - self.node.get_view().inactive;
         for peer in cluster.iter_nearest_peers(active_peers) {
             landings.retain(|landing| !replies.iter().any(|reply| reply.knows_action(landing.key)));
@@ -238,9 +239,9 @@ impl Tasks {
         loop {
             match block_on(stream.receive_frame())? {
                 CatchUpFrame::Outcomes(page) => outcomes.extend(page.into_iter().map(|outcome| (outcome.key, outcome))),
-                CatchUpFrame::RepairReply { complete_hashes, is_active, retention_floor } => {
+                CatchUpFrame::RepairReply { complete_hashes, is_active, retention_watermark } => {
                     let complete_hashes = complete_hashes.into_iter().filter(|_| is_active).collect();
-                    return Ok(Evidence { outcomes, complete_hashes, retention_floor });
+                    return Ok(Evidence { outcomes, complete_hashes, retention_watermark });
                 }
                 _ => return Err(io::Error::other("unexpected frame in an audit of landings")),
             }
@@ -250,7 +251,7 @@ impl Tasks {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{ActionHash, OutcomeStatus, Signature};
+    use quorate_types::{ActionHash, OutcomeStatus, Signature};
 
     use super::*;
 
@@ -270,7 +271,7 @@ mod tests {
         Evidence {
             outcomes: "vb".contains(kind).then_some((KEY, outcome)).into_iter().collect(),
             complete_hashes: (kind != 's').then(|| compute_index_hash(KEY)).into_iter().collect(),
-            retention_floor: if kind == 'd' { 101 } else { 100 },
+            retention_watermark: if kind == 'd' { 101 } else { 100 },
         }
     }
 
@@ -294,9 +295,9 @@ mod tests {
         let landings = UnknownLandings::open(DataDirectory::open(root.path(), [1; 16], 0).unwrap()).unwrap();
         let mut queue = FollowedSlotQueue::default();
         let mut pass_report = |slot| {
-            let mut inputs = vec![ControlInput::<()>::Followed { shard_index: 0, slot }];
+            let mut inputs = vec![RouterInput::<()>::Followed { shard_index: 0, slot }];
             queue.delay_reports(&landings, &mut inputs);
-            let get_slot = |input| if let ControlInput::Followed { slot, .. } = input { slot } else { unreachable!() };
+            let get_slot = |input| if let RouterInput::Followed { slot, .. } = input { slot } else { unreachable!() };
             Vec::from_iter(inputs.into_iter().map(get_slot))
         };
         assert_eq!(pass_report(4), [4]);

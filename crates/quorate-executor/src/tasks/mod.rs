@@ -16,11 +16,11 @@ use futures::executor::block_on;
 use parking_lot::Mutex;
 use quorate_config::{ExecutorConfig, LedgerConfig};
 use quorate_ledger::Block;
-use quorate_protocol::Slot;
-use quorate_protocol::node::{BlockEntry, ShardInput, Task};
+use quorate_node::{BlockEntry, ShardInput, Task};
 use quorate_scheduling::Placement;
 use quorate_transaction::Address;
 use quorate_transport::StreamEndpoint;
+use quorate_types::Slot;
 
 use self::block_audit::SkippedBlocks;
 use self::catch_up::{EarlyConnections, start_early_connections};

@@ -4,9 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use quorate_protocol::ExecutorIndex;
-use quorate_protocol::node::CatchUpStream;
-use quorate_protocol::wire::CatchUpFrame;
+use quorate_recovery::CatchUpStream;
+use quorate_types::ExecutorIndex;
+use quorate_wire::CatchUpFrame;
 
 use super::Tasks;
 

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use futures::executor::block_on;
 use quorate_config::LedgerConfig;
 use quorate_ledger::{Block, LedgerError};
-use quorate_protocol::Slot;
-use quorate_protocol::node::BlockReadError;
+use quorate_node::BlockReadError;
+use quorate_types::Slot;
 
 use super::{Tasks, iter_entries};
 
@@ -19,7 +19,7 @@ fn convert_error(error: LedgerError) -> BlockReadError {
 }
 
 impl Tasks {
-    /// See [`quorate_protocol::node::Node::rescan_blocks`].
+    /// See [`quorate_node::Node::rescan_blocks`].
     pub(super) fn rescan_blocks(&self, slots: RangeInclusive<Slot>) {
         // The blocks before the cluster's first may hold the landings of another cluster with the same key.
         let first_slot = match &self.config.ledger {

@@ -3,8 +3,8 @@
 use quorate_api::{Intent, format_intent_json};
 use quorate_config::{Scope, Token, TokenGrant, TokenHash, TokenRecord};
 use quorate_gateway::{Engine, GatewayError, NodeState, Rejection, Reply};
-use quorate_protocol::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason};
 use quorate_simulated_ledger::market::{ActionKind, Market};
+use quorate_types::{Answer, IntentKey, Outcome, OutcomeStatus, PendingReason, RefusalReason};
 use reqwest::Method;
 use serde_json::json;
 
@@ -141,7 +141,7 @@ async fn slot_bound_id_outside_the_retention_is_gone() {
     let fixture = Fixture::start();
     // The floor follows the final blocks, however far they trail the newest slot.
     let oldest_slot = READY.newest_slot - 100;
-    fixture.engine.state.send_replace(NodeState { retention_floor: oldest_slot, ..READY });
+    fixture.engine.state.send_replace(NodeState { retention_watermark: oldest_slot, ..READY });
     assert_eq!(fixture.submit(&create_intent(&format!("@{oldest_slot}:a"))).await.0, 200);
     let intent_id = format!("@{}:a", oldest_slot - 1);
     assert_eq!(get_error(&fixture.submit(&create_intent(&intent_id)).await), (410, "outside_retention"));

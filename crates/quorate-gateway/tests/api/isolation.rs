@@ -12,7 +12,7 @@ use quorate_api::limits::HTTP2_WINDOW_BYTES;
 use quorate_api::proto::{CallBatch, SetStoppedRequest};
 use quorate_api::{ApiError, Call, Operation};
 use quorate_config::{Scope, Token};
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

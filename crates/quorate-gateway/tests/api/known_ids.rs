@@ -2,8 +2,8 @@
 
 use quorate_api::Intent;
 use quorate_gateway::{NodeState, Rejection, Reply};
-use quorate_protocol::{ActionHash, Answer, FeePayerId, IntentKey, Outcome, PendingReason};
 use quorate_transaction::{AccountMeta, Action, Address, FeePayer, Instruction, TransactionOptions, encode_body};
+use quorate_types::{ActionHash, Answer, FeePayerId, IntentKey, Outcome, PendingReason};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create_intent, get_error};
@@ -148,9 +148,9 @@ async fn executor_without_cluster_time_starts_no_intent_and_answers_a_known_id()
 }
 
 #[tokio::test]
-async fn id_below_the_retention_floor_is_only_read() {
+async fn id_below_the_retention_watermark_is_only_read() {
     let fixture = Fixture::start();
-    fixture.engine.state.send_replace(NodeState { retention_floor: 900, ..READY });
+    fixture.engine.state.send_replace(NodeState { retention_watermark: 900, ..READY });
     let intent = create_intent("@899:kept");
     add_landing(&fixture, &intent);
     assert_eq!(get_conflict(fixture.submit(&intent).await), false);

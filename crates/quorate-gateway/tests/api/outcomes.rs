@@ -4,8 +4,8 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use quorate_config::Scope;
-use quorate_protocol::{Execution, ExecutionError, FeePayerId, IntentKey, Outcome, OutcomeDetails, TokenId};
 use quorate_transaction::FeePayer;
+use quorate_types::{Execution, ExecutionError, FeePayerId, IntentKey, Outcome, OutcomeDetails, TokenId};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create_intent, get_error, wait_until};
@@ -107,7 +107,7 @@ async fn status_covers_the_time_of_a_dropped_outcome() {
     };
     fixture.engine.add_outcomes((0..5_000).map(create_bound_outcome));
     assert!(fixture.get("/v1/status").await.1["retained_since_ms"].is_null());
-    fixture.engine.store.set_retention_floor(1_001);
+    fixture.engine.store.set_retention_watermark(1_001);
     wait_until(async || fixture.get("/v1/status").await.1["retained_since_ms"] == TIME_MS + 1).await;
 }
 

@@ -5,7 +5,8 @@
 use std::fmt::Write;
 
 use quorate_api::ErrorCode;
-use quorate_protocol::{Condition, RefusalReason};
+use quorate_types::RefusalReason;
+use quorate_wire::Condition;
 
 use crate::fixture::{Fixture, create_intent};
 

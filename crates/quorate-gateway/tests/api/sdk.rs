@@ -10,7 +10,7 @@ use quorate_client::{
 };
 use quorate_config::TlsIdentity;
 use quorate_gateway::{Engine, NodeState, Reply};
-use quorate_protocol::{Answer, IntentKey, PendingReason};
+use quorate_types::{Answer, IntentKey, PendingReason};
 use rustls::pki_types::PrivateKeyDer;
 
 use crate::fixture::{Fixture, create_intent, wait_until};

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use quorate_protocol::{CONGESTION_DELAY_US, LedgerDelay};
+use quorate_wire::{CONGESTION_DELAY_US, LedgerDelay};
 
 /// The round trip with empty queues is the minimum over the present period and the one before. A route that has
 /// become longer counts as a queue for up to two periods, unless it forms a plateau.

@@ -31,13 +31,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::LedgerDelay;
 use quorate_transaction::{Address, Hash, SlotWindow};
 use quorate_types::{IntentKey, Slot};
+use quorate_wire::LedgerDelay;
 use reqwest::Url;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::broadcast::{self};
 
 use self::blocks::{BlockReader, BlockSource};
 use self::endpoints::EndpointSender;

@@ -134,7 +134,7 @@ impl Shared {
 
     /// Applies retention to the next segment, unless it needs a floor of `required_floor`. Returns whether it did.
     fn advance_retention(&self, required_floor: &mut u64) -> Result<bool> {
-        let floor = self.retention_floor.load(Ordering::SeqCst);
+        let floor = self.retention_watermark.load(Ordering::SeqCst);
         if floor < *required_floor {
             return Ok(false);
         }

@@ -15,7 +15,7 @@ use crate::error::Result;
 /// A fingerprint has a record of this many of the newest segments, and of as many that are spread over all.
 const FINGERPRINT_SEGMENT_COUNT: u64 = 16;
 
-/// A sequence number, the index hash of its key, and the retention floor from which its outcome may be dropped.
+/// A sequence number, the index hash of its key, and the retention watermark from which its outcome may be dropped.
 type Sample = [u64; 3];
 
 /// Takes the place of a sample's sequence number in front of the digests. No store reaches it.
@@ -93,8 +93,8 @@ impl OutcomeStore {
     }
 
     /// Returns whether the store continues the history of `fingerprint`, as far as that can be told. No retention has used a
-    /// floor above `retention_floor`.
-    pub fn matches_fingerprint(&self, fingerprint: &StoreFingerprint, retention_floor: Slot) -> Result<bool> {
+    /// floor above `retention_watermark`.
+    pub fn matches_fingerprint(&self, fingerprint: &StoreFingerprint, retention_watermark: Slot) -> Result<bool> {
         let has_equal_digest = self.compare_digest(fingerprint)?;
         if has_equal_digest == Some(false) {
             return Ok(false);
@@ -113,7 +113,7 @@ impl OutcomeStore {
             // An outcome can turn out to be slot-bound after its sample, or a repair can drop it. Both keep the digest.
             let may_be_dropped = match dropping_floor {
                 Slot::MAX => has_equal_digest == Some(true),
-                floor => floor <= retention_floor,
+                floor => floor <= retention_watermark,
             };
             let has_other_record = || self.scan(sequence, 1).is_ok_and(|page| !page.outcomes.is_empty());
             if !is_listed && (!may_be_dropped || has_other_record()) {

@@ -66,7 +66,7 @@ fn store_keeps_every_acknowledged_outcome_at_every_crash_point() {
     let outcomes: Vec<_> =
         (0..2400).map(|index| Outcome { is_slot_bound: index % 4 != 0, ..create_outcome(index) }).collect();
     let store = open_store(root.path()).unwrap();
-    store.set_retention_floor(FLOOR);
+    store.set_retention_watermark(FLOOR);
     let mut fingerprints = Vec::new();
     for chunk in outcomes.chunks(100) {
         store.import(chunk).unwrap();

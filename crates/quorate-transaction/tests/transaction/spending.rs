@@ -1,4 +1,4 @@
-//! The caps that the limits set, and the charge of a transaction. `quorate-protocol` applies the caps.
+//! The caps that the limits set, and the charge of a transaction. `quorate-spending` applies the caps.
 
 use quorate_transaction::programs::{TOKEN_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{AccountMeta, Address, Instruction, Limits, TransactionOptions};

@@ -51,7 +51,7 @@ impl DelayEstimator {
         self.sample.byte_count += byte_count as u64;
     }
 
-    pub fn note_loss(&mut self) {
+    pub fn record_loss(&mut self) {
         self.has_period_loss = true;
     }
 

@@ -5,8 +5,8 @@
 
 use std::fmt::Debug;
 
-use quorate_protocol::ExecutorIndex;
-use quorate_protocol::wire::{decode_value, encode_value};
+use quorate_types::ExecutorIndex;
+use quorate_wire::{decode_value, encode_value};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::LinkSettings;

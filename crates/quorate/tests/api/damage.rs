@@ -8,7 +8,7 @@ use std::process::Command;
 
 use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 use serde_json::{Value, json};
 
 use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};

@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use quorate_api::{Intent, IntentStatus, format_signature};
 use quorate_cluster::FaultKind;
-use quorate_protocol::IntentKey;
 use quorate_simulated_ledger::market::AccountClass;
 use quorate_transaction::Action;
+use quorate_types::IntentKey;
 use serde_json::{Value, json};
 
 use crate::cluster::{EXECUTOR_COUNT, TestCluster, create_intent, wait_until};

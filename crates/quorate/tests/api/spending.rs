@@ -4,8 +4,8 @@ use std::fs;
 
 use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
-use quorate_protocol::{Action, Address};
 use quorate_transaction::programs::build_transfer_instruction;
+use quorate_types::{Action, Address};
 use serde_json::{Value, json};
 
 use crate::cluster::{EXECUTOR_COUNT, TIMEOUT, TestCluster, create_intent, wait_until};

@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use quorate_client::{Client, ClientError, ClientOptions, FinalAnswer, Intent, IntentStatus};
-use quorate_protocol::IntentKey;
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_simulated_ledger::{Arrival, LedgerRecords};
+use quorate_types::IntentKey;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use quorate_client::{Client, ClientError, ClientOptions, ExecutorClient, Intent, IntentStatus};
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 
 use crate::bot::{Bot, Call, INITIAL_CALL_COUNT, assert_zero_misses, create_intent, read_arrivals};
 use crate::deployment::{BINARY, Deployment, EXECUTOR_NAMES, copy_directory, wait_until};

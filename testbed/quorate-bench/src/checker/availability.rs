@@ -5,7 +5,7 @@
 
 use quorate_cluster::FaultKind;
 use quorate_config::Topology;
-use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 
 use crate::checker::timeline::{FaultIndex, Interval, ResolvedFault};
 use crate::load::clock::convert_ms_to_us;

@@ -3,13 +3,13 @@
 //! Every estimate favors the executors: processing takes no time, any executor relays requests and votes, and a fault
 //! counts only while it was certainly in effect. A sender that still cannot have held a quorum of votes is a violation.
 
-use crate::load::clock::convert_ms_to_us;
 use quorate_cluster::FaultKind;
 use quorate_config::Topology;
-use quorate_protocol::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT};
 use smallvec::SmallVec;
 
 use crate::checker::timeline::{FaultIndex, Interval, ResolvedFault};
+use crate::load::clock::convert_ms_to_us;
 
 /// Covers a real network's paths that are slightly faster than the topology says.
 const TOLERANCE_US: i64 = 1_000;

@@ -1,11 +1,11 @@
 //! The two kinds of evidence about an intent, and their encoding in the checker's temporary files.
 
-use crate::load::history::{Attempt, RECORD_BYTES, Record};
 use bytes::{Buf, BufMut};
-use quorate_protocol::{Digest, IntentKey, Signature, Slot};
+use quorate_types::{Digest, IntentKey, Signature, Slot};
 
 use crate::checker::clock_offset::ClockOffset;
 use crate::checker::partition::PartitionRecord;
+use crate::load::history::{Attempt, RECORD_BYTES, Record};
 
 /// What the ledger did with an arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,16 +6,16 @@
 use std::collections::HashSet;
 use std::sync::OnceLock;
 
-use crate::load::history::RequestContent;
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use quorate_protocol::{Request, RequestFlags, Slot};
 use quorate_simulated_ledger::market::{AccountClass, Market, SAMPLE_POSITION_COUNT, corrupt_prices};
 use quorate_simulated_ledger::store::matches_stored_digest;
 use quorate_transaction::{
     Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body, parse_transaction,
 };
+use quorate_types::{Request, RequestFlags, Slot};
 
 use crate::checker::evidence::Arrival;
+use crate::load::history::RequestContent;
 
 /// The ledger's slots, and what an executor must build from each.
 pub struct ExpectedTransactions {

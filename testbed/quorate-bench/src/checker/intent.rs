@@ -1,9 +1,8 @@
 //! Checks every promise for one intent.
 
-use crate::load::history::{Header, Purpose, Response, SignaturePrefix};
 use quorate_cluster::FaultKind;
 use quorate_config::Topology;
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 
 use crate::checker::availability::Availability;
 use crate::checker::certificate::{Delays, PriceSource, Reachability, Submission};
@@ -13,6 +12,7 @@ use crate::checker::expected::ExpectedTransactions;
 use crate::checker::statistics::Findings;
 use crate::checker::timeline::FaultIndex;
 use crate::checker::violation::{Violation, ViolationKind};
+use crate::load::history::{Header, Purpose, Response, SignaturePrefix};
 
 /// The wall clock and the monotonic clock of one machine are read separately, and times are cut to microseconds.
 const CLOCK_READ_TOLERANCE_US: i64 = 100;

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use quorate_config::ExecutorConfig;
 use quorate_ledger::{RejectionCause, Verdict as LedgerVerdict};
-use quorate_protocol::IntentKey;
 use quorate_simulated_ledger::market::Market;
 use quorate_simulated_ledger::{LedgerRecords, RPC_SENDER_INDEX};
 use quorate_transaction::{MessageBuilder, StrategyRegistry};
+use quorate_types::IntentKey;
 
 use crate::checker::evidence::{Arrival, Verdict};
 use crate::checker::expected::ExpectedTransactions;

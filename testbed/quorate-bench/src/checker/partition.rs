@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 
 const BUFFER_BYTES: usize = 64 << 10;
 

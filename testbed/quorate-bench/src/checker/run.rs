@@ -2,12 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use crate::load::clock::{convert_ms_to_us, convert_seconds_to_us};
-use crate::load::history::{Header, HistoryReader, RECORD_BYTES, Record};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use quorate_cluster::DroppedSubmission;
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 use rayon::prelude::*;
 
 use crate::checker::availability::Availability;
@@ -20,6 +18,8 @@ use crate::checker::partition::{Partitions, join_by_key};
 use crate::checker::report::CheckReport;
 use crate::checker::statistics::{Figures, Findings, create_seconds_table};
 use crate::checker::timeline::{FaultIndex, Interval, Timeline};
+use crate::load::clock::{convert_ms_to_us, convert_seconds_to_us};
+use crate::load::history::{Header, HistoryReader, RECORD_BYTES, Record};
 
 /// About 70 MB in memory with the attempts' arrivals.
 const ATTEMPTS_PER_PARTITION: u64 = 250_000;

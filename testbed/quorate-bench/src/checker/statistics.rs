@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::load::history::{Purpose, Response};
-use crate::load::workload::Workload;
 use parking_lot::Mutex;
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 
 use crate::checker::deadline::MAX_PAUSED_SEND_COUNT;
 use crate::checker::evidence::{Observation, Verdict};
@@ -13,6 +11,8 @@ use crate::checker::intent::Intent;
 use crate::checker::latency::LatencyDistribution;
 use crate::checker::timeline::Interval;
 use crate::checker::violation::{Violation, ViolationKind};
+use crate::load::history::{Purpose, Response};
+use crate::load::workload::Workload;
 
 const MAX_LISTED_VIOLATIONS_PER_KIND: usize = 100;
 /// A trigger that reaches the SDK later shows that the generator has fallen behind.

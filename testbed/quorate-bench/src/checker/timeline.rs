@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use crate::load::clock::convert_ms_to_us;
 use anyhow::{Context, ensure};
 use quorate_cluster::{Fault, FaultKind};
 use quorate_config::Topology;
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 use serde::{Deserialize, Serialize};
+
+use crate::load::clock::convert_ms_to_us;
 
 const FORMAT_VERSION: u32 = 1;
 const BUCKET_US: i64 = 1_000_000;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use quorate_ledger::{LedgerAddresses, LedgerReply, RemoteLedger};
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 
 use crate::load::clock::{Clock, ClockSample};
 use crate::load::history::{HistorySender, Record};

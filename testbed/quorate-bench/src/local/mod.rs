@@ -10,26 +10,25 @@ mod saturation;
 mod sign_time;
 mod timeline;
 
-pub use report::BenchReport;
-
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, ensure};
+use quorate_cluster::{ClusterOptions, LocalCluster};
+use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
+use quorate_simulated_ledger::LedgerRecords;
+pub use report::BenchReport;
+
+use self::monitor::Measurements;
+use self::run_directory::RunDirectory;
 use crate::checker::{CheckOptions, Timeline, check_ledger};
 use crate::load::clock::{Clock, convert_seconds_to_us};
 use crate::load::generator::{DrainPlan, Generator, GeneratorSettings, Protocol, RereadWindow, Run};
 use crate::load::history::Header;
 use crate::load::schedule::SlotGrid;
 use crate::load::workload::Workload;
-use anyhow::{Context, ensure};
-use quorate_cluster::{ClusterOptions, LocalCluster};
-use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
-use quorate_simulated_ledger::LedgerRecords;
-
-use self::monitor::Measurements;
-use self::run_directory::RunDirectory;
 use crate::support::{RESEND_TIMEOUT, register_cancellation, sleep_until, write_json};
 
 const DROPPED_SUBMISSIONS_FILE_NAME: &str = "dropped-submissions";
@@ -106,7 +105,7 @@ impl Session<'_> {
     }
 }
 
-/// Runs `workload`, checks every intent and returns the report. Progress goes to standard error.
+/// Runs `workload`, checks every intent and returns the report. PersistentState goes to standard error.
 pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<BenchReport> {
     let is_cancelled = register_cancellation()?;
     let directory = RunDirectory::create(&options.work_dir, options.keep)?;

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 use std::mem::MaybeUninit;
 use std::sync::atomic::AtomicBool;
 
-use crate::checker::{Restart, compute_mean};
-use crate::load::generator::Run;
 use quorate_cluster::{NetworkCounters, ProcessUsage, TimelineEventKind, TrafficClass};
 use quorate_simulated_ledger::VerdictCounts;
 use serde::Serialize;
@@ -13,6 +11,8 @@ use serde::Serialize;
 use super::Session;
 use super::cpu_ticks::CpuTicks;
 use super::timeline::convert_ns_to_ms;
+use crate::checker::{Restart, compute_mean};
+use crate::load::generator::Run;
 use crate::support::sleep_until;
 
 const READINESS_INTERVAL_US: i64 = 20_000;
@@ -117,7 +117,7 @@ fn sample_usage(session: &Session, run: &Run) -> anyhow::Result<Option<(Totals, 
         let rss_bytes = totals.processes.iter().map(|process| (process.name.clone(), process.rss_bytes)).collect();
         samples.push(MemorySample { second, rss_bytes });
         if second >= next_progress_s {
-            session.print_progress(run.get_progress());
+            session.print_progress(run.get_persistent_state());
             next_progress_s += progress_interval_s;
         }
         if second >= duration_s {

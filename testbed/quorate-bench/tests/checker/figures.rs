@@ -3,7 +3,7 @@
 use quorate_bench::checker::{Summary, Timeline, ViolationKind};
 use quorate_bench::load::history::{Attempt, Purpose, Response};
 use quorate_cluster::FaultKind;
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 
 use crate::scenario::*;
 

@@ -4,7 +4,7 @@ use quorate_bench::checker::ViolationKind::*;
 use quorate_bench::checker::{Arrival, Verdict};
 use quorate_bench::load::history::{Attempt, Purpose, Response, SignaturePrefix};
 use quorate_cluster::FaultKind;
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 
 use crate::scenario::*;
 
@@ -60,7 +60,7 @@ fn invalid_signature_of_the_right_message_is_reported_even_if_the_ledger_accepte
     let mut arrival = scenario.build_arrival(&trigger, EU_CENTRAL_1, 1042.0, false);
     arrival.signature.0[40] ^= 1;
     bytes[1..65].copy_from_slice(&arrival.signature.0);
-    arrival.digest = quorate_protocol::Digest::from_transaction(&bytes);
+    arrival.digest = quorate_types::Digest::from_transaction(&bytes);
     scenario.add_arrival(trigger, arrival);
     scenario.assert_violations(&[WrongBytes]);
 }

@@ -12,11 +12,11 @@ use quorate_bench::load::history::{
 };
 use quorate_bench::load::workload::{ActionKind, Workload};
 use quorate_cluster::{DroppedSubmission, Fault, FaultKind};
-use quorate_protocol::{BuiltTransaction, IntentKey, Request, RequestFlags, Slot};
 use quorate_simulated_ledger::market::{Market, corrupt_prices, get_testbed_limits};
 use quorate_transaction::{
     FeePayer, SlotWindow, StrategyRegistry, TransactionBuilder, TransactionOptions, encode_body,
 };
+use quorate_types::{BuiltTransaction, IntentKey, Request, RequestFlags, Slot};
 
 pub const ORIGIN_MS: f64 = 1_800_000_000_000.0;
 /// The slot that ends at the origin.

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use quorate_ledger::get_unix_time_ns;
-use quorate_protocol::{ExecutorIndex, ExecutorSet};
 use quorate_shim::{ShimFaults, ignore_missing};
+use quorate_types::{ExecutorIndex, ExecutorSet};
 
 use super::supervisor::Supervisor;
 use crate::active_fault::{ActiveFault, FaultId};

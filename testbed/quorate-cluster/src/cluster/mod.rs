@@ -19,22 +19,21 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::emulator::{Lateness, TrafficClass};
 use anyhow::{Context, Result, ensure};
-use parking_lot::{Mutex, MutexGuard};
-use quorate_config::{ClientConfig, ExecutorConfig, Topology};
-use quorate_protocol::{ExecutorIndex, ExecutorSet};
-use quorate_shim::ignore_missing;
-
 pub use cpu_plan::{CpuPlan, PlannedLoad};
 pub use description::{ClusterDescription, ExecutorDescription, LedgerDescription};
 pub(crate) use directory::ClusterDirectory;
 pub use options::ClusterOptions;
+use parking_lot::{Mutex, MutexGuard};
+use quorate_config::{ClientConfig, ExecutorConfig, Topology};
+use quorate_shim::ignore_missing;
+use quorate_types::{ExecutorIndex, ExecutorSet};
 use supervisor::{Supervisor, resolve_program};
 pub use usage::{ProcessRole, ProcessUsage};
 pub use validator::ValidatorOptions;
 
 use crate::active_fault::{FaultId, resolve_names};
+use crate::emulator::{Lateness, TrafficClass};
 use crate::fault::Fault;
 use crate::network::{NetworkCounters, NetworkLayout};
 use crate::node_proxy::{NodeFault, NodeProxies};

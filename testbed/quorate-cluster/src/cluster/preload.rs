@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use quorate_config::ExecutorConfig;
-use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{MAX_EXECUTOR_COUNT, Progress, StorePosition};
 use quorate_storage::{
     DataDirectory, Log, LogListener, RecordBatch, StorageError, Ticket, create_preloaded_outcome, preload,
 };
+use quorate_types::MAX_EXECUTOR_COUNT;
+use quorate_wire::{LogRecord, PersistentState, StorePosition};
 
 /// The intents have the ids that `quorate_storage::to_preloaded_intent_id` gives for `0..intent_count`.
 pub fn preload_intents(configs: &[ExecutorConfig], intent_count: u64) -> Result<()> {
@@ -22,14 +22,14 @@ pub fn preload_intents(configs: &[ExecutorConfig], intent_count: u64) -> Result<
 /// every outcome from each peer.
 fn record_shared_history(directory: &DataDirectory, outcome_count: u64) -> Result<()> {
     let position = StorePosition { outcome_count, ..StorePosition::default() };
-    let progress = Progress {
+    let progress = PersistentState {
         copy_positions: [position; MAX_EXECUTOR_COUNT],
         starts: vec![position],
         outcome_count,
-        ..Progress::from_init()
+        ..PersistentState::from_init()
     };
     let mut batch = RecordBatch::new();
-    batch.push_with(|output| LogRecord::Progress(Box::new(progress)).encode(output));
+    batch.push_with(|output| LogRecord::PersistentState(Box::new(progress)).encode(output));
     let (log, _) = Log::open(directory, SilentListener)?;
     log.append(&batch);
     Ok(log.sync()?)

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use quorate_ledger::get_unix_time_ns;
-use quorate_protocol::ExecutorIndex;
 use quorate_shim::{PendingSnapshot, list_tree};
+use quorate_types::ExecutorIndex;
 
 use super::LocalCluster;
 use super::supervisor::Supervisor;

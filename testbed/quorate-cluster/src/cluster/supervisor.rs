@@ -8,16 +8,16 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::emulator::ControlClient;
 use anyhow::{Context, Result, ensure};
 use quorate_config::{ClientConfig, ExecutorConfig};
-use quorate_protocol::{ExecutorIndex, ExecutorSet};
 use quorate_shim::{Shim, ignore_missing};
+use quorate_types::{ExecutorIndex, ExecutorSet};
 
 use super::directory::ClusterDirectory;
 use super::readiness::POLLING_INTERVAL;
 use super::{ClusterDescription, ClusterOptions, ExecutorDescription, LedgerDescription};
 use crate::active_fault::ActiveFault;
+use crate::emulator::ControlClient;
 use crate::fault::FaultKind;
 use crate::network::NetworkLayout;
 use crate::process::{Launcher, ManagedProcess};

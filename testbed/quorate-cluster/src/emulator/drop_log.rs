@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 use quorate_ledger::wire::Datagram;
-use quorate_protocol::{Digest, IntentKey, Signature};
 use quorate_transaction::parse_transaction;
+use quorate_types::{Digest, IntentKey, Signature};
 
 use crate::emulator::clock::ClockReading;
 

@@ -1,11 +1,11 @@
 //! The conditions of a path as a function of the active faults.
 
-use crate::emulator::Conditions;
 use quorate_config::Topology;
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 
 use super::{LedgerTraffic, Node, PathRole};
 use crate::active_fault::ActiveFault;
+use crate::emulator::Conditions;
 use crate::fault::FaultKind;
 
 fn convert_to_us(duration_ms: f64) -> u64 {

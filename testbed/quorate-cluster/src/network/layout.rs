@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
+use anyhow::Result;
+use quorate_config::{ExecutorAddresses, ExecutorPlan, LedgerAddresses, Topology};
+use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
+
+use super::{LedgerTraffic, Node, PathRole};
 use crate::emulator::{
     LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
 };
-use anyhow::Result;
-use quorate_config::{ExecutorAddresses, ExecutorPlan, LedgerAddresses, Topology};
-use quorate_protocol::{ExecutorIndex, MAX_EXECUTOR_COUNT};
-
-use super::{LedgerTraffic, Node, PathRole};
 
 pub struct NetworkLayout {
     pub plan: Plan,

@@ -3,13 +3,13 @@
 mod conditions;
 mod layout;
 
-use crate::emulator::PathCounters;
-use quorate_config::Topology;
-use quorate_protocol::ExecutorIndex;
-use serde::Serialize;
-
 pub use conditions::compute_conditions;
 pub use layout::NetworkLayout;
+use quorate_config::Topology;
+use quorate_types::ExecutorIndex;
+use serde::Serialize;
+
+use crate::emulator::PathCounters;
 
 /// An end of a path that may cross regions.
 #[derive(Clone, Copy, Debug, PartialEq)]

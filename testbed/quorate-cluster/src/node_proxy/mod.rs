@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 use serde_json::Value;
 use tokio::runtime::Runtime;
 

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use quorate_ledger::{RemoteLedger, StateMessage, get_unix_time_ns};
-use quorate_protocol::Slot;
 use quorate_simulated_ledger::{Ledger, LedgerRecords, LedgerSettings, settings};
+use quorate_types::Slot;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

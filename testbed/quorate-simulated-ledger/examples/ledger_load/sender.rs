@@ -7,12 +7,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_ledger::{LedgerAddresses, LedgerReply, RemoteLedger, Submission, Verdict};
-use quorate_protocol::{IntentKey, Request, RequestFlags};
 use quorate_simulated_ledger::Genesis;
 use quorate_simulated_ledger::market::{ActionKind, Market, get_testbed_limits};
 use quorate_transaction::{
     FeePayer, SlotUpdate, SlotWindow, Snapshot, StrategyRegistry, TransactionBuilder, TransactionOptions, encode_body,
 };
+use quorate_types::{IntentKey, Request, RequestFlags};
 use rand::Rng;
 
 use crate::probe::get_phase_index;

@@ -1,8 +1,8 @@
 //! Realistic actions for a load generator.
 
-use quorate_protocol::Slot;
 use quorate_transaction::builtin::Swap;
 use quorate_transaction::{AccountMeta, Action, DEFAULT_STRATEGY_VERSION, TargetWeight};
+use quorate_types::Slot;
 
 use crate::market::addresses::{Namespace, derive_address};
 use crate::market::random::{Sequence, Stream};

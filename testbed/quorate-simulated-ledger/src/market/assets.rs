@@ -1,8 +1,8 @@
 //! Assets and their prices.
 
-use quorate_protocol::Slot;
 use quorate_transaction::builtin::{Asset, BASIS_POINTS, OraclePrice, PricedAsset};
 use quorate_transaction::{Account, Address};
+use quorate_types::Slot;
 
 use crate::market::addresses::{Namespace, derive_address};
 use crate::market::random::{Random, Stream};

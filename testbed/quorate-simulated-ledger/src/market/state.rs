@@ -1,9 +1,9 @@
 //! The market's state at a slot, and its change from one slot to the next.
 
-use quorate_protocol::Slot;
 use quorate_transaction::builtin::{ASSET_REGISTRY, Asset, AssetRegistry, OraclePrice, PricedAsset};
 use quorate_transaction::programs::{LOOKUP_TABLE_PROGRAM, TOKEN_PROGRAM};
 use quorate_transaction::{Account, Address, BLOCKHASH_HISTORY_SLOTS, Hash, SlotUpdate, Snapshot, encode_lookup_table};
+use quorate_types::Slot;
 use sha2::{Digest, Sha256};
 
 use crate::market::addresses::extract_index;

@@ -1,8 +1,8 @@
 //! The contents of positions and portfolios.
 
-use quorate_protocol::Slot;
 use quorate_transaction::Account;
 use quorate_transaction::builtin::{BASIS_POINTS, Balance, Portfolio, Position};
+use quorate_types::Slot;
 
 use crate::market::addresses::{Namespace, derive_address};
 use crate::market::random::Stream;

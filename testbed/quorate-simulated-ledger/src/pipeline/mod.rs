@@ -23,8 +23,8 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use quinn_udp::RecvMeta;
 use quorate_ledger::Verdict;
-use quorate_protocol::IntentKey;
 use quorate_transaction::{Hash, MAX_TRANSACTION_BYTES};
+use quorate_types::IntentKey;
 use tokio::sync::oneshot;
 
 use crate::store::Arrival;

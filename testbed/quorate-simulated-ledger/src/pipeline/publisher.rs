@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
 
-use crate::market::Market;
 use anyhow::Result;
 use bytes::Bytes;
 use quorate_ledger::Block;
 use quorate_ledger::wire::FeedFrame;
-use quorate_protocol::Slot;
 use quorate_transaction::SlotUpdate;
+use quorate_types::Slot;
 use tokio::sync::watch;
 
 use crate::ChainOptions;
+use crate::market::Market;
 use crate::store::{History, IndexWriter};
 
 /// A slot whose last frame is synced.

@@ -13,9 +13,8 @@ use ed25519_zebra::batch::{Item, Verifier};
 use hashbrown::HashSet;
 use parking_lot::Mutex;
 use quorate_ledger::{RejectionCause, Verdict};
-use quorate_protocol::{Digest, Signature};
 use quorate_transaction::{Address, ParseError, ParsedTransaction, RecordMemo, parse_transaction};
-use quorate_types::RecordEntry;
+use quorate_types::{Digest, RecordEntry, Signature};
 
 use super::{Batch, CheckedSubmission, VerifiedBatch, VerifierQueue};
 use crate::store::Arrival;

@@ -1,7 +1,7 @@
 //! The methods that read landed transactions. They block on the disk.
 
-use quorate_protocol::{Signature, Slot};
 use quorate_transaction::{Address, decode_intent_address, parse_transaction};
+use quorate_types::{Signature, Slot};
 use serde_json::{Value, json};
 
 use super::RpcResult;

@@ -1,6 +1,6 @@
 //! Positional parameters, and the options object that follows them.
 
-use quorate_protocol::Slot;
+use quorate_types::Slot;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};

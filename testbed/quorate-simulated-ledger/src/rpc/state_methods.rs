@@ -1,8 +1,8 @@
 //! The methods that read the state at the newest block with the requested commitment.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorate_protocol::Slot;
 use quorate_transaction::{Address, Hash};
+use quorate_types::Slot;
 use serde_json::{Value, json};
 
 use super::RpcResult;

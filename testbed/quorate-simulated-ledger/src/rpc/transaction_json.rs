@@ -2,16 +2,16 @@
 //!
 //! The ledger executes nothing, so every transaction succeeds, has no log and leaves all balances unchanged.
 
-use crate::market::Market;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorate_protocol::Slot;
 use quorate_transaction::programs::MEMO_PROGRAM;
 use quorate_transaction::{Address, MessageVersion, ParsedTransaction, parse_transaction};
+use quorate_types::Slot;
 use serde_json::{Value, json};
 
 use super::error::{self, RpcError};
 use super::parameters::{Encoding, Options, TransactionDetails, format_base58};
 use crate::ledger::LedgerView;
+use crate::market::Market;
 
 /// The programs whose data RPC nodes report as a transaction's memo.
 const MEMO_PROGRAMS: [Address; 3] = [

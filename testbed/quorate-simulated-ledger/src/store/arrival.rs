@@ -3,9 +3,8 @@
 use bytes::{Buf, BufMut};
 use quorate_ledger::wire::{DecodeError, decode_record, encode_record, take_array};
 use quorate_ledger::{Block, BlockEntry, Verdict};
-use quorate_protocol::{Digest, Execution, IntentKey, Signature, Slot};
 use quorate_transaction::Address;
-use quorate_types::RecordEntry;
+use quorate_types::{Digest, Execution, IntentKey, RecordEntry, Signature, Slot};
 
 /// The sender index of a transaction that arrived through JSON-RPC.
 pub const RPC_SENDER_INDEX: u8 = u8::MAX;

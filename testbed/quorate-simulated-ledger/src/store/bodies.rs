@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::{Buf, BufMut};
 use quorate_ledger::wire::take_slice;
-use quorate_protocol::Digest;
 use quorate_transaction::MAX_TRANSACTION_BYTES;
+use quorate_types::Digest;
 
 const DIRECTORY_NAME: &str = "bodies";
 /// The smallest limit other than zero.

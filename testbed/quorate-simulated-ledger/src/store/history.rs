@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use quorate_protocol::{Signature, Slot};
+use quorate_types::{Signature, Slot};
 
 use super::{Arrival, BodyReader, FrameReader, SlotIndex, to_time_ms};
 

@@ -6,8 +6,8 @@
 
 use bytes::{Buf, BufMut};
 use quorate_ledger::wire::{DecodeError, take_slice};
-use quorate_protocol::Slot;
 use quorate_transaction::Address;
+use quorate_types::Slot;
 
 use super::Arrival;
 

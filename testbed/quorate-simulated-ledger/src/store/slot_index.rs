@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use bytes::{Buf, BufMut};
 use quorate_ledger::BlockEntry;
-use quorate_protocol::{Signature, Slot};
+use quorate_types::{Signature, Slot};
 
 const SLOTS_FILE_NAME: &str = "slots.index";
 const SIGNATURES_FILE_NAME: &str = "signatures.index";

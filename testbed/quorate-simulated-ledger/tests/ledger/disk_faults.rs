@@ -7,9 +7,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quorate_ledger::{LedgerAddresses, LedgerReply, RemoteLedger, StateMessage, Submission, Verdict};
-use quorate_protocol::{IntentKey, Slot};
 use quorate_shim::{Shim, ShimFaults};
 use quorate_simulated_ledger::Ledger;
+use quorate_types::{IntentKey, Slot};
 use tempfile::TempDir;
 
 use crate::fixture::*;

@@ -7,11 +7,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use quorate_ledger::{Block, LedgerReply, Receipt, RemoteLedger, Submission, Verdict};
-use quorate_protocol::{IntentKey, Signature, Slot};
 use quorate_simulated_ledger::market::Market;
 use quorate_simulated_ledger::{Ledger, LedgerSettings};
 use quorate_transaction::programs::MEMO_PROGRAM;
 use quorate_transaction::{FeePayer, encode_intent_address, parse_transaction};
+use quorate_types::{IntentKey, Signature, Slot};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorate_protocol::{Request, RequestFlags};
 use quorate_simulated_ledger::market::{get_lookup_table_address, get_testbed_limits};
 use quorate_simulated_ledger::{LedgerRecords, RPC_SENDER_INDEX};
 use quorate_transaction::builtin::ASSET_REGISTRY;
@@ -11,6 +10,7 @@ use quorate_transaction::programs::build_transfer_instruction;
 use quorate_transaction::{
     AccountMeta, Action, Address, SlotWindow, StrategyRegistry, TransactionBuilder, TransactionOptions, encode_body,
 };
+use quorate_types::{Request, RequestFlags};
 use serde_json::{Value, json};
 
 use crate::fixture::*;

@@ -3,10 +3,9 @@
 use std::fs;
 
 use quorate_ledger::{RejectionCause, Verdict};
-use quorate_protocol::{Digest, IntentKey, Signature};
 use quorate_simulated_ledger::store::*;
 use quorate_transaction::Address;
-use quorate_types::RecordEntry;
+use quorate_types::{Digest, IntentKey, RecordEntry, Signature};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;

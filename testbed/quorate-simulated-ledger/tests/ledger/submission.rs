@@ -6,10 +6,9 @@ use std::net::UdpSocket;
 use quorate_ledger::RejectionCause::*;
 use quorate_ledger::wire::Datagram;
 use quorate_ledger::{BlockEntry, LedgerReply, StateMessage, Verdict, get_unix_time_ns};
-use quorate_protocol::Digest;
 use quorate_simulated_ledger::LedgerRecords;
 use quorate_transaction::{SlotUpdate, Snapshot};
-use quorate_types::Slot;
+use quorate_types::{Digest, Slot};
 
 use crate::fixture::*;
 

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use quorate_protocol::node::Damaged;
-use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{IntentKey, Outcome, OutcomeStatus, Progress, Slot};
+use quorate_types::{IntentKey, Outcome, OutcomeStatus, Slot};
+use quorate_wire::{Damaged, LogRecord, PersistentState};
 use rand::Rng;
 
 use crate::RollbackScope;
@@ -23,12 +22,15 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// Repeats the newest progress as a release without [`Progress::incomplete_sequences`] would have logged it.
+    /// Repeats the newest progress as a release without [`PersistentState::incomplete_sequences`] would have logged it.
     pub fn remove_incomplete_sequences(&mut self) {
-        if let Some(LogRecord::Progress(progress)) =
-            self.read_records().0.into_iter().rfind(|record| matches!(record, LogRecord::Progress(_)))
+        if let Some(LogRecord::PersistentState(progress)) =
+            self.read_records().0.into_iter().rfind(|record| matches!(record, LogRecord::PersistentState(_)))
         {
-            self.append_record(&LogRecord::Progress(Box::new(Progress { incomplete_sequences: None, ..*progress })));
+            self.append_record(&LogRecord::PersistentState(Box::new(PersistentState {
+                incomplete_sequences: None,
+                ..*progress
+            })));
         }
     }
 

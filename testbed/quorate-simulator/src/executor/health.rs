@@ -1,7 +1,7 @@
 //! Passes a process's observations to the health monitor, on which the rules for stale state depend.
 
-use quorate_protocol::node::Driver;
-use quorate_protocol::{HealthInput, HealthMonitor};
+use quorate_membership::{HealthInput, HealthMonitor};
+use quorate_wire::{Ledger, StopFlag};
 
 use super::Process;
 

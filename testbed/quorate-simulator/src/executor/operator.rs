@@ -1,6 +1,6 @@
 //! What an operator changes in a running process: the emergency stop and the fee payers.
 
-use quorate_protocol::node::Driver;
+use quorate_wire::StopFlag;
 
 use super::Process;
 use super::driver::Output;

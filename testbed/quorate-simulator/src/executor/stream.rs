@@ -8,8 +8,8 @@ use std::rc::Rc;
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::{Either, select};
-use quorate_protocol::node::{CatchUpStream, Driver};
-use quorate_protocol::wire::CatchUpFrame;
+use quorate_recovery::CatchUpStream;
+use quorate_wire::{CatchUpFrame, Clock};
 
 use super::Input;
 use super::driver::{Output, SimulatedDriver};

@@ -11,8 +11,9 @@ use futures::channel::mpsc::unbounded;
 use futures::channel::oneshot;
 use futures::task::LocalSpawnExt;
 use futures::{FutureExt, StreamExt};
-use quorate_protocol::node::{BlockEntry, BlockReadError, CopyCounts, Driver, Task};
-use quorate_protocol::{CatchUpReply, CatchUpRequest, CatchUpScope, ExecutorIndex, ExecutorSet, Phase, Slot};
+use quorate_node::{BlockEntry, BlockReadError, CopyCounts, Task};
+use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
+use quorate_wire::{CatchUpReply, CatchUpRequest, CatchUpScope, Clock, Phase};
 
 use super::driver::Output;
 use super::stream::{SimulatedStream, Socket};

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt;
 
 use quorate_bench::load::workload::Workload;
-use quorate_protocol::IntentKey;
+use quorate_types::IntentKey;
 
 use crate::checkers::{Violation, check_history};
 use crate::{History, MS, SECOND};

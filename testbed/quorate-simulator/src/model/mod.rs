@@ -7,7 +7,8 @@
 
 mod state;
 
-use quorate_protocol::{ExecutorIndex, ExecutorSet, Quorums, Record, RefusalReason, Slot, Tally, UnsyncedRecord};
+use quorate_rules::{Quorums, Record, Tally, UnsyncedRecord};
+use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::state::{Ballot, RESTARTING, Recovery, State, VERSION_COUNT, create_version};

@@ -1,9 +1,7 @@
 //! The state of the model, in a compact and ordered form, and the tallies that it gives.
 
-use quorate_protocol::{
-    Close, Digest, ExecutorIndex, ExecutorSet, Fingerprint, Incarnation, Incarnations, LogSequence, Record,
-    RefusalReason, RequestHash, Slot, Tally, UnsyncedRecord, Version, Vote,
-};
+use quorate_rules::{Close, Incarnation, Incarnations, LogSequence, Record, Tally, UnsyncedRecord, Version, Vote};
+use quorate_types::{Digest, ExecutorIndex, ExecutorSet, Fingerprint, RefusalReason, RequestHash, Slot};
 
 /// The executor that may restart.
 pub const RESTARTING: ExecutorIndex = 0;

@@ -1,6 +1,6 @@
 //! Sequences of faults that independent draws would seldom produce. The generator adds its other faults on top.
 
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 use rand::Rng;
 
 use super::Scenario;

@@ -6,7 +6,7 @@
 use std::num::NonZeroU8;
 
 use quorate_config::Topology;
-use quorate_protocol::{ExecutorSet, RequestFlags, TokenId};
+use quorate_types::{ExecutorSet, RequestFlags, TokenId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

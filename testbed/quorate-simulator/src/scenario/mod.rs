@@ -5,7 +5,7 @@ mod generator;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use quorate_protocol::{Answer, ExecutorSet};
+use quorate_types::{Answer, ExecutorSet};
 
 use crate::checkers::{CLOCK_ERROR_US, Guarantee, Violation, check_history};
 use crate::{Fault, History, MS, SECOND, Settings, Trigger, World};

@@ -1,7 +1,7 @@
 //! The right answer, and the right stored outcomes, in cases that once had wrong ones.
 
-use quorate_protocol::{Answer, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::{Answer, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 
 use crate::fixture::*;
 

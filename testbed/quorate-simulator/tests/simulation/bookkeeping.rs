@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU8;
 
-use quorate_protocol::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 use quorate_simulator::{
     ActionKind, CapSettings, ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology,
 };
+use quorate_types::{Answer, ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags, TokenId};
 
 use crate::fixture::*;
 
@@ -186,7 +186,7 @@ fn voter_that_overlooks_a_landing_and_restarts_counts_it_once() {
     world.fire_trigger(&create_capped_trigger(0, B));
     // B syncs a followed slot past the landing, and restarts before its comparison of landings can find that.
     let has_passed_landing = |world: &World| {
-        let followed_slot = world.find_coordinator(B).unwrap().get_progress().followed_slot;
+        let followed_slot = world.find_tracker(B).unwrap().get_persistent_state().followed_slot;
         world.get_history().ledger.landings.first().is_some_and(|landing| landing.slot <= followed_slot)
     };
     assert!(world.wait_until(TIMEOUT_US, has_passed_landing));
@@ -209,7 +209,7 @@ fn refusal_that_leaves_the_retention_during_a_recovery_refunds_its_charge() {
     world.run_for(100 * MS);
     let outage = world.apply_fault(FaultKind::Kill.with_targets([B]));
     assert!(await_outcome(&mut world, call).get_signature().is_none() && find_voters(&world).contains(B));
-    // B copies the refusal, and cannot complete its recovery. Its second start adopts the peers' retention floor.
+    // B copies the refusal, and cannot complete its recovery. Its second start adopts the peers' retention watermark.
     world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[D, E]) }.with_targets([B]));
     world.apply_fault(FaultKind::BlockLag { delay_us: 30 * SECOND }.with_targets([B]));
     world.undo_fault(outage);
@@ -337,7 +337,7 @@ fn settlement_keeps_its_token_and_its_reason_through_restarts() {
 
 /// The others lose their disks, so no report has the landing.
 #[test]
-fn voter_whose_blocks_trail_its_retention_floor_counts_the_landing_that_they_show() {
+fn voter_whose_blocks_trail_its_retention_watermark_counts_the_landing_that_they_show() {
     let topology = create_topology(&[1; 3], |_, _| 10);
     let cap = create_capped_settings(100).cap;
     let mut world = start_world(Settings { cap, retention_slots: Some(10), ..Settings::new(1, topology) });

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::wire::LogRecord;
-use quorate_protocol::{BuildError, BuildId, MAX_BUILD_BATCH_COUNT, Request, Shard};
+use quorate_types::{BuildError, Request};
+use quorate_voting::{BuildId, MAX_BUILD_BATCH_COUNT, Shard};
+use quorate_wire::LogRecord;
 
 use crate::fixture::{D, E, create_settings};
 use crate::load::run_timeline;
@@ -47,7 +48,7 @@ fn failure_while_backups_are_deferred_costs_no_trigger() {
 
 fn take_builds(shard: &mut Shard<(), StubNode>) -> Vec<(BuildId, Request)> {
     let mut builds = Vec::new();
-    shard.take_steps();
+    shard.advance_state();
     shard.take_builds(MAX_BUILD_BATCH_COUNT, |id, request| builds.push((id, request.clone())));
     builds
 }
@@ -82,7 +83,7 @@ fn only_the_result_of_the_running_attempt_leads_to_a_vote() {
     let [(second_id, _)] = take_builds(&mut shard).try_into().unwrap();
     for (id, expected_vote_count) in [(first_id, 0), (second_id, 1)] {
         shard.handle_builds(vec![(id, Ok(build_transaction(&request)))]);
-        shard.take_steps();
+        shard.advance_state();
         let is_vote =
             |entry: &&LogRecord| matches!(entry, LogRecord::Intent { record, .. } if !record.ballots.is_empty());
         assert_eq!(shard.effects.log_records.iter().filter(is_vote).count(), expected_vote_count);

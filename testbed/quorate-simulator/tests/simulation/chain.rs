@@ -1,8 +1,8 @@
 //! The guarantees hold on a chain with skipped slots, forks, delayed finality and failures, and its checks can fail.
 
-use quorate_protocol::Answer;
 use quorate_simulator::checkers::{Guarantee, check_history};
 use quorate_simulator::{ChainSettings, FaultKind, MS, RunReport, Scenario, Settings, Trigger};
+use quorate_types::Answer;
 
 use crate::fixture::*;
 

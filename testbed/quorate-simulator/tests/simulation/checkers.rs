@@ -1,8 +1,9 @@
 //! Each checker reports a history that breaks its guarantee.
 
-use quorate_protocol::{Answer, Event, ExecutorSet, OutcomeStatus, RefusalReason};
 use quorate_simulator::checkers::{Guarantee, check_history};
 use quorate_simulator::{History, IntentHistory, SECOND, StopEvent, Trigger};
+use quorate_types::{Answer, ExecutorSet, OutcomeStatus, RefusalReason};
+use quorate_voting::Event;
 
 use crate::fixture::*;
 

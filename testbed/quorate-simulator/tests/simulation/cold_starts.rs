@@ -1,7 +1,8 @@
 //! Which disks start a cluster, and what a waiting recovery costs.
 
-use quorate_protocol::{ExecutorIndex, ExecutorSet, Outcome, RecoveryWait};
+use quorate_membership::RecoveryWait;
 use quorate_simulator::{ActionKind, FaultId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_types::{ExecutorIndex, ExecutorSet, Outcome};
 
 use crate::fixture::*;
 
@@ -28,7 +29,7 @@ fn check_service(world: &mut World, executors: &[ExecutorIndex], expected: Outco
 }
 
 fn get_wait(world: &World, index: ExecutorIndex) -> Option<RecoveryWait> {
-    world.find_coordinator(index).unwrap().get_recovery_wait()
+    world.find_tracker(index).unwrap().get_recovery_wait()
 }
 
 #[test]
@@ -98,7 +99,7 @@ fn unverified_store_copies_every_active_peer_before_it_serves() {
     world.apply_fault(FaultKind::SlowDisk { delay_us: 300 * MS }.with_targets([E]));
     world.undo_fault(outage);
     assert!(world.wait_until(TIMEOUT_US, |world| world.find_active_executors().contains(A)));
-    assert_eq!(world.find_coordinator(A).unwrap().get_uncopied_peers(), ExecutorSet::EMPTY);
+    assert_eq!(world.find_tracker(A).unwrap().get_uncopied_peers(), ExecutorSet::EMPTY);
 }
 
 #[test]
@@ -307,7 +308,7 @@ fn executor_whose_stalled_disk_blocks_a_recovery_exits() {
         world.apply_fault(FaultKind::SlowDisk { delay_us }.with_targets([A]));
         kill_executors(&mut world, &[E]);
         restart_executor(&mut world, C, FaultKind::Kill);
-        assert!(world.wait_until(40 * SECOND, |world| world.find_coordinator(A).is_none()), "delay_us={delay_us}");
+        assert!(world.wait_until(40 * SECOND, |world| world.find_tracker(A).is_none()), "delay_us={delay_us}");
         check_service(&mut world, &[B, C, D], outcome);
     }
 }

@@ -2,8 +2,8 @@
 
 use std::num::NonZeroU8;
 
-use quorate_protocol::{Answer, ExecutorIndex};
 use quorate_simulator::{CallId, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology};
+use quorate_types::{Answer, ExecutorIndex};
 
 use crate::fixture::*;
 

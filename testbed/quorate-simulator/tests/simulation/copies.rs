@@ -1,7 +1,8 @@
 //! How far and from which peers an executor copies outcomes.
 
-use quorate_protocol::{ExecutorIndex, Phase};
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::ExecutorIndex;
+use quorate_wire::Phase;
 
 use crate::fixture::*;
 
@@ -36,11 +37,14 @@ fn copy_positions_follow_a_store_that_is_being_refilled() {
     world.apply_fault(FaultKind::SlowDisk { delay_us: 10 * SECOND }.with_targets([D, E]));
     restart_executor(&mut world, A, FaultKind::Wipe);
     world.run_for(5 * SECOND);
-    let refilling = world.find_coordinator(A).unwrap();
+    let refilling = world.find_tracker(A).unwrap();
     assert_eq!(refilling.get_phase(), Phase::Rebuilding);
     for peer in [B, C] {
-        let position = world.find_coordinator(peer).unwrap().get_progress().copy_positions[A];
-        assert_eq!((position.incarnation, position.outcome_count), (refilling.get_progress().incarnations.0[A], 10));
+        let position = world.find_tracker(peer).unwrap().get_persistent_state().copy_positions[A];
+        assert_eq!(
+            (position.incarnation, position.outcome_count),
+            (refilling.get_persistent_state().incarnations.0[A], 10)
+        );
     }
     finish_run(&mut world);
 }
@@ -55,7 +59,7 @@ fn long_comparison_advances_in_parts_and_skips_no_refusal() {
     world.apply_fault(FaultKind::Delay { delay_us: 600 * MS, jitter_us: 0 }.with_targets([E]));
     world.undo_fault(partition);
     let get_compared_count = |world: &World, peer: ExecutorIndex| {
-        world.find_coordinator(E).unwrap().create_catch_up_reply(peer).refusal_positions[peer].outcome_count
+        world.find_tracker(E).unwrap().create_catch_up_reply(peer).refusal_positions[peer].outcome_count
     };
     assert!(world.wait_until(TIMEOUT_US, |world| get_compared_count(world, A) > 0));
     let stored_count = world.list_outcomes(E).len() as u64;
@@ -66,7 +70,7 @@ fn long_comparison_advances_in_parts_and_skips_no_refusal() {
     finish_run(&mut world);
 }
 
-/// Evaluates the condition of `Watermark::find_gap` on E's coordinator.
+/// Evaluates the condition of `Watermark::find_gap` on E's tracker.
 #[test]
 fn export_watermark_implies_every_earlier_refusal() {
     let mut world = start_world(create_settings());
@@ -76,7 +80,7 @@ fn export_watermark_implies_every_earlier_refusal() {
     let call = world.fire_trigger(&Trigger { action: ActionKind::HealthyLiquidation, ..create_trigger(A) });
     let refusal = await_outcome(&mut world, call);
     let counts = ALL.map(|index| world.list_outcomes(index).len() as u64);
-    let slot = world.find_coordinator(A).unwrap().get_progress().followed_slot + 3;
+    let slot = world.find_tracker(A).unwrap().get_persistent_state().followed_slot + 3;
     assert_eq!(counts, [1, 1, 1, 0, 0]);
     let call = world.fire_trigger(&Trigger { intent_number: 1, ..create_trigger(A) });
     await_outcome(&mut world, call);
@@ -86,15 +90,15 @@ fn export_watermark_implies_every_earlier_refusal() {
     world.apply_fault(FaultKind::SlowDisk { delay_us: 3 * SECOND }.with_targets([B, C]));
     world.undo_fault(wipe);
     world.run_for(2 * SECOND);
-    assert_eq!(world.find_coordinator(A).unwrap().get_phase(), Phase::Rebuilding);
+    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Rebuilding);
     world.apply_fault(FaultKind::Delay { delay_us: 40 * MS, jitter_us: 0 }.with_targets([B, C]));
     world.undo_fault(partition);
     let has_no_gap = |world: &World| {
-        let coordinator = world.find_coordinator(E).unwrap();
+        let tracker = world.find_tracker(E).unwrap();
         let peers = to_set(&[A, B, C, D]);
-        let compared = peers.filter(|peer| coordinator.get_peer_status(peer).compared_outcome_count >= counts[peer]);
-        (peers - coordinator.get_view().inactive).len() >= 2
-            && coordinator.get_progress().followed_slot >= slot
+        let compared = peers.filter(|peer| tracker.get_peer_status(peer).compared_outcome_count >= counts[peer]);
+        (peers - tracker.get_view().inactive).len() >= 2
+            && tracker.get_persistent_state().followed_slot >= slot
             && compared.len() >= 2
     };
     assert!(world.wait_until(8 * SECOND, has_no_gap));
@@ -111,8 +115,8 @@ fn measure_recovery_us(fault: Option<FaultKind>) -> u64 {
     refuse_intents(&mut world, 20_000);
     restart_executor(&mut world, A, FaultKind::Wipe);
     let start_us = world.get_time_us();
-    assert!(world.wait_until(SECOND, |world| world.find_coordinator(A).is_some_and(|own| own.is_copying_bulk())));
-    assert_eq!(world.find_coordinator(A).unwrap().get_phase(), Phase::Rebuilding);
+    assert!(world.wait_until(SECOND, |world| world.find_tracker(A).is_some_and(|own| own.is_copying_bulk())));
+    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Rebuilding);
     fault.map(|kind| world.apply_fault(kind.with_targets([B])));
     assert!(world.wait_until(60 * SECOND, |world| world.find_active_executors().contains(A)));
     world.get_time_us() - start_us
@@ -135,7 +139,7 @@ fn empty_disk_is_no_source_of_a_cold_start() {
     world.apply_fault(FaultKind::Kill.with_targets([D, E]));
     restart_executor(&mut world, B, FaultKind::Kill);
     world.run_for(10 * SECOND);
-    assert_eq!(world.find_coordinator(A).unwrap().get_phase(), Phase::Rebuilding);
+    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Rebuilding);
     assert_eq!(world.find_active_executors(), to_set(&[C]));
     finish_run(&mut world);
 }

@@ -1,7 +1,8 @@
 //! Damaged outcomes, and the refill of an empty disk.
 
-use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, Outcome, Phase, RequestFlags};
 use quorate_simulator::{FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, Outcome, RequestFlags};
+use quorate_wire::Phase;
 
 use crate::fixture::*;
 
@@ -123,7 +124,7 @@ fn interrupted_copy_resumes_after_a_restart() {
     let outcomes = land_intents(&mut world, 10);
     restart_executor(&mut world, A, FaultKind::Wipe);
     let get_copied_count =
-        |world: &World| world.find_coordinator(A).unwrap().get_progress().copy_positions[B].outcome_count;
+        |world: &World| world.find_tracker(A).unwrap().get_persistent_state().copy_positions[B].outcome_count;
     // Its other sources sync their logs before they reply, so B is first.
     let delay = world.apply_fault(FaultKind::SlowDisk { delay_us: 500 * MS }.with_targets([C, D, E]));
     assert!(world.wait_until(TIMEOUT_US, |world| get_copied_count(world) == 10));
@@ -183,12 +184,12 @@ fn recovering_peer_does_not_prove_an_outcome_absent_while_another_peer_is_down()
     world.undo_fault(outage);
     // B and C are two witnesses. D would be the third, but its slow disk keeps it in recovery.
     let slow_disk = world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets([D]));
-    let is_recovering = |world: &World| world.find_coordinator(D).unwrap().get_phase() == Phase::Recovering;
+    let is_recovering = |world: &World| world.find_tracker(D).unwrap().get_phase() == Phase::Recovering;
     assert!(world.wait_until(TIMEOUT_US, is_recovering));
     let start_us = world.get_time_us();
     while is_recovering(&world) {
         // The count includes the hash that D inherits from A.
-        let inherited_count = world.find_coordinator(D).unwrap().get_progress().inherited_damage.len();
+        let inherited_count = world.find_tracker(D).unwrap().get_persistent_state().inherited_damage.len();
         assert_eq!(world.count_damaged_outcomes() - inherited_count, 1, "A has dropped its damaged record");
         assert!(world.get_time_us() < start_us + 3 * TIMEOUT_US, "D has not recovered");
         world.run_for(10 * MS);
@@ -401,7 +402,7 @@ fn damaged_outcome_is_repaired_from_the_log_without_any_peer() {
 fn refill_waits_for_the_details_that_only_a_paused_source_has() {
     let mut world = land_intent_without_nearest_peers();
     [C, D].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::Wipe));
-    let is_rebuilding = |world: &World, index| world.find_coordinator(index).unwrap().get_phase() == Phase::Rebuilding;
+    let is_rebuilding = |world: &World, index| world.find_tracker(index).unwrap().get_phase() == Phase::Rebuilding;
     assert!(world.wait_until(SECOND, |world| is_rebuilding(world, C) && is_rebuilding(world, D)));
     let pause = world.apply_fault(FaultKind::Pause.with_targets([E]));
     world.run_for(8 * SECOND);

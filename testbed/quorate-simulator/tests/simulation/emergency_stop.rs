@@ -1,7 +1,7 @@
 //! A stop that a majority has confirmed is final.
 
-use quorate_protocol::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 use quorate_simulator::{FaultKind, MS, SECOND, Settings, StopEvent, Trigger, World, create_topology};
+use quorate_types::{ExecutorIndex, ExecutorSet, OutcomeStatus, RefusalReason};
 
 use crate::fixture::*;
 
@@ -119,14 +119,14 @@ fn count_sends_after_stop(cut_peers: &[ExecutorIndex]) -> usize {
     let cut = world.apply_fault(FaultKind::LinkPartition { peers: to_set(cut_peers) }.with_targets([E]));
     world.run_for(200 * MS);
     stop_executors(&mut world, &[A, B, C]);
-    let is_stop_known = world.find_coordinator(E).unwrap().get_view().is_majority_stopped;
+    let is_stop_known = world.find_tracker(E).unwrap().get_view().is_majority_stopped;
     assert!(is_stop_known || cut_peers.contains(&D), "cut_peers={cut_peers:?}");
     world.undo_fault(failure);
     world.run_for(10 * SECOND);
     let send_count = get_intent(&world).sends.len();
     world.set_stopped(to_set(&[A, B, C]), false);
     world.run_for(SECOND);
-    assert!(ALL.iter().all(|&index| !world.find_coordinator(index).unwrap().get_view().is_majority_stopped));
+    assert!(ALL.iter().all(|&index| !world.find_tracker(index).unwrap().get_view().is_majority_stopped));
     world.undo_fault(cut);
     finish_run(&mut world);
     send_count
@@ -150,7 +150,7 @@ fn relayed_stop_ends_the_sends_before_the_lease_does() {
     world.run_for(50 * MS);
     world.apply_fault(FaultKind::LinkPartition { peers: to_set(&[A, B, C]) }.with_targets([E]));
     world.set_stopped(to_set(&[A, B, C]), true);
-    assert!(world.wait_until(200 * MS, |world| world.find_coordinator(E).unwrap().get_view().is_majority_stopped));
+    assert!(world.wait_until(200 * MS, |world| world.find_tracker(E).unwrap().get_view().is_majority_stopped));
     world.undo_fault(failure);
     world.run_for(3 * SECOND);
     assert_eq!(get_intent(&world).sends.len(), 0);
@@ -331,7 +331,7 @@ fn executor_that_is_refilling_its_disk_confirms_a_stop() {
     let call = world.fire_trigger(&create_trigger(A));
     await_outcome(&mut world, call);
     restart_executor(&mut world, E, FaultKind::Wipe);
-    let find_bulk_source = |world: &World| world.find_coordinator(E)?.get_bulk_source();
+    let find_bulk_source = |world: &World| world.find_tracker(E)?.get_bulk_source();
     assert!(world.wait_until(TIMEOUT_US, |world| find_bulk_source(world).is_some()));
     // The other sources' lists of keys wait for the bulk.
     world.apply_fault(FaultKind::SlowDisk { delay_us: 4 * SECOND }.with_targets(find_bulk_source(&world)));

@@ -1,7 +1,7 @@
 //! A fee payer that is added just before a power loss, and retired during it, stays watched.
 
-use quorate_protocol::ExecutorIndex;
 use quorate_simulator::{ActionKind, FaultId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_types::ExecutorIndex;
 
 use crate::fixture::*;
 

@@ -1,9 +1,9 @@
-use quorate_protocol::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome};
 use quorate_simulator::checkers::check_history;
 use quorate_simulator::{
     CallId, FaultId, FaultKind, IntentHistory, RollbackScope, SECOND, Scenario, Settings, Trigger, World,
     create_topology,
 };
+use quorate_types::{Answer, ExecutorIndex, ExecutorSet, IntentKey, Outcome};
 
 pub const A: ExecutorIndex = 0;
 pub const B: ExecutorIndex = 1;

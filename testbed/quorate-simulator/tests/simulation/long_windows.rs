@@ -1,7 +1,8 @@
 //! An intent whose window outlasts its bytes is refused when they expire.
 
-use quorate_protocol::{MAX_ROUND_COUNT, OutcomeStatus, RefusalReason};
+use quorate_rules::MAX_ROUND_COUNT;
 use quorate_simulator::{CallId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_types::{OutcomeStatus, RefusalReason};
 
 use crate::fixture::*;
 

@@ -1,7 +1,7 @@
 //! An executor counts the landings that it has missed, before the peers' sums can supply them.
 
-use quorate_protocol::TokenId;
 use quorate_simulator::{CapSettings, ChainSettings, FaultId, FaultKind, MS, SECOND, Settings, Trigger, World};
+use quorate_types::TokenId;
 
 use crate::fixture::*;
 use crate::sequencer::{create_capped_trigger, start_capped_world, sum_transfers};

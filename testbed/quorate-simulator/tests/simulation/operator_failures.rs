@@ -1,7 +1,8 @@
 //! Failures that operators of similar systems have reported.
 
-use quorate_protocol::{Answer, Event, ExecutorSet, OutcomeStatus, RefusalReason, RequestFlags};
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Scenario, Settings, Trigger};
+use quorate_types::{Answer, ExecutorSet, OutcomeStatus, RefusalReason, RequestFlags};
+use quorate_voting::Event;
 use rayon::prelude::*;
 
 use crate::fixture::*;

@@ -1,7 +1,7 @@
 //! An executor that does not see a landing in its blocks never causes a refusal.
 
-use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags};
 use quorate_simulator::{ActionKind, CallId, FaultId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_types::{ExecutorIndex, OutcomeStatus, RefusalReason, RequestFlags};
 
 use crate::fixture::*;
 
@@ -146,7 +146,7 @@ fn two_executors_get_past_a_gap_with_the_landings_of_three_peers() {
     // The other three could prove the refusal by themselves.
     let slot = world.find_node_state(C).unwrap().newest_slot;
     let has_passed_gap = |world: &World| {
-        [A, B].iter().all(|&index| world.find_coordinator(index).unwrap().get_progress().followed_slot > slot)
+        [A, B].iter().all(|&index| world.find_tracker(index).unwrap().get_persistent_state().followed_slot > slot)
     };
     assert!(world.wait_until(TIMEOUT_US, has_passed_gap));
     world.apply_fault(FaultKind::FailedSend { fraction: 1.0 }.with_targets(ALL));

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::wire::Message;
-use quorate_protocol::{
-    ActionHash, Answer, ExecutorSet, Lookup, Outcome, OutcomeStatus, PendingReason, RefusalReason, Request,
-    RequestFlags, Shard, Signature,
-};
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Trigger};
+use quorate_types::{
+    ActionHash, Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason, Request, RequestFlags,
+    Signature,
+};
+use quorate_voting::Shard;
+use quorate_wire::{Lookup, Message};
 
 use crate::fixture::*;
 use crate::lost_skip::StubNode;
@@ -39,7 +40,7 @@ fn acknowledge_outcome(shard: &mut Shard<u64, StubNode>) {
     for peer in [B, C, D, E] {
         shard.handle_message(peer, Message::OutcomeAcknowledgement { head: get_key().into() });
     }
-    shard.take_steps();
+    shard.advance_state();
 }
 
 #[test]
@@ -48,15 +49,15 @@ fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged
     for (is_acknowledged, expected) in [(true, Answer::Final { outcome, is_conflict: false }), (false, pending)] {
         let mut shard = create_shard(Some(outcome));
         shard.handle_client_query(get_key(), None, 0, 0);
-        shard.take_steps();
+        shard.advance_state();
         if is_acknowledged {
             acknowledge_outcome(&mut shard);
         }
         shard.set_time(SECOND);
-        shard.take_steps();
+        shard.advance_state();
         assert!(!shard.has_intent(get_key()));
         shard.handle_client_query(get_key(), None, 1, 0);
-        shard.take_steps();
+        shard.advance_state();
         assert_eq!(shard.answers, [(0, pending), (1, expected)]);
     }
 }
@@ -67,7 +68,7 @@ fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
     let mut shard = create_shard(Some(bare));
     for waiter in 0..4 {
         shard.handle_client_query(get_key(), None, waiter, 0);
-        shard.take_steps();
+        shard.advance_state();
         match waiter {
             0 => acknowledge_outcome(&mut shard),
             2 => {
@@ -80,7 +81,7 @@ fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
         }
         shard.effects.messages.clear();
         shard.set_time((waiter + 1) * SECOND);
-        shard.take_steps();
+        shard.advance_state();
         assert!(!shard.has_intent(get_key()));
     }
     let expected = [bare, bare, complete].map(|outcome| Answer::Final { outcome, is_conflict: false });
@@ -95,12 +96,12 @@ fn denial_answers_the_reads_before_its_query_and_no_later_one() {
     for (waiter, now_us) in (0..).zip(times_us) {
         shard.set_time(now_us);
         shard.handle_client_query(get_key(), None, waiter, SECOND);
-        shard.take_steps();
+        shard.advance_state();
     }
     for (peer, query_id) in [(B, 10), (C, 20), (D, 30)] {
-        shard.handle_message(peer, Message::NoRecord { key: get_key(), query_id, retention_floor: 0 });
+        shard.handle_message(peer, Message::NoRecord { key: get_key(), query_id, retention_watermark: 0 });
     }
-    shard.take_steps();
+    shard.advance_state();
     shard.answers.sort_by_key(|answer| answer.0);
     assert_eq!(shard.answers, [(0, Answer::Unknown), (1, Answer::Unknown)]);
 }
@@ -114,7 +115,7 @@ fn landing_without_an_action_is_answered_once_a_peer_names_it_although_all_have_
     assert!(matches!(shard.effects.messages[..], [(_, Message::Outcome { is_ingress: true, .. }, _)]));
     let outcome = create_landing(Some(ActionHash(1)));
     shard.handle_message(B, Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false });
-    shard.take_steps();
+    shard.advance_state();
     assert_eq!(shard.answers, [(0, Answer::Final { outcome, is_conflict: false })]);
 }
 

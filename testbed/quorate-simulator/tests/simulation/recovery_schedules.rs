@@ -1,7 +1,8 @@
 //! Schedules that each break a plausible simplification of the protocol. Two more are in `lost_skip`.
 
-use quorate_protocol::{ExecutorSet, OutcomeStatus, Phase, RefusalReason};
 use quorate_simulator::{ActionKind, FaultKind, MS, Pin, SECOND, Trigger};
+use quorate_types::{ExecutorSet, OutcomeStatus, RefusalReason};
+use quorate_wire::Phase;
 
 use crate::fixture::*;
 
@@ -69,7 +70,7 @@ fn clone_and_original_never_both_complete_a_certificate() {
         world.run_for(20 * MS);
     }
 
-    assert!(world.is_clone_active(A) && world.find_coordinator(A).is_none());
+    assert!(world.is_clone_active(A) && world.find_tracker(A).is_none());
     let landings = &world.get_history().ledger.landings;
     let has_landed = |action| landings.iter().any(|landing| landing.transaction.action_number == action as u8);
     assert!(has_landed(ActionKind::Liquidation) && has_landed(ActionKind::Instructions), "each side had its turn");
@@ -93,7 +94,7 @@ fn undetected_rollback_with_lagging_scanners_lands_once() {
     world.run_for(5 * SECOND);
     let repin = world.fire_trigger(&create_trigger(D));
     world.run_for(5 * SECOND);
-    assert_eq!(world.find_coordinator(A).unwrap().get_phase(), Phase::Recovering, "A has met an unknown landing");
+    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Recovering, "A has met an unknown landing");
 
     finish_run(&mut world);
     assert_eq!(count_landings(&world), 1);
@@ -108,7 +109,7 @@ fn rollback_that_a_peer_can_prove_needs_a_quorum_of_active_peers() {
     world.apply_fault(FaultKind::Kill.with_targets([B, C]));
     restart_executor(&mut world, A, to_rollback(backup));
     world.run_for(10 * SECOND);
-    assert_eq!(world.find_coordinator(A).unwrap().get_phase(), Phase::Rebuilding);
+    assert_eq!(world.find_tracker(A).unwrap().get_phase(), Phase::Rebuilding);
     finish_run(&mut world);
 }
 

@@ -1,7 +1,7 @@
 //! All executors give one refusal the same reason.
 
-use quorate_protocol::{ExecutorIndex, OutcomeStatus, RefusalReason};
 use quorate_simulator::{ActionKind, FaultKind, MS, SECOND, Trigger, World};
+use quorate_types::{ExecutorIndex, OutcomeStatus, RefusalReason};
 
 use crate::collisions::start_global_world;
 use crate::fixture::*;

@@ -1,7 +1,8 @@
 //! One schedule for each bug in the journal that a script reaches.
 
-use quorate_protocol::{Answer, Phase};
 use quorate_simulator::{FaultKind, MS, Pin, SECOND, Settings, Trigger};
+use quorate_types::Answer;
+use quorate_wire::Phase;
 
 use crate::fixture::*;
 
@@ -90,8 +91,8 @@ fn unknown_landing_does_not_wait_for_a_rebuilding_peer() {
     world.undo_all_faults();
     world.apply_fault(FaultKind::Kill.with_targets([C]));
     world.run_for(5 * SECOND);
-    let coordinator = world.find_coordinator(D).unwrap();
-    assert!(coordinator.get_phase() == Phase::Recovering && coordinator.get_progress().has_unknown_landing);
+    let tracker = world.find_tracker(D).unwrap();
+    assert!(tracker.get_phase() == Phase::Recovering && tracker.get_persistent_state().has_unknown_landing);
     finish_run(&mut world);
 }
 
@@ -101,7 +102,7 @@ fn crash_directly_after_activation_leaves_the_disk_complete() {
         let mut world = start_world(Settings { seed, checkpoint_interval_us: MS, ..create_settings() });
         world.apply_fault(FaultKind::SlowDisk { delay_us: 25 * MS }.with_targets([A]));
         restart_executor(&mut world, A, FaultKind::Kill);
-        assert!(world.wait_until(TIMEOUT_US, |world| world.find_coordinator(A).unwrap().get_phase() == Phase::Active));
+        assert!(world.wait_until(TIMEOUT_US, |world| world.find_tracker(A).unwrap().get_phase() == Phase::Active));
         world.run_for(2 * seed * MS);
         world.apply_fault(FaultKind::Kill.with_targets([D, E]));
         restart_executor(&mut world, A, FaultKind::PowerLoss);

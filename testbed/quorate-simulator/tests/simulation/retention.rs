@@ -1,7 +1,7 @@
 //! A retention that only some executors have.
 
-use quorate_protocol::{Answer, RequestFlags, TokenId};
 use quorate_simulator::{ChainSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World, create_topology};
+use quorate_types::{Answer, RequestFlags, TokenId};
 
 use crate::fixture::*;
 
@@ -45,7 +45,7 @@ fn retention_of_one_executor_deletes_nothing_at_the_others() {
             await_activation(&mut world, index);
             world.run_for(3 * SECOND);
             // The gateway takes an absent outcome from this slot on for one that never was.
-            assert!(world.find_node_state(index).unwrap().retention_floor > outcome.pinned_slot.unwrap());
+            assert!(world.find_node_state(index).unwrap().retention_watermark > outcome.pinned_slot.unwrap());
             for reader in others {
                 let call = world.fire_trigger(&Trigger { flags, is_query: true, ..create_trigger(reader) });
                 assert_eq!(await_outcome(&mut world, call).status, outcome.status, "kind={kind:?} reader={reader}");
@@ -104,7 +104,7 @@ fn executor_without_a_retention_copies_the_kept_refusals_before_it_adopts_the_fl
     world.run_for(15 * SECOND);
     finish_run(&mut world);
     let bound_slot = world.list_outcomes(D)[0].pinned_slot.unwrap();
-    assert!(world.wait_until(TIMEOUT_US, |world| world.find_node_state(E).unwrap().retention_floor > bound_slot));
+    assert!(world.wait_until(TIMEOUT_US, |world| world.find_node_state(E).unwrap().retention_watermark > bound_slot));
     assert_eq!(world.list_outcomes(E).len(), 1);
 }
 
@@ -158,7 +158,7 @@ fn intent_that_is_accepted_at_the_edge_of_the_retention_is_refused_and_not_dropp
     let mut calls = Vec::new();
     for intent_number in 0..20 {
         let state = world.find_node_state(A).unwrap();
-        let pin = Pin::Default(state.retention_floor as i64 - state.pin_slot as i64);
+        let pin = Pin::Default(state.retention_watermark as i64 - state.pin_slot as i64);
         calls.push(world.fire_trigger(&Trigger { intent_number, pin, flags: SLOT_BOUND, ..create_trigger(A) }));
         world.run_for(100 * MS);
     }

@@ -1,7 +1,7 @@
 //! An identical clone of A forms a quorum with D and E, across a partition from the original, B and C.
 
-use quorate_protocol::ExecutorIndex;
 use quorate_simulator::{ActionKind, FaultId, FaultKind, MS, SECOND, Trigger, World};
+use quorate_types::ExecutorIndex;
 
 use crate::fixture::*;
 
@@ -25,7 +25,7 @@ fn count_id_landings(world: &World, intent_number: u64) -> usize {
 }
 
 fn is_suspended(world: &World, index: ExecutorIndex) -> bool {
-    world.find_coordinator(index).unwrap().get_view().has_second_quorum
+    world.find_tracker(index).unwrap().get_view().has_second_quorum
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn clone_of_an_executor_of_a_busy_cluster_lands_nothing() {
 
     world.undo_fault(partition);
     world.run_for(SECOND);
-    assert!(world.find_coordinator(A).is_none(), "the original has exited");
+    assert!(world.find_tracker(A).is_none(), "the original has exited");
     let call = world.fire_trigger(&Trigger { intent_number: 80, ..create_trigger(D) });
     assert!(await_outcome(&mut world, call).get_signature().is_some());
     finish_run(&mut world);

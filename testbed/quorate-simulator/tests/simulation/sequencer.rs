@@ -1,7 +1,7 @@
 //! Concurrent intents near a cap.
 
-use quorate_protocol::{ExecutorIndex, TokenId};
 use quorate_simulator::{CapSettings, FaultKind, MS, Pin, SECOND, Settings, Trigger, World};
+use quorate_types::{ExecutorIndex, TokenId};
 
 use crate::fixture::*;
 

@@ -1,7 +1,8 @@
 //! The first start on the data of a release whose log has no digest of the store.
 
-use quorate_protocol::{ExecutorIndex, ExecutorSet, IntentKey, RecoveryWait, RequestFlags, TokenId};
+use quorate_membership::RecoveryWait;
 use quorate_simulator::{FaultId, FaultKind, SECOND, Settings, Trigger, World};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, RequestFlags, TokenId};
 
 use crate::fixture::*;
 
@@ -60,7 +61,7 @@ fn peer_that_returns_after_the_upgrade_lists_no_shared_key() {
     assert_eq!(world.get_history().listed_key_count, earlier_count);
     // The comparisons have ended, so a further start awaits no peer.
     restart_executor(&mut world, A, FaultKind::Kill);
-    assert!(world.find_coordinator(A).unwrap().get_uncopied_peers().is_empty());
+    assert!(world.find_tracker(A).unwrap().get_uncopied_peers().is_empty());
 }
 
 #[test]
@@ -88,7 +89,7 @@ fn three_stores_that_lack_a_landing_wait_for_a_third_reply() {
         for _ in 0..2 {
             world.run_for(40 * SECOND);
             assert_eq!(world.find_active_executors(), ExecutorSet::EMPTY);
-            let wait = world.find_coordinator(A).unwrap().get_recovery_wait();
+            let wait = world.find_tracker(A).unwrap().get_recovery_wait();
             assert_eq!(wait, Some(RecoveryWait::MissingLanding { slot, missing: to_set(&[D, E]) }));
             [A, B, C].into_iter().for_each(|index| restart_executor(&mut world, index, FaultKind::PowerLoss));
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use quorate_protocol::{Delivery, Priority};
+use quorate_wire::{Delivery, Priority};
 
 use super::simulation::{Bottleneck, DELAY_MS, PAYLOAD_BYTES, Simulation, create_settings, get_send_time_ms};
 use crate::{LinkLoad, StreamPacer};

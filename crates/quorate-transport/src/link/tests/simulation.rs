@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use quorate_protocol::Delivery;
+use quorate_wire::Delivery;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

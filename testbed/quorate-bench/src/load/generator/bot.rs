@@ -11,8 +11,7 @@ use quorate_client::{
     FireOptions, Intent, IntentStatus, Observer,
 };
 use quorate_config::{ClientConfig, Topology};
-use quorate_protocol::{RefusalReason, Slot};
-
+use quorate_types::{RefusalReason, Slot};
 use tokio::net::TcpStream;
 
 use super::Protocol;

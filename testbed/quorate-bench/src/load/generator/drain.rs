@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use quorate_cluster::{FaultKind, ScheduledFault};
-use quorate_protocol::ExecutorSet;
+use quorate_types::ExecutorSet;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -225,7 +225,7 @@ impl Run {
 mod tests {
     use std::path::Path;
 
-    use quorate_protocol::RefusalReason;
+    use quorate_types::RefusalReason;
 
     use super::*;
     use crate::load::history::{Header, HistoryWriter, Response};

@@ -15,8 +15,6 @@ mod local_datagrams;
 mod local_link;
 mod pacer;
 
-pub use drain::{DrainPlan, RereadWindow};
-
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,6 +23,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+pub use drain::{DrainPlan, RereadWindow};
 use quorate_config::{ClientConfig, Settings};
 use quorate_scheduling::get_process_cpu_count;
 use quorate_simulated_ledger::market::Market;
@@ -174,7 +173,7 @@ impl Run {
         self.writer.get_sender()
     }
 
-    pub fn get_progress(&self) -> LoadProgress {
+    pub fn get_persistent_state(&self) -> LoadProgress {
         let mut progress = LoadProgress::default();
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.add_progress(&mut progress));
         progress
@@ -202,7 +201,7 @@ impl Run {
     /// Returns when no call is waiting, when `timeout` has passed, or when `is_cancelled` is set.
     fn wait_for_calls(&self, timeout: Duration, is_cancelled: &AtomicBool) {
         let start = Instant::now();
-        while self.get_progress().waiting_count > 0
+        while self.get_persistent_state().waiting_count > 0
             && start.elapsed() < timeout
             && !is_cancelled.load(Ordering::Relaxed)
         {

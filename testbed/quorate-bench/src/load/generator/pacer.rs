@@ -5,8 +5,8 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use quorate_client::Intent;
-use quorate_protocol::Slot;
 use quorate_simulated_ledger::market::Market;
+use quorate_types::Slot;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -17,9 +17,9 @@
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
-use quorate_protocol::{RefusalReason, Signature, Slot};
 use quorate_simulated_ledger::market::Market;
 use quorate_transaction::Action;
+use quorate_types::{RefusalReason, Signature, Slot};
 
 use crate::load::clock::ClockSample;
 use crate::load::workload::ActionKind;

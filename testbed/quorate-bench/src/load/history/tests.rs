@@ -2,7 +2,7 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quorate_protocol::RefusalReason;
+use quorate_types::RefusalReason;
 
 use super::*;
 use crate::load::clock::ClockSample;

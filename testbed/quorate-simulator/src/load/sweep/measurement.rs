@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use quorate_protocol::{ExecutorSet, IntentKey};
+use quorate_types::{ExecutorSet, IntentKey};
 
 use super::oracle::{COST_FACTOR, WINDOW_US};
 use super::scenario::GrayScenario;

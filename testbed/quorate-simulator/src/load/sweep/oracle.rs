@@ -4,7 +4,7 @@
 
 use itertools::Itertools;
 use quorate_bench::load::schedule::compute_burst_rate;
-use quorate_protocol::ExecutorIndex;
+use quorate_types::ExecutorIndex;
 
 use super::scenario::{FaultInterval, GrayScenario, REQUIRED_KBIT_PER_INTENT};
 use crate::fault::compute_conditions;

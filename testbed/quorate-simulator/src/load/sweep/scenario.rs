@@ -5,7 +5,7 @@ use std::fmt::Write;
 use itertools::Itertools;
 use quorate_bench::load::workload::{Load, Phase, Workload};
 use quorate_config::Topology;
-use quorate_protocol::{ExecutorIndex, ExecutorSet};
+use quorate_types::{ExecutorIndex, ExecutorSet};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

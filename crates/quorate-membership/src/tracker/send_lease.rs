@@ -1,0 +1,57 @@
+//! The lease that keeps a paused or cut-off executor from sending after a confirmed emergency stop.
+//!
+//! An active peer without a stop grants it with each heartbeat, from the time of the heartbeat that it echoes. An executor
+//! sends only while a quorum, itself included, has granted it. Any stopped majority has a member in that quorum, which
+//! confirms its stop only once the holder has acknowledged it or the grant has expired.
+
+use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
+use quorate_wire::{Heartbeat, Phase};
+
+use super::MembershipTracker;
+
+/// The grantor's bound on a grant's duration.
+pub const MAX_LEASE_US: u64 = 2_000_000;
+/// The holder's duration. The difference covers slewed clocks.
+const LEASE_US: u64 = 1_700_000;
+
+/// All times are on this executor's monotonic clock.
+#[derive(Default)]
+pub(super) struct SendLease {
+    /// When each peer's grant ends.
+    end_times_us: [u64; MAX_EXECUTOR_COUNT],
+    /// The latest time from which each peer holds a grant of this executor. It is `None` before the first step.
+    grant_times_us: Option<[u64; MAX_EXECUTOR_COUNT]>,
+}
+
+impl MembershipTracker {
+    /// Renews or revokes the grant of `sender`. `echoed_us` is the time of this process's heartbeat that it echoes.
+    pub(super) fn record_grant(&mut self, sender: ExecutorIndex, heartbeat: &Heartbeat, echoed_us: Option<u64>) {
+        let end_us = &mut self.send_lease.end_times_us[sender];
+        if heartbeat.stopped.contains(sender) {
+            *end_us = 0;
+        } else if let Some(echoed_us) = echoed_us.filter(|_| heartbeat.phase == Phase::Active) {
+            *end_us = echoed_us + LEASE_US;
+        }
+    }
+
+    /// Records the grants that the next heartbeats make. An earlier process may have made some until this one's start.
+    pub(super) fn record_grants(&mut self, now_us: u64) {
+        let grant_times_us = self.send_lease.grant_times_us.get_or_insert([now_us; MAX_EXECUTOR_COUNT]);
+        if self.phase == Phase::Active && !self.local.is_stopped {
+            for (grant_us, peer) in grant_times_us.iter_mut().zip(&self.peers) {
+                *grant_us = peer.heartbeat_us.max(*grant_us);
+            }
+        }
+    }
+
+    pub(super) fn has_grant_expired(&self, now_us: u64, holder: ExecutorIndex) -> bool {
+        self.send_lease.grant_times_us.is_some_and(|times_us| now_us >= times_us[holder] + MAX_LEASE_US)
+    }
+
+    /// Returns the time until which enough peers' grants last to form a quorum with this executor.
+    pub(super) fn find_lease_end_us(&self) -> u64 {
+        let mut end_times_us = self.send_lease.end_times_us;
+        end_times_us.sort_unstable();
+        end_times_us[MAX_EXECUTOR_COUNT + 1 - self.cluster.get_quorum_size()]
+    }
+}

@@ -1,0 +1,83 @@
+//! Builds and signs requests of any shards. It holds no shard, so any thread can do it while others run the shards.
+
+use std::sync::atomic::Ordering;
+
+use quorate_types::{BuildError, RefusalReason, Request};
+use quorate_voting::{BuildId, BuildResults, MAX_BUILD_BATCH_COUNT};
+use smallvec::SmallVec;
+
+use crate::{Driver, Node, ShardInput};
+
+struct Build {
+    shard_index: usize,
+    id: BuildId,
+    request: Request,
+}
+
+/// The requests that are signed together.
+pub struct BuildBatch<W> {
+    builds: Vec<Build>,
+    max_count: usize,
+    /// Empty between two calls.
+    inputs: Vec<ShardInput<W>>,
+}
+
+impl<W> BuildBatch<W> {
+    /// `max_count` is at most [`MAX_BUILD_BATCH_COUNT`].
+    pub fn new(max_count: usize) -> Self {
+        Self { builds: Vec::new(), max_count, inputs: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.builds.is_empty()
+    }
+
+    pub(super) fn count_free_lanes(&self) -> usize {
+        self.max_count - self.builds.len()
+    }
+
+    pub(super) fn push(&mut self, shard_index: usize, id: BuildId, request: Request) {
+        self.builds.push(Build { shard_index, id, request });
+    }
+}
+
+impl<D: Driver> Node<D> {
+    /// Returns whether a recurring backlog makes full packets worth a wait at the monotonic time `now_us`.
+    pub fn is_batching(&self, now_us: u64) -> bool {
+        now_us < self.batching_until_us.load(Ordering::Relaxed)
+    }
+
+    /// Empties `batch`, and sends each shard its results.
+    pub fn run_builds(&self, batch: &mut BuildBatch<D::Waiter>) {
+        if batch.is_empty() {
+            return;
+        }
+        let requests: SmallVec<[_; MAX_BUILD_BATCH_COUNT]> = batch.builds.iter().map(|build| &build.request).collect();
+        let mut results = self.build_transactions(&requests).into_iter();
+        drop(requests);
+        for builds in batch.builds.chunk_by(|left, right| left.shard_index == right.shard_index) {
+            let ids = builds.iter().map(|build| build.id);
+            batch.inputs.push(ShardInput::Builds(ids.zip(&mut results).collect()));
+            self.driver.send_to_shard(builds[0].shard_index, &mut batch.inputs);
+        }
+        batch.builds.clear();
+    }
+
+    fn build_transactions(&self, requests: &[&Request]) -> BuildResults {
+        if self.driver.is_stopped() {
+            return requests.iter().map(|_| Err(BuildError::Refused(RefusalReason::Stopped))).collect();
+        }
+        // The builder measures a pin's age against the feed, which may itself be behind the ledger.
+        let oldest_slot = self.ledger_slot.load(Ordering::Relaxed).saturating_sub(self.settings.max_pin_age_slots);
+        let mut results = self.driver.build_transactions(requests);
+        let fee_payers = self.fee_payers.load();
+        for (result, request) in results.iter_mut().zip(requests) {
+            if request.pinned_slot < oldest_slot {
+                *result = Err(BuildError::Refused(RefusalReason::StalePin));
+            } else if result.as_ref().is_ok_and(|built| !fee_payers.usable.contains(&built.fee_payer)) {
+                *result = Err(BuildError::Refused(RefusalReason::FeePayerPending));
+            }
+        }
+        results
+    }
+}

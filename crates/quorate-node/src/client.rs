@@ -1,0 +1,147 @@
+//! The calls of clients, and what they get back.
+
+use std::sync::atomic::Ordering;
+
+use quorate_types::{IntentKey, Request, Slot, TokenId};
+use quorate_wire::{Backup, Rejection, Reply};
+
+use crate::{Driver, Node, ShardInput};
+
+/// Past this many unfinished intents in all shards, new requests are rejected. They take about 2.5 KB each.
+const MAX_UNFINISHED_COUNT: u64 = 400_000;
+
+impl<D: Driver> Node<D> {
+    /// Starts or joins the intent of each request. Its waiter is answered after the given microseconds at the latest.
+    pub fn submit(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>) {
+        self.pass_requests(calls, false);
+    }
+
+    /// Does the same, but only logs each request, which then gets a refusal unless it is submitted in time. Nothing is
+    /// signed, so that submission may have another pin.
+    pub fn record_held_requests(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>) {
+        self.pass_requests(calls, true);
+    }
+
+    fn pass_requests(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>, is_held: bool) {
+        let mut batches = self.create_shard_batches();
+        let is_pin_stale = self.is_pin_stale();
+        let min_pin_slot = self.min_pin_slot.load(Ordering::Relaxed);
+        for (request, waiter, timeout_us) in calls {
+            let has_old_pin =
+                request.pinned_slot < min_pin_slot && request.deadline_ms >= self.get_cluster_time_us() / 1000;
+            match self.check_serving(&request, is_pin_stale || has_old_pin) {
+                Ok(()) => batches
+                    .push(request.key.to_prefix(), ShardInput::ClientRequest { request, waiter, timeout_us, is_held }),
+                Err(rejection) => self.driver.send_reply(waiter, Reply::Rejected(rejection)),
+            }
+        }
+        self.send_to_shards(&mut batches);
+    }
+
+    /// Returns whether a peer that hears this executor can relay its requests to a quorum.
+    pub fn has_relay(&self) -> bool {
+        let (cluster, view) = (&self.cluster, self.get_view());
+        let count_listeners = |relay| {
+            let is_listener = |index| view.inactive.contains(index) || !view.silent_at[index].contains(relay);
+            (cluster.members - view.suspected_at[relay]).filter(is_listener).len()
+        };
+        let mut relays = cluster.find_reachable_peers(&view).iter();
+        !view.has_second_quorum && relays.any(|relay| count_listeners(relay) >= cluster.get_quorum_size())
+    }
+
+    /// Returns whether the default pin is too old for a new intent.
+    pub fn is_pin_stale(&self) -> bool {
+        self.driver.get_monotonic_us() >= self.pin_expiry_us.load(Ordering::Acquire)
+    }
+
+    /// Passes each backup to its shard, where it waits for a peer's forward.
+    pub fn hold_backups(&self, backups: impl IntoIterator<Item = Backup<D::Waiter>>) {
+        let mut batches = self.create_shard_batches();
+        // Only a promotion validates the request, and the admission computes with its deadline before that.
+        let max_deadline_ms = self.get_cluster_time_us() / 1000 + u64::from(u32::MAX);
+        for mut backup in backups {
+            backup.deadline_ms = backup.deadline_ms.min(max_deadline_ms);
+            if self.is_ready() {
+                batches.push(backup.key.to_prefix(), ShardInput::Backup(backup));
+            } else {
+                self.driver.send_reply(backup.waiter, Reply::Rejected(Rejection::Recovering));
+            }
+        }
+        self.send_to_shards(&mut batches);
+    }
+
+    /// Reads an intent. `bound_slot` is the slot of a slot-bound id.
+    pub fn query(&self, key: IntentKey, bound_slot: Option<Slot>, waiter: D::Waiter, timeout_us: u64) {
+        self.start_query(key, waiter, |waiter| ShardInput::ClientQuery {
+            key,
+            bound_slot,
+            settles: false,
+            token: None,
+            waiter,
+            timeout_us,
+        });
+    }
+
+    /// Waits for the outcome of a known intent, and refuses an unknown one without starting it, in the name of `token`.
+    pub fn settle(
+        &self,
+        key: IntentKey,
+        bound_slot: Option<Slot>,
+        token: Option<TokenId>,
+        waiter: D::Waiter,
+        timeout_us: u64,
+    ) {
+        self.start_query(key, waiter, |waiter| ShardInput::ClientQuery {
+            key,
+            bound_slot,
+            settles: true,
+            token,
+            waiter,
+            timeout_us,
+        });
+    }
+
+    fn start_query(
+        &self,
+        key: IntentKey,
+        waiter: D::Waiter,
+        create_input: impl FnOnce(D::Waiter) -> ShardInput<D::Waiter>,
+    ) {
+        if let Err(rejection) = self.check_ready(key) {
+            return self.driver.send_reply(waiter, Reply::Rejected(rejection));
+        }
+        let mut batches = self.create_shard_batches();
+        batches.push(key.to_prefix(), create_input(waiter));
+        self.send_to_shards(&mut batches);
+    }
+
+    pub(super) fn get_max_unfinished_count_per_shard(&self) -> u64 {
+        MAX_UNFINISHED_COUNT / self.settings.shard_count as u64
+    }
+
+    fn check_ready(&self, key: IntentKey) -> Result<(), Rejection> {
+        let load = &self.shard_loads[key.to_prefix().to_shard_index(self.settings.shard_count)];
+        if !self.is_ready() {
+            Err(Rejection::Recovering)
+        } else if self.driver.is_quarantined(key) {
+            Err(Rejection::Damaged)
+        } else if load.get_unfinished_count() > self.get_max_unfinished_count_per_shard() {
+            Err(Rejection::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_serving(&self, request: &Request, is_pin_stale: bool) -> Result<(), Rejection> {
+        self.check_ready(request.key)?;
+        if self.driver.is_stopped() {
+            // A client in doubt resends its request until it has the outcome, and an expired one can get nothing else.
+            let is_expired = request.deadline_ms < self.get_cluster_time_us() / 1000;
+            if is_expired { Ok(()) } else { Err(Rejection::Stopped) }
+        } else if is_pin_stale {
+            Err(Rejection::StaleFeed)
+        } else {
+            Ok(())
+        }
+    }
+}

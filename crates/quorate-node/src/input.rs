@@ -1,0 +1,178 @@
+//! The content of the shards' and the router's queues.
+
+use futures::channel::oneshot;
+use quorate_rules::Incarnations;
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_voting::{BuildId, BuildResult, Event, ReturnedPeers};
+use quorate_wire::{
+    Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Message, Rejection, Reply, StorePosition,
+    Ticket, UnfinishedIntent, UnvotedLanding,
+};
+
+use crate::Driver;
+
+/// A longer queue of a shard takes only input that cannot be repeated, which its source bounds.
+pub(super) const MAX_QUEUE_LENGTH: usize = 200_000;
+
+pub enum ShardInput<W> {
+    /// `waiter` is answered after `timeout_us` at the latest.
+    ClientRequest {
+        request: Request,
+        waiter: W,
+        timeout_us: u64,
+        /// See [`Node::record_held_requests`](super::Node::record_held_requests).
+        is_held: bool,
+    },
+    Backup(Backup<W>),
+    ClientQuery {
+        key: IntentKey,
+        bound_slot: Option<Slot>,
+        /// Whether an unknown intent is refused, rather than reported as unknown.
+        settles: bool,
+        /// The token that such a refusal stores.
+        token: Option<TokenId>,
+        waiter: W,
+        timeout_us: u64,
+    },
+    Message {
+        sender: ExecutorIndex,
+        message: Message,
+    },
+    Incarnations(Box<Incarnations>),
+    /// The log is durable through this ticket.
+    Synced(Ticket),
+    /// A start would detect the loss of any record through this ticket, even after a restore of the disk's files.
+    Protected(Ticket),
+    Receipt {
+        key: IntentKey,
+        slot: Slot,
+    },
+    Lookup {
+        key: IntentKey,
+        stored: Option<Box<Outcome>>,
+    },
+    Builds(Vec<(BuildId, BuildResult)>),
+    /// The state of a new slot is available for builds.
+    NewSlot,
+    Landings {
+        slot: Slot,
+        landings: Vec<Landing>,
+    },
+    /// Every landing through `slot` has been passed on.
+    Block {
+        slot: Slot,
+    },
+    ReturnedPeers(Box<ReturnedPeers>),
+    Restore(UnfinishedIntent),
+    Flush(oneshot::Sender<()>),
+    StartLogEpoch(oneshot::Sender<()>),
+    ListUnfinished(oneshot::Sender<Vec<UnfinishedIntent>>),
+    Activate(oneshot::Sender<()>),
+}
+
+impl<W> ShardInput<W> {
+    /// Returns the key of the intent, if the input is for one that is probably new.
+    pub(super) fn find_new_key(&self) -> Option<IntentKey> {
+        match self {
+            Self::ClientRequest { request, .. } | Self::Message { message: Message::Request { request, .. }, .. } => {
+                Some(request.key)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the prefix of the intent, if the input is for one.
+    pub(super) fn find_prefix(&self) -> Option<KeyPrefix> {
+        match self {
+            Self::ClientRequest { request, .. } => Some(request.key.to_prefix()),
+            Self::Message { message, .. } => Some(message.get_prefix()),
+            Self::Receipt { key, .. } => Some(key.to_prefix()),
+            _ => None,
+        }
+    }
+
+    /// Drops input for which there is no room. A client is told so; a peer repeats its message.
+    pub(super) fn reject(self, driver: &impl Driver<Waiter = W>) {
+        if let Self::ClientRequest { waiter, .. } | Self::ClientQuery { waiter, .. } = self {
+            driver.send_reply(waiter, Reply::Rejected(Rejection::Overloaded));
+        }
+    }
+}
+
+pub enum RouterInput<W> {
+    Message {
+        receivers: ExecutorSet,
+        message: Message,
+        delivery: Delivery,
+    },
+    /// It follows the earlier messages, so `Accepted` means that the peers get the request.
+    Reply(W, Reply),
+    /// An event that concerns the whole executor.
+    Event(IntentKey, Event),
+    /// The shard has appended the outcomes of all landings through `slot` to the log, and has reported their events.
+    Followed {
+        shard_index: usize,
+        slot: Slot,
+    },
+    /// The reply is what the store will hold after its next sync.
+    CreateCheckpoint(oneshot::Sender<Checkpoint>),
+    /// Appends the present progress, raised to these values. The reply is its retention watermark.
+    AppendCheckpoint {
+        /// The checkpoint that a sync of the store has completed, and that sync's count of outcomes.
+        synced: Option<(Box<Checkpoint>, u64)>,
+        retention_watermark: Slot,
+        reply: oneshot::Sender<Slot>,
+    },
+    /// The reply is the position of the first outcome to send, unless this executor is no source.
+    AcceptCatchUp(Box<CatchUpRequest>, oneshot::Sender<Option<StorePosition>>),
+    CopyPosition {
+        peer: ExecutorIndex,
+        position: StorePosition,
+        outcome_count: u64,
+    },
+    /// See [`MembershipTracker::inherit_damage`](quorate_membership::MembershipTracker::inherit_damage).
+    InheritDamage(Vec<u64>, oneshot::Sender<()>),
+    /// See [`MembershipTracker::resolve_damage`](quorate_membership::MembershipTracker::resolve_damage).
+    ResolveDamage {
+        resolved_hashes: Vec<u64>,
+        outcome_count: u64,
+        reply: oneshot::Sender<()>,
+    },
+    /// See [`MembershipTracker::handle_stop_command`](quorate_membership::MembershipTracker::handle_stop_command).
+    RecordStopCommand {
+        is_stopped: bool,
+        reply: oneshot::Sender<()>,
+    },
+    /// See [`MembershipTracker::handle_unvoted_landing`](quorate_membership::MembershipTracker::handle_unvoted_landing).
+    UnvotedLanding(UnvotedLanding),
+    /// See [`PersistentState::uncompared_start`](quorate_wire::PersistentState::uncompared_start).
+    UncomparedLandings(Box<Checkpoint>),
+    /// See [`MembershipTracker::handle_key_page`](quorate_membership::MembershipTracker::handle_key_page).
+    KeyPage {
+        peer: ExecutorIndex,
+        wait_us: u64,
+    },
+    /// See [`MembershipTracker::handle_rescan_result`](quorate_membership::MembershipTracker::handle_rescan_result).
+    RescanResult(Option<Slot>),
+    CreateCatchUpReply(ExecutorIndex, oneshot::Sender<CatchUpReply>),
+    CreateGapRequest(ExecutorIndex, oneshot::Sender<CatchUpRequest>),
+    CatchUpResult(ExecutorIndex, Option<Box<CatchUpReply>>),
+}
+
+/// Items sorted by shard, so that each shard's queue is locked once.
+pub struct ShardBatches<T>(Vec<Vec<T>>);
+
+impl<T> ShardBatches<T> {
+    pub(super) fn new(shard_count: usize) -> Self {
+        Self((0..shard_count).map(|_| Vec::new()).collect())
+    }
+
+    pub fn push(&mut self, prefix: KeyPrefix, item: T) {
+        let shard_index = prefix.to_shard_index(self.0.len());
+        self.0[shard_index].push(item);
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut Vec<T>)> {
+        self.0.iter_mut().enumerate()
+    }
+}

@@ -1,0 +1,294 @@
+//! One executor without I/O. The process and the simulator run this code through a [`Driver`].
+//!
+//! ```text
+//! clients ──▶ Node::submit ──▶ ShardWorker ◀──▶ FrameRouter ◀──▶ peers
+//!                                 ▲  ▲             │
+//!             log, store, ledger ─┘  └── tasks ◀───┘
+//! ```
+//!
+//! A driver gives each [`ShardWorker`] and the [`FrameRouter`] a queue, and calls them with its content. It also runs the
+//! tasks: checkpoints, repairs, both ends of a catch-up, the activation and the block scanner. They are `async` only so
+//! that the simulator can suspend them; the process runs each to completion on a thread of its own.
+
+mod admission;
+mod block_scanner;
+mod builds;
+mod catch_up;
+mod checkpoint;
+mod client;
+mod driver;
+mod input;
+mod logged_requests;
+mod rescan;
+mod retention;
+mod returning_peers;
+mod router;
+mod spending_reports;
+mod stop;
+mod worker;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+pub use block_scanner::BlockEntry;
+pub use builds::BuildBatch;
+pub use catch_up::{CopyCounts, FallbackCoverage};
+use crossbeam_utils::atomic::AtomicCell;
+pub use driver::{Builder, Driver, PeerChannel};
+use futures::channel::oneshot;
+pub use input::{RouterInput, ShardBatches, ShardInput};
+use parking_lot::{Mutex, RwLock};
+use quorate_recovery::Replay;
+use quorate_rules::FeePayerLists;
+use quorate_spending::SpendingMeter;
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, MAX_PIN_AGE_SLOTS, Outcome, Slot};
+use quorate_wire::{Cluster, InheritedDamage, UnfinishedIntent, View};
+pub use rescan::BlockReadError;
+pub use router::{FrameRouter, Task};
+pub use worker::{ShardLoad, ShardWorker};
+
+use self::admission::QuorumPath;
+use self::catch_up::{KeyDigests, LandingDigests};
+use self::logged_requests::LoggedRequests;
+
+#[derive(Clone, Copy, Debug)]
+pub struct NodeSettings {
+    pub shard_count: usize,
+    pub checkpoint_interval_us: u64,
+    /// How many slots the outcomes of slot-bound ids are kept. `None` keeps them forever.
+    pub retention_slots: Option<u64>,
+    /// For how many more slots the intents that were accepted before then can get their outcomes.
+    pub retention_grace_slots: u64,
+    pub max_pin_age_slots: u64,
+    /// The most damaged records in one round of the repair.
+    pub repair_batch_size: usize,
+}
+
+impl NodeSettings {
+    pub fn new(shard_count: usize) -> Self {
+        Self {
+            shard_count,
+            checkpoint_interval_us: 1_000_000,
+            retention_slots: None,
+            retention_grace_slots: retention::RETENTION_GRACE_SLOTS,
+            max_pin_age_slots: MAX_PIN_AGE_SLOTS,
+            repair_batch_size: 65_536,
+        }
+    }
+}
+
+/// The state that the workers, the router and the tasks of one executor publish to each other.
+pub struct Node<D> {
+    driver: D,
+    cluster: Arc<Cluster>,
+    settings: NodeSettings,
+    view: ArcSwap<View>,
+    fee_payers: ArcSwap<FeePayerLists>,
+    shard_loads: Vec<ShardLoad>,
+    /// `None` while this executor has no quorum.
+    quorum_path: AtomicCell<Option<QuorumPath>>,
+    /// Recovery is complete, and the process is not shutting down.
+    is_ready: AtomicBool,
+    /// The newest slot that the ledger has reported, which a lagging feed has not delivered yet.
+    ledger_slot: AtomicU64,
+    /// The newest slot from which this executor can build.
+    feed_slot: AtomicU64,
+    /// The monotonic time from which the default pin is too far behind the ledger for a new intent.
+    pin_expiry_us: AtomicU64,
+    /// Shortly after that time, a request with an older pin than this may have got it as the default. It is otherwise zero.
+    min_pin_slot: AtomicU64,
+    /// See [`NodeState::retention_watermark`].
+    client_watermark: AtomicU64,
+    /// No stored outcome from this sequence number on is a refusal.
+    refusal_end: AtomicU64,
+    /// The monotonic time until which all shards defer their backup builds.
+    deferring_until_us: AtomicU64,
+    /// See [`Node::is_batching`].
+    batching_until_us: AtomicU64,
+    /// The keys of the deferred look-ups that have met a damaged record.
+    blocked_lookups: Mutex<Vec<IntentKey>>,
+    /// Only the router writes it.
+    inherited_damage: RwLock<InheritedDamage>,
+    /// See [`PersistentState::is_complete`](quorate_wire::PersistentState::is_complete).
+    is_disk_complete: AtomicBool,
+    has_lost_history: AtomicBool,
+    /// The peer that is sending every outcome, for which the copies from the other peers wait.
+    bulk_source: AtomicCell<Option<ExecutorIndex>>,
+    /// See [`MembershipTracker::get_uncopied_peers`](quorate_membership::MembershipTracker::get_uncopied_peers).
+    uncopied_peers: AtomicCell<ExecutorSet>,
+    /// See [`Replay::is_store_unverified`].
+    is_store_unverified: bool,
+    /// They are computed only for an unverified store, here or at a peer.
+    key_digests: async_lock::Mutex<KeyDigests>,
+    /// The log's outcomes at the start, which the repair takes. The store's records of them may be damaged.
+    logged_outcomes: Mutex<Vec<Outcome>>,
+    /// A copy from a peer holds this for reading while it changes local state. The activation sets it to false.
+    is_import_allowed: async_lock::RwLock<bool>,
+    /// It is empty after the recovery.
+    logged_requests: Mutex<LoggedRequests>,
+    landing_digests: Mutex<LandingDigests>,
+    /// See [`PersistentState::incomplete_sequences`](quorate_wire::PersistentState::incomplete_sequences).
+    incomplete_sequences: Mutex<Option<Range<u64>>>,
+    /// When the first and the last request of a recovery arrived, since the last timely sync for one.
+    unserved_request_times_us: Mutex<Option<(u64, u64)>>,
+    /// A recovery that still waits after this slot stores the scanned landings without logging them.
+    last_logged_slot: AtomicU64,
+    spending: SpendingMeter,
+}
+
+impl<D: Driver> Node<D> {
+    /// The unfinished intents of `replay` are the first input of the shards, so no peer can copy them without those.
+    pub fn new(driver: D, cluster: Arc<Cluster>, settings: NodeSettings, replay: &Replay) -> Self {
+        let spending = SpendingMeter::new(replay.spending.clone());
+        let offset_us = driver.measure_wall_offset_us();
+        let view = View {
+            clock_offset_us: offset_us,
+            timestamp_offset_us: offset_us,
+            earliest_offset_us: offset_us,
+            ..View::default()
+        };
+        let node = Self {
+            driver,
+            cluster,
+            settings,
+            view: ArcSwap::from_pointee(view),
+            fee_payers: ArcSwap::default(),
+            shard_loads: (0..settings.shard_count).map(|_| ShardLoad::default()).collect(),
+            quorum_path: AtomicCell::new(None),
+            is_ready: AtomicBool::new(false),
+            ledger_slot: AtomicU64::new(0),
+            feed_slot: AtomicU64::new(0),
+            pin_expiry_us: AtomicU64::new(u64::MAX),
+            min_pin_slot: AtomicU64::new(0),
+            client_watermark: AtomicU64::new(0),
+            deferring_until_us: AtomicU64::new(0),
+            batching_until_us: AtomicU64::new(0),
+            refusal_end: AtomicU64::new(0),
+            blocked_lookups: Default::default(),
+            inherited_damage: RwLock::new(replay.progress.inherited_damage.clone()),
+            is_disk_complete: AtomicBool::new(replay.progress.is_complete),
+            has_lost_history: AtomicBool::new(false),
+            bulk_source: AtomicCell::new(None),
+            uncopied_peers: AtomicCell::default(),
+            is_store_unverified: replay.is_store_unverified,
+            key_digests: Default::default(),
+            logged_outcomes: Mutex::new(replay.outcomes.clone()),
+            is_import_allowed: async_lock::RwLock::new(true),
+            logged_requests: Mutex::new(LoggedRequests::new(&replay.unfinished, &spending)),
+            landing_digests: Mutex::default(),
+            incomplete_sequences: Mutex::new(replay.progress.incomplete_sequences.clone()),
+            unserved_request_times_us: Mutex::default(),
+            last_logged_slot: AtomicU64::new(Slot::MAX),
+            spending,
+        };
+        node.restore_intents(&replay.unfinished);
+        node
+    }
+
+    pub fn get_driver(&self) -> &D {
+        &self.driver
+    }
+
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub fn get_view(&self) -> View {
+        **self.view.load()
+    }
+
+    pub fn get_fee_payers(&self) -> Arc<FeePayerLists> {
+        self.fee_payers.load_full()
+    }
+
+    /// Returns how far [`Self::get_timestamp_us`] may be ahead of the cluster's clock.
+    pub fn get_max_timestamp_lead_us(&self) -> u64 {
+        let view = self.view.load();
+        view.timestamp_offset_us.abs_diff(view.earliest_offset_us)
+    }
+
+    /// Returns the Unix time that clients get.
+    pub fn get_timestamp_us(&self) -> u64 {
+        self.driver.get_monotonic_us().saturating_add_signed(self.view.load().timestamp_offset_us)
+    }
+
+    /// Returns the upper bound of Unix time on the cluster's clock.
+    pub fn get_cluster_time_us(&self) -> u64 {
+        self.driver.get_monotonic_us().saturating_add_signed(self.view.load().clock_offset_us)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_ready.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the disk has counted as incomplete or stale since the start.
+    pub fn has_lost_history(&self) -> bool {
+        self.has_lost_history.load(Ordering::Relaxed)
+    }
+
+    /// Rejects all further calls of clients. Returns whether any were accepted before.
+    pub fn begin_shutdown(&self) -> bool {
+        self.is_ready.swap(false, Ordering::Release)
+    }
+
+    pub fn get_unfinished_count(&self) -> u64 {
+        self.shard_loads.iter().map(ShardLoad::get_unfinished_count).sum()
+    }
+
+    pub fn get_max_build_delay_us(&self) -> u64 {
+        self.shard_loads.iter().map(ShardLoad::get_build_delay_us).max().unwrap_or(0)
+    }
+
+    /// Creates empty batches for [`Node::send_to_shards`].
+    pub fn create_shard_batches<T>(&self) -> ShardBatches<T> {
+        ShardBatches::new(self.settings.shard_count)
+    }
+
+    /// Drains `batches` into the shards' queues. Input for a full queue counts as lost, and a client is told so.
+    pub fn send_to_shards(&self, batches: &mut ShardBatches<ShardInput<D::Waiter>>) {
+        for (shard_index, batch) in batches.iter_mut().filter(|(_, batch)| !batch.is_empty()) {
+            if self.driver.get_shard_queue_length(shard_index) < input::MAX_QUEUE_LENGTH {
+                self.driver.send_to_shard(shard_index, batch);
+            }
+            batch.drain(..).for_each(|input| input.reject(&self.driver));
+        }
+    }
+
+    /// Gives every shard one input, whatever the length of its queue.
+    pub fn broadcast_input(&self, mut create_input: impl FnMut() -> ShardInput<D::Waiter>) {
+        (0..self.settings.shard_count).for_each(|index| self.driver.send_to_shard(index, &mut vec![create_input()]));
+    }
+
+    /// Reports that any outcome now in the store may be a refusal.
+    fn record_refusal(&self) {
+        self.refusal_end.fetch_max(self.driver.get_store_status().outcome_count, Ordering::Relaxed);
+    }
+
+    fn restore_intents(&self, intents: &[UnfinishedIntent]) {
+        let mut batches = self.create_shard_batches();
+        intents
+            .iter()
+            .for_each(|intent| batches.push(intent.terms.key.to_prefix(), ShardInput::Restore(intent.clone())));
+        batches.iter_mut().for_each(|(shard_index, batch)| self.driver.send_to_shard(shard_index, batch));
+    }
+
+    /// Returns the reply of every shard. A shard replies once the log records of all its earlier input are appended.
+    async fn query_shards<R>(&self, create_input: fn(oneshot::Sender<R>) -> ShardInput<D::Waiter>) -> Vec<R> {
+        let mut receivers = Vec::new();
+        self.broadcast_input(|| {
+            let (sender, receiver) = oneshot::channel();
+            receivers.push(receiver);
+            create_input(sender)
+        });
+        futures::future::try_join_all(receivers).await.expect("a shard replies to every request")
+    }
+
+    /// Returns the router's reply, which follows the effects of the input.
+    async fn query_router<R>(&self, create_input: impl FnOnce(oneshot::Sender<R>) -> RouterInput<D::Waiter>) -> R {
+        let (sender, receiver) = oneshot::channel();
+        self.driver.send_to_router(&mut vec![create_input(sender)]);
+        receiver.await.expect("the router replies to every request")
+    }
+}

@@ -1,0 +1,435 @@
+//! Runs the [`MembershipTracker`], and passes messages between the peers and the shards.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::channel::oneshot;
+use quorate_membership::{Effect, HealthInput, HealthMonitor, LocalStatus, MembershipTracker, RecoveryWait};
+use quorate_recovery::Replay;
+use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
+use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
+use quorate_voting::Event;
+use quorate_wire::{CatchUpRequest, Delivery, Frame, HealthStatus, LogRecord, NodeState, Ticket};
+
+use crate::admission::PathMonitor;
+use crate::returning_peers::ReturnDetector;
+use crate::spending_reports::SpendingReporter;
+use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
+
+/// Under load, the tracker is advanced this often. An idle executor advances it for each heartbeat.
+const COORDINATOR_INTERVAL_US: u64 = 1_000;
+/// After a stall of this length the waiting packets are too old to matter, and answering them would burden the peers.
+const STALE_INPUT_US: u64 = 300_000;
+/// For this long after an expired default pin was replaced, a request with a stale pin is rejected instead of refused.
+const OLD_PIN_HOLD_US: u64 = 1_000_000;
+
+/// An unfinished recovery first reports what it waits for after this long. Each further report doubles the interval.
+const FIRST_WAIT_REPORT_US: u64 = 2_000_000;
+const MAX_WAIT_REPORT_INTERVAL_US: u64 = 60_000_000;
+
+/// Work that the driver starts beside the router.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Connect to `peer`, and run [`Node::fetch_state`].
+    FetchState { peer: ExecutorIndex, request: Box<CatchUpRequest> },
+    /// Run [`Node::scan_block`] for every block after `followed_slot`.
+    ScanBlocks { followed_slot: Slot },
+    /// Run [`Node::rescan_blocks`].
+    RescanBlocks { slots: RangeInclusive<Slot> },
+    /// Run [`Node::activate`].
+    Activate,
+    /// Log what the recovery waits for.
+    ReportWait(RecoveryWait),
+}
+
+pub struct FrameRouter<D: Driver, C> {
+    pub channel: C,
+    node: Arc<Node<D>>,
+    tracker: MembershipTracker,
+    shard_batches: ShardBatches<ShardInput<D::Waiter>>,
+    followed_slots: Vec<Slot>,
+    /// The appended progress records that are not durable yet.
+    unsynced_records: VecDeque<(Ticket, LogSequence)>,
+    tasks: VecDeque<Task>,
+    state: NodeState,
+    path_monitor: PathMonitor,
+    spending_reporter: SpendingReporter,
+    return_detector: ReturnDetector,
+    advanced_us: u64,
+    /// Until this time a request may carry a default pin that has expired.
+    old_pin_until_us: u64,
+    /// The time of the last [`Task::ReportWait`] or of the start, and the interval until the next.
+    wait_report_us: (u64, u64),
+    is_superseded: bool,
+}
+
+impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
+    /// `nonce` is random, and tells this start from any other of the same disk.
+    pub fn new(node: Arc<Node<D>>, channel: C, replay: Replay, nonce: u64) -> Self {
+        let cluster = Arc::clone(&node.cluster);
+        let mut control = Self {
+            channel,
+            tracker: MembershipTracker::new(cluster, replay.progress, replay.initial_outcome_count, nonce),
+            shard_batches: node.create_shard_batches(),
+            followed_slots: vec![0; node.settings.shard_count],
+            unsynced_records: VecDeque::new(),
+            tasks: VecDeque::new(),
+            state: NodeState::default(),
+            advanced_us: node.driver.get_monotonic_us(),
+            wait_report_us: (node.driver.get_monotonic_us(), FIRST_WAIT_REPORT_US),
+            path_monitor: PathMonitor::default(),
+            spending_reporter: SpendingReporter::default(),
+            return_detector: ReturnDetector::default(),
+            is_superseded: false,
+            old_pin_until_us: 0,
+            node,
+        };
+        if replay.has_disk_moved {
+            control.tracker.mark_disk_moved();
+        }
+        if replay.is_store_unverified {
+            control.tracker.mark_store_unverified();
+        }
+        control.apply_effects();
+        control
+    }
+
+    pub fn get_tracker(&self) -> &MembershipTracker {
+        &self.tracker
+    }
+
+    pub fn get_state(&self) -> NodeState {
+        self.state
+    }
+
+    /// Returns the slot through which every shard has appended the outcomes of all landings to the log.
+    pub fn get_followed_slot(&self) -> Slot {
+        self.followed_slots.iter().copied().min().unwrap_or(0)
+    }
+
+    /// Returns the monotonic time at which [`FrameRouter::finish_pass`] has work without new input.
+    pub fn get_next_timeout_us(&self) -> u64 {
+        self.tracker.get_next_timeout_us()
+    }
+
+    /// Returns whether another process has taken this executor's identity. The driver must then end this one.
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
+    }
+
+    /// Returns whether the driver should discard the packets that have waited for this pass.
+    pub fn has_stalled(&self, now_us: u64) -> bool {
+        now_us.saturating_sub(self.advanced_us) > STALE_INPUT_US
+    }
+
+    /// Judges the cluster's health, and tells the shards and the admission how far the ledger is.
+    pub fn update_health(&mut self, now_us: u64, monitor: &mut HealthMonitor, input: &HealthInput) -> HealthStatus {
+        // The ledger's own report freezes with the link to it.
+        let ledger_slot = input.ledger_slot.max(self.tracker.find_peer_slot());
+        let is_isolated = input.ledger_round_trip_us.is_none();
+        let pin_expiry_us = monitor.pin_expiry.update_expiry(now_us, self.state.pin_slot, ledger_slot, is_isolated);
+        // A gateway's thread can read the expired pin, and then the expiry of its successor.
+        if self.state.is_ready && now_us >= self.node.pin_expiry_us.load(Ordering::Relaxed) {
+            self.old_pin_until_us = now_us + OLD_PIN_HOLD_US;
+        }
+        let min_pin_slot =
+            (ledger_slot.max(self.state.pin_slot) + 1).saturating_sub(self.node.settings.max_pin_age_slots);
+        self.node.min_pin_slot.store(if now_us < self.old_pin_until_us { min_pin_slot } else { 0 }, Ordering::Relaxed);
+        self.node.pin_expiry_us.store(pin_expiry_us, Ordering::Release);
+        self.node.ledger_slot.store(ledger_slot, Ordering::Relaxed);
+        monitor.update_health(now_us, &self.node.cluster, &mut self.tracker, input)
+    }
+
+    /// Sets the fee payers whose keys the driver has. It calls this at the start and after each change.
+    pub fn set_fee_payers(&mut self, addresses: &[FeePayerAddress]) {
+        self.tracker.set_fee_payers(addresses);
+        self.apply_effects();
+    }
+
+    pub fn poll_task(&mut self) -> Option<Task> {
+        self.tasks.pop_front()
+    }
+
+    /// Handles one packet, and consumes all of `frames`.
+    pub fn handle_packet(
+        &mut self,
+        now_us: u64,
+        sender: ExecutorIndex,
+        incarnations: &Incarnations,
+        frames: impl Iterator<Item = Frame>,
+    ) {
+        let is_current = self.tracker.handle_packet(now_us, sender, incarnations);
+        self.apply_effects();
+        let is_accepted = is_current && !self.is_superseded;
+        for frame in frames.filter(|_| is_accepted) {
+            match frame {
+                Frame::Heartbeat(heartbeat) => {
+                    self.tracker.handle_heartbeat(now_us, sender, &heartbeat);
+                    // The shards must stop sending before they get any frame that has waited through a pause.
+                    if self.node.view.load().is_clock_bounded && !self.tracker.get_view().is_clock_bounded {
+                        self.node.view.store(Arc::new(self.tracker.get_view()));
+                    }
+                }
+                Frame::Spending(report) if self.node.is_ready() => {
+                    let spending = self.node.get_spending();
+                    spending.adopt_report(&report, self.get_followed_slot());
+                    spending.refund_presumed_spending(&report, sender, &self.node.cluster);
+                }
+                Frame::Spending(_) => {}
+                Frame::FeePayers(report) => self.tracker.handle_fee_payer_report(sender, &report),
+                Frame::Message(message) if self.tracker.is_message_suspended(&message) => {}
+                Frame::Message(message) => {
+                    self.shard_batches.push(message.get_prefix(), ShardInput::Message { sender, message });
+                }
+            }
+        }
+    }
+
+    /// Passes the packets' messages to the shards, drains `inputs`, and advances the tracker if that is due.
+    /// Returns whether it was.
+    pub fn finish_pass(&mut self, now_us: u64, inputs: &mut Vec<RouterInput<D::Waiter>>) -> bool {
+        self.node.send_to_shards(&mut self.shard_batches);
+        inputs.drain(..).for_each(|input| self.handle_input(now_us, input));
+        let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + COORDINATOR_INTERVAL_US);
+        if is_due {
+            self.advance_tracker();
+        }
+        self.apply_effects();
+        is_due
+    }
+
+    fn handle_input(&mut self, now_us: u64, input: RouterInput<D::Waiter>) {
+        match input {
+            RouterInput::Message { message, .. }
+                if self.is_superseded || self.tracker.is_message_suspended(&message) => {}
+            RouterInput::Message { message, .. } if self.node.is_message_stopped(&message) => {}
+            RouterInput::Message { receivers, message, delivery } => {
+                self.channel.send_frame(now_us, receivers, &Frame::Message(message), delivery);
+            }
+            RouterInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
+            RouterInput::Event(_, Event::UnknownLanding { slot }) => self.tracker.handle_unknown_landing(slot),
+            RouterInput::UnvotedLanding(landing) => self.tracker.handle_unvoted_landing(landing),
+            RouterInput::Event(..) => {}
+            RouterInput::Followed { shard_index, slot } => self.followed_slots[shard_index] = slot,
+            RouterInput::CreateCheckpoint(reply) => {
+                self.reply_to_task(reply, self.tracker.create_checkpoint(self.get_followed_slot()));
+            }
+            RouterInput::AppendCheckpoint { synced, retention_watermark, reply } => {
+                if let Some((checkpoint, outcome_count)) = synced {
+                    self.tracker.set_checkpoint(*checkpoint);
+                    self.tracker.raise_outcome_count(outcome_count);
+                }
+                self.tracker.raise_retention_watermark(retention_watermark);
+                let retention_watermark = self.append_checkpoint();
+                self.reply_to_task(reply, retention_watermark);
+            }
+            RouterInput::AcceptCatchUp(request, reply) => {
+                let first_position = self.tracker.accept_catch_up(&request);
+                self.reply_to_task(reply, first_position);
+            }
+            RouterInput::CopyPosition { peer, position, outcome_count } => {
+                self.tracker.handle_copy_position(peer, position, outcome_count);
+            }
+            RouterInput::InheritDamage(hashes, reply) => {
+                self.tracker.inherit_damage(&mut self.node.inherited_damage.write(), &hashes);
+                self.reply_to_task(reply, ());
+            }
+            RouterInput::ResolveDamage { resolved_hashes, outcome_count, reply } => {
+                self.tracker.raise_outcome_count(outcome_count);
+                self.tracker.resolve_damage(&mut self.node.inherited_damage.write(), &resolved_hashes);
+                self.reply_to_task(reply, ());
+            }
+            RouterInput::RecordStopCommand { is_stopped, reply } => {
+                self.tracker.handle_stop_command(is_stopped);
+                self.reply_to_task(reply, ());
+            }
+            RouterInput::UncomparedLandings(start) => self.tracker.set_uncompared_start(*start),
+            RouterInput::KeyPage { peer, wait_us } => self.tracker.handle_key_page(now_us, peer, wait_us),
+            RouterInput::RescanResult(slot) => self.tracker.handle_rescan_result(slot),
+            RouterInput::CreateCatchUpReply(peer, reply) => {
+                self.reply_to_task(reply, self.tracker.create_catch_up_reply(peer));
+            }
+            RouterInput::CreateGapRequest(peer, reply) => {
+                let request = self.tracker.create_gap_request(peer);
+                self.reply_to_task(reply, request);
+            }
+            RouterInput::CatchUpResult(peer, reply) => {
+                self.tracker.handle_catch_up_result(now_us, peer, reply.map(|reply| *reply));
+                self.apply_effects();
+            }
+        }
+    }
+
+    fn reply_to_task<R>(&mut self, reply: oneshot::Sender<R>, result: R) {
+        self.apply_effects();
+        // A task ends early only with the whole executor.
+        let _ = reply.send(result);
+    }
+
+    /// Appends the present progress, with the retention watermark raised as far as the settings permit. Returns the floor.
+    fn append_checkpoint(&mut self) -> Slot {
+        self.raise_retention_watermark(self.tracker.get_persistent_state().followed_slot);
+        self.tracker.append_persistent_state();
+        self.tracker.get_persistent_state().retention_watermark
+    }
+
+    /// Raises the floor to the retention's distance from `slot`, and publishes it to the shards.
+    fn raise_retention_watermark(&mut self, slot: Slot) {
+        self.tracker.raise_retention_watermark(self.node.settings.compute_retention_watermark(slot));
+        self.node.view.store(Arc::new(self.tracker.get_view()));
+    }
+
+    fn advance_tracker(&mut self) {
+        let (node, driver) = (&self.node, &self.node.driver);
+        let synced_ticket = driver.get_synced_ticket();
+        while let Some((_, sequence)) = self.unsynced_records.pop_front_if(|record| record.0 <= synced_ticket) {
+            self.tracker.handle_synced(sequence);
+        }
+        let (ledger, store) = (driver.get_ledger_status(), driver.get_store_status());
+        node.feed_slot.store(ledger.newest_slot.unwrap_or(0), Ordering::Relaxed);
+        let disk_backlog_us = driver.get_log_backlog_us();
+        let local = LocalStatus {
+            wall_offset_us: driver.measure_wall_offset_us(),
+            newest_slot: ledger.newest_slot,
+            ledger_id: ledger.genesis_hash.map_or(0, |hash| u32::from_le_bytes(hash.as_chunks().0[0])),
+            incomplete_slots: ledger.incomplete_slots,
+            followed_slot: self.get_followed_slot(),
+            is_activated: node.is_ready(),
+            is_ledger_reachable: ledger.is_reachable,
+            is_stopped: driver.is_stopped(),
+            backlog_us: node.get_max_build_delay_us() + disk_backlog_us,
+            disk_backlog_us,
+            ledger_backlog_us: driver.get_ledger_delay().get_backlog_us(),
+            stored_count: store.outcome_count,
+            outcome_count: store.synced_count,
+            highest_outcome_slot: store.highest_slot,
+            refusal_end: node.refusal_end.load(Ordering::Relaxed),
+        };
+        self.advanced_us = driver.get_monotonic_us();
+        self.tracker.set_incomplete_sequences(node.incomplete_sequences.lock().clone());
+        self.tracker.advance_state(self.advanced_us, &local);
+        node.is_disk_complete.store(self.tracker.get_persistent_state().is_complete, Ordering::Relaxed);
+        node.last_logged_slot.store(self.tracker.get_last_logged_slot(), Ordering::Relaxed);
+        if !self.tracker.get_persistent_state().is_complete || self.tracker.get_persistent_state().has_unknown_landing {
+            node.has_lost_history.store(true, Ordering::Relaxed);
+        }
+        node.bulk_source.store(self.tracker.get_bulk_source());
+        if node.get_view() != self.tracker.get_view() {
+            node.view.store(Arc::new(self.tracker.get_view()));
+        }
+        let get_link_queue_us = |peer| self.channel.get_link_queue_us(self.advanced_us, peer);
+        let sources = (&*node.cluster, &self.tracker);
+        node.quorum_path.store(self.path_monitor.update_path(self.advanced_us, sources, &local, get_link_queue_us));
+        self.state = self.compute_state(local.newest_slot.unwrap_or(0));
+        let (reported_us, interval_us) = self.wait_report_us;
+        if let Some(wait) = self.tracker.get_recovery_wait().filter(|_| self.advanced_us >= reported_us + interval_us) {
+            self.wait_report_us = (self.advanced_us, MAX_WAIT_REPORT_INTERVAL_US.min(2 * interval_us));
+            self.tasks.push_back(Task::ReportWait(wait));
+        }
+        if local.is_activated && !self.is_superseded {
+            self.send_spending_report(local.followed_slot);
+        }
+    }
+
+    fn send_spending_report(&mut self, followed_slot: Slot) {
+        let (node, now_us) = (&self.node, self.advanced_us);
+        let max_slot = self.state.newest_slot + node.cluster.settings.lifetime_slots;
+        let get_spending = || node.get_spending();
+        if let Some(report) = self.spending_reporter.poll_report(now_us, followed_slot, max_slot, get_spending) {
+            let receivers = node.cluster.peers - self.tracker.get_view().inactive;
+            self.channel.send_frame(now_us, receivers, &Frame::Spending(report), Delivery::REPAIR);
+        }
+        let view = self.tracker.get_view();
+        if let Some(returned) = self.return_detector.poll_returned_peers(now_us, &node.cluster, &view)
+            && node.spending.find_period_start_s().is_some()
+        {
+            node.broadcast_input(|| ShardInput::ReturnedPeers(Box::new(returned)));
+        }
+    }
+
+    fn compute_state(&self, own_slot: Slot) -> NodeState {
+        let (cluster, view) = (&self.node.cluster, self.tracker.get_view());
+        let peer_slots = cluster.peers.iter().map(|peer| self.tracker.get_peer_status(peer).heartbeat.newest_slot);
+        let unreached = cluster.peers.filter(|peer| view.silent_at[peer].contains(cluster.get_own_index()));
+        let suspecting =
+            (cluster.peers - view.suspected).filter(|peer| view.suspected_at[peer].contains(cluster.get_own_index()));
+        // This executor measures a long round trip before a quorum's suspicion reaches it.
+        let is_suspected = suspecting.len() >= cluster.get_quorum_size() || view.is_quorum_distant;
+        let inactive = if view.has_second_quorum { cluster.peers } else { view.inactive };
+        let has_quorum = cluster.find_quorum_delay_us(inactive | unreached).is_some();
+        let path = self.node.quorum_path.load().unwrap_or_default();
+        NodeState {
+            pin_slot: self.tracker.choose_pin_slot(),
+            newest_slot: peer_slots.fold(own_slot, Slot::max),
+            retention_watermark: self.publish_client_watermark(),
+            is_ready: self.node.is_ready(),
+            has_cluster_time: view.has_cluster_time,
+            has_quorum,
+            is_stopped: self.node.driver.is_stopped(),
+            is_slow: cluster.find_quorum_delay_us(inactive).is_some()
+                && (!has_quorum
+                    || !view.has_cluster_time
+                    || (path.has_link_congestion || is_suspected) && !path.has_cpu_congestion),
+        }
+    }
+
+    fn publish_client_watermark(&self) -> Slot {
+        let (progress, lifetime_slots) =
+            (self.tracker.get_persistent_state(), self.node.cluster.settings.lifetime_slots);
+        let slot = self.node.settings.compute_client_watermark(
+            progress.retention_watermark,
+            progress.followed_slot,
+            lifetime_slots,
+        );
+        self.node.client_watermark.fetch_max(slot, Ordering::Release).max(slot)
+    }
+
+    fn apply_effects(&mut self) {
+        while let Some(effect) = self.tracker.poll_effect().filter(|_| !self.is_superseded) {
+            match effect {
+                Effect::MergeIncarnations(incarnations) => {
+                    self.node.send_to_shards(&mut self.shard_batches);
+                    self.node.broadcast_input(|| ShardInput::Incarnations(Box::new(incarnations)));
+                    self.channel.set_incarnations(&incarnations);
+                }
+                Effect::SendHeartbeat { peer, heartbeat } => {
+                    let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(Box::new(heartbeat)));
+                    self.channel.send_frame(self.advanced_us, receivers, &frame, Delivery::HEARTBEAT);
+                }
+                Effect::PublishFeePayers(lists) => self.node.fee_payers.store(Arc::new(lists)),
+                Effect::SendFeePayerReport { peers, report } => {
+                    self.channel.send_frame(self.advanced_us, peers, &Frame::FeePayers(report), Delivery::HEARTBEAT);
+                }
+                Effect::AppendPersistentState { sequence, progress } => {
+                    let ticket = self.node.driver.append_log(&[LogRecord::PersistentState(progress)]);
+                    self.unsynced_records.push_back((ticket, sequence));
+                }
+                Effect::FetchState { peer, request } => {
+                    self.tasks.push_back(Task::FetchState { peer, request: Box::new(request) });
+                }
+                Effect::StartBlockScan { followed_slot } => {
+                    let uncompared_start = self.tracker.get_persistent_state().uncompared_start;
+                    let range_start = uncompared_start.unwrap_or(self.tracker.create_checkpoint(followed_slot));
+                    self.tracker.set_uncompared_start(range_start);
+                    self.node.landing_digests.lock().start_scan(followed_slot, range_start);
+                    self.node.broadcast_input(|| ShardInput::Block { slot: followed_slot });
+                    self.tasks.push_back(Task::ScanBlocks { followed_slot });
+                }
+                Effect::RescanBlocks { slots } => self.tasks.push_back(Task::RescanBlocks { slots }),
+                Effect::Activate => {
+                    self.node.uncopied_peers.store(self.tracker.get_uncopied_peers());
+                    // A log that was rolled back has a lower floor than the store has applied. The floor never
+                    // falls again, so the state feed, whose slots are verified, bounds the reported final slot.
+                    let feed_slot = self.node.feed_slot.load(Ordering::Relaxed);
+                    self.raise_retention_watermark(self.node.driver.get_final_slot().min(feed_slot));
+                    self.tasks.push_back(Task::Activate);
+                }
+                // After a failed write the stop holds until the next start, whose recovery adopts it again.
+                Effect::SetEmergencyStop { is_stopped } => _ = self.node.driver.store_stop(is_stopped),
+                Effect::Exit => self.is_superseded = true,
+            }
+        }
+    }
+}

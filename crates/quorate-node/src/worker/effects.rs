@@ -1,0 +1,105 @@
+//! Carries out a shard's effects through the driver, and answers its queries.
+
+use quorate_spending::SpendingMeter;
+use quorate_types::{ActionHash, IntentKey};
+use quorate_voting::{Effects, Event, SharedQueries};
+use quorate_wire::{LogRecord, Lookup, Reply};
+
+use super::ShardWorker;
+use crate::{Driver, Node, RouterInput};
+
+impl<D: Driver> ShardWorker<D> {
+    /// Drains the shard's effects, the most urgent first.
+    pub(super) fn flush_effects(&mut self) {
+        self.send_transactions();
+        for (key, detail) in self.shard.effects.exceeded_caps.drain(..) {
+            self.node.driver.record_exceeded_cap(key, detail);
+        }
+        self.send_router_inputs();
+        self.append_log_records();
+        let events = &mut self.shard.effects.events;
+        self.admission.record_events(self.now_us, events);
+        self.node.driver.record_events(self.shard_index, self.time_us, events);
+    }
+
+    fn send_transactions(&mut self) {
+        let Effects { transactions, events, .. } = &mut self.shard.effects;
+        let list_unsent = |cause| transactions.iter().map(|transaction| (transaction.get_key(), cause)).collect();
+        let unsent = if transactions.is_empty() || self.node.is_submission_stopped() {
+            list_unsent("stopped")
+        } else if !self.node.view.load().is_clock_bounded {
+            // The router may have found a pause of the clock since this pass read the view.
+            list_unsent("clock_unbounded")
+        } else {
+            self.node.driver.send_transactions(transactions, self.clock_offset_us)
+        };
+        for (key, cause) in unsent {
+            if let Some((_, event)) = events.iter_mut().rfind(|event| **event == (key, Event::Sent)) {
+                *event = Event::NotSent { cause };
+            }
+        }
+        transactions.clear();
+    }
+
+    fn send_router_inputs(&mut self) {
+        for (receivers, message, delivery) in self.shard.effects.messages.drain(..) {
+            self.outgoing.push(RouterInput::Message { receivers, message, delivery });
+        }
+        for &(key, event) in &self.shard.effects.events {
+            if matches!(event, Event::UnknownLanding { .. } | Event::Contradiction) {
+                self.outgoing.push(RouterInput::Event(key, event));
+            }
+        }
+        for (waiter, answer) in self.shard.answers.drain(..) {
+            self.outgoing.push(RouterInput::Reply(waiter, Reply::Answer(answer)));
+        }
+        self.node.driver.send_to_router(&mut self.outgoing);
+    }
+
+    /// The intent of an outcome stays in memory until its record is synced, so no step has missed it in the store.
+    fn append_log_records(&mut self) {
+        if std::mem::take(&mut self.shard.effects.has_charges) {
+            self.node.append_charges();
+        }
+        let (driver, Effects { log_records, log_sequence, .. }) = (&self.node.driver, &mut self.shard.effects);
+        if log_records.is_empty() {
+            return;
+        }
+        let outcomes = log_records.iter().filter_map(|record| match record {
+            LogRecord::Outcome(outcome) => Some(outcome),
+            _ => None,
+        });
+        driver.prefetch_outcomes(outcomes.clone().map(|outcome| outcome.key));
+        for outcome in outcomes {
+            driver.insert_outcome(outcome);
+            if outcome.get_signature().is_none() {
+                self.node.record_refusal();
+            }
+        }
+        let batch = (driver.append_log(log_records), *log_sequence);
+        self.unsynced_batches.push_back(batch);
+        if log_records.iter().any(LogRecord::is_refusal) {
+            self.unprotected_batches.push_back(batch);
+        }
+        log_records.clear();
+        *log_sequence += 1;
+    }
+}
+
+impl<D: Driver> SharedQueries for Node<D> {
+    fn find_outcome(&self, key: IntentKey) -> Lookup {
+        if self.has_inherited_damage(key) {
+            self.blocked_lookups.lock().push(key);
+            return Lookup::Deferred;
+        }
+        self.driver.find_outcome(key)
+    }
+
+    fn compute_action_hash(&self, body: &[u8]) -> Option<ActionHash> {
+        self.driver.compute_action_hash(body)
+    }
+
+    fn get_spending(&self) -> &SpendingMeter {
+        Node::get_spending(self)
+    }
+}

@@ -1,0 +1,290 @@
+//! Runs one [`Shard`]: orders its input, hands out its builds, and carries out its effects in batches.
+
+mod backups;
+mod deferred;
+mod effects;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::channel::oneshot;
+use quorate_rules::LogSequence;
+use quorate_types::{IntentKey, Slot, TokenId};
+use quorate_voting::{PREFETCH_BATCH_COUNT, Shard};
+use quorate_wire::{Message, Rejection, Reply, Ticket};
+
+use self::backups::HeldBackups;
+use self::deferred::DeferredInputs;
+use super::admission::{Admission, UnfinishedCounts, compute_token_budget};
+use super::{BuildBatch, Driver, Node, RouterInput, ShardInput};
+
+/// The most deferred inputs per pass. They are taken while builds wait for less than this long, and one in any case.
+const DEFERRED_BATCH_COUNT: usize = 32;
+const MAX_BUILD_DELAY_FOR_DEFERRED_US: u64 = 1_000;
+
+/// What a shard publishes after each pass.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct ShardLoad {
+    build_delay_us: AtomicU64,
+    unfinished_count: AtomicU64,
+}
+
+impl ShardLoad {
+    /// Returns how long a new request waits before it is built.
+    pub fn get_build_delay_us(&self) -> u64 {
+        self.build_delay_us.load(Ordering::Relaxed)
+    }
+
+    pub fn get_unfinished_count(&self) -> u64 {
+        self.unfinished_count.load(Ordering::Relaxed)
+    }
+}
+
+pub struct ShardWorker<D: Driver> {
+    node: Arc<Node<D>>,
+    shard: Shard<D::Waiter, Node<D>>,
+    shard_index: usize,
+    clock_offset_us: i64,
+    /// The monotonic time of the present step.
+    now_us: u64,
+    /// The cluster time of the present step.
+    time_us: u64,
+    admission: Admission,
+    deferred_inputs: DeferredInputs<D::Waiter>,
+    backups: HeldBackups<D::Waiter>,
+    /// The input for the router that the present pass has produced.
+    outgoing: Vec<RouterInput<D::Waiter>>,
+    /// The appended batches that are not durable yet.
+    unsynced_batches: VecDeque<(Ticket, LogSequence)>,
+    /// The appended batches with a refusal that are not protected yet.
+    unprotected_batches: VecDeque<(Ticket, LogSequence)>,
+    reported_slot: Slot,
+}
+
+impl<D: Driver> ShardWorker<D> {
+    pub fn new(node: Arc<Node<D>>, shard_index: usize) -> Self {
+        let mut shard = Shard::new(Arc::clone(&node.cluster), Arc::clone(&node));
+        shard.handle_protected(0);
+        Self {
+            shard,
+            node,
+            shard_index,
+            clock_offset_us: 0,
+            now_us: 0,
+            time_us: 0,
+            admission: Admission::default(),
+            deferred_inputs: DeferredInputs::new(),
+            backups: HeldBackups::new(),
+            outgoing: Vec::new(),
+            unsynced_batches: VecDeque::new(),
+            unprotected_batches: VecDeque::new(),
+            reported_slot: 0,
+        }
+    }
+
+    /// Returns the monotonic time at which [`ShardWorker::run_pass`] has work without new input.
+    pub fn find_next_timeout_us(&self) -> Option<u64> {
+        let work_us = if self.deferred_inputs.is_empty() { self.shard.find_batch_time_us() } else { Some(0) };
+        let timeouts_us = [work_us, self.shard.find_next_timeout_us(), self.backups.find_timeout_us()];
+        timeouts_us.into_iter().flatten().min()
+    }
+
+    /// Returns the number of builds that wait for a worker, and not for a full batch.
+    pub fn count_due_builds(&self) -> usize {
+        let is_due = self.shard.find_batch_time_us().is_some_and(|time_us| time_us <= self.now_us);
+        if is_due { self.shard.get_build_queue_length() } else { 0 }
+    }
+
+    /// Returns the slot through which the outcomes of all landings are in the store and appended to the log.
+    pub fn get_followed_slot(&self) -> Slot {
+        self.reported_slot
+    }
+
+    /// Drains `inputs`, which are all that the shard's queue held, and fills `batch` for [`Node::run_builds`].
+    pub fn run_pass(&mut self, inputs: &mut Vec<ShardInput<D::Waiter>>, batch: &mut BuildBatch<D::Waiter>) {
+        let view = self.node.get_view();
+        self.clock_offset_us = view.clock_offset_us;
+        self.shard.set_view(view);
+        self.shard.set_client_watermark(self.node.client_watermark.load(Ordering::Acquire));
+        self.shard.set_ledger_delay(self.node.driver.get_ledger_delay());
+        self.update_time();
+        let path = self.node.quorum_path.load();
+        self.admission.set_path(path);
+        self.backups.set_path(path);
+        self.admit_inputs(inputs);
+        self.promote_backups();
+        self.handle_deferred_inputs();
+        self.shard.advance_state();
+        self.flush_effects();
+        let limit = if batch.is_empty() && self.count_due_builds() == 0 { 0 } else { batch.count_free_lanes() };
+        self.shard.take_builds(limit, |id, request| batch.push(self.shard_index, id, request.clone()));
+        self.share_deferral();
+        self.publish_state();
+    }
+
+    /// The shards share their workers, so the backup builds of one would prolong the backlog of another.
+    fn share_deferral(&mut self) {
+        let shared_us = self.node.deferring_until_us.load(Ordering::Relaxed);
+        let until_us = self.shard.extend_deferral(shared_us);
+        if until_us > shared_us {
+            self.node.deferring_until_us.fetch_max(until_us, Ordering::Relaxed);
+            self.node.batching_until_us.fetch_max(self.shard.get_batching_end_us(), Ordering::Relaxed);
+        }
+    }
+
+    fn update_time(&mut self) {
+        self.now_us = self.node.driver.get_monotonic_us();
+        self.shard.set_time(self.now_us);
+        self.time_us = self.now_us.saturating_add_signed(self.clock_offset_us);
+    }
+
+    fn admit_inputs(&mut self, inputs: &mut Vec<ShardInput<D::Waiter>>) {
+        let mut inputs = inputs.drain(..);
+        while inputs.len() > 0 {
+            let batch = inputs.as_slice().iter().take(PREFETCH_BATCH_COUNT);
+            self.node.driver.prefetch_outcomes(batch.clone().filter_map(ShardInput::find_new_key));
+            self.shard.prefetch_intents(batch.filter_map(ShardInput::find_prefix));
+            inputs.by_ref().take(PREFETCH_BATCH_COUNT).for_each(|input| self.admit_input(input));
+        }
+    }
+
+    fn admit_input(&mut self, input: ShardInput<D::Waiter>) {
+        let is_deferred = DeferredInputs::is_deferrable(&input, self.time_us / 1000);
+        let is_rejected = matches!(&input, ShardInput::ClientRequest { request, .. } if !self.admits_request(request.key, request.token, request.deadline_ms));
+        if is_rejected || is_deferred && self.deferred_inputs.is_full() {
+            return input.reject(&self.node.driver);
+        }
+        if let ShardInput::ClientRequest { waiter, .. } = &input {
+            self.outgoing.push(RouterInput::Reply(waiter.clone(), Reply::Accepted));
+        }
+        if is_deferred { self.deferred_inputs.push(input) } else { self.handle_input(input) }
+    }
+
+    fn promote_backups(&mut self) {
+        self.backups.set_backlog(self.node.shard_loads[self.shard_index].get_build_delay_us());
+        while let Some(backup) =
+            self.backups.pop_due(self.now_us, self.time_us / 1000, |key| self.shard.has_request(key))
+        {
+            // In an overload this saves the validation of every rejected trigger's backup.
+            let is_admitted = self.admits_request(backup.key, backup.token, backup.deadline_ms);
+            let reply = if is_admitted { Reply::Promoted } else { Reply::Rejected(Rejection::Overloaded) };
+            self.node.driver.send_reply(backup.waiter, reply);
+        }
+    }
+
+    fn handle_deferred_inputs(&mut self) {
+        let has_time = self.shard.get_build_delay_us() < MAX_BUILD_DELAY_FOR_DEFERRED_US;
+        for _ in 0..if has_time { DEFERRED_BATCH_COUNT } else { 1 } {
+            let Some(input) = self.deferred_inputs.pop() else { return };
+            self.handle_input(input);
+        }
+    }
+
+    fn handle_input(&mut self, input: ShardInput<D::Waiter>) {
+        match input {
+            ShardInput::ClientRequest { request, waiter, timeout_us, is_held: true } => {
+                self.shard.handle_held_request(request, waiter, timeout_us);
+            }
+            ShardInput::ClientRequest { request, waiter, timeout_us, .. } => {
+                let (key, unfinished_count) = (request.key, self.shard.get_unfinished_count());
+                let remaining_us = (request.deadline_ms * 1000).saturating_sub(self.time_us);
+                // A wait for the pinned slot is no sign of a queue, and a refused dry run reports no completion.
+                let has_slot = request.pinned_slot <= self.node.feed_slot.load(Ordering::Relaxed);
+                let is_measured = remaining_us > 0 && has_slot && !request.flags.is_dry_run;
+                self.shard.handle_client_request(request, waiter, timeout_us);
+                if is_measured && self.shard.get_unfinished_count() > unfinished_count {
+                    self.admission.record_admission(self.now_us, key, remaining_us);
+                }
+            }
+            ShardInput::Backup(backup) => self.backups.push(self.now_us, self.time_us / 1000, backup),
+            ShardInput::ClientQuery { key, bound_slot, settles: true, token, waiter, timeout_us } => {
+                self.shard.handle_client_settle(key, bound_slot, token, waiter, timeout_us);
+            }
+            ShardInput::ClientQuery { key, bound_slot, waiter, timeout_us, .. } => {
+                self.shard.handle_client_query(key, bound_slot, waiter, timeout_us);
+            }
+            ShardInput::Message { message, .. } if !self.has_memory_for(&message) => {}
+            ShardInput::Message { sender, message } => self.shard.handle_message(sender, message),
+            ShardInput::Incarnations(incarnations) => {
+                self.deferred_inputs.discard_messages();
+                self.shard.merge_incarnations(&incarnations);
+            }
+            ShardInput::Synced(ticket) => {
+                while let Some((_, sequence)) = self.unsynced_batches.pop_front_if(|batch| batch.0 <= ticket) {
+                    self.shard.handle_synced(sequence);
+                }
+            }
+            ShardInput::Protected(ticket) => {
+                while let Some((_, sequence)) = self.unprotected_batches.pop_front_if(|batch| batch.0 <= ticket) {
+                    self.shard.handle_protected(sequence);
+                }
+            }
+            ShardInput::Receipt { key, slot } => self.shard.handle_receipt(key, slot),
+            ShardInput::Lookup { key, stored } => self.shard.handle_lookup(key, stored.map(|outcome| *outcome)),
+            ShardInput::Builds(builds) => self.shard.handle_builds(builds),
+            ShardInput::NewSlot => self.shard.handle_new_slot(),
+            ShardInput::Landings { slot, landings } => self.shard.handle_landings(slot, &landings),
+            ShardInput::Block { slot } => self.shard.handle_block(slot),
+            ShardInput::ReturnedPeers(returned) => self.shard.repeat_charge_notices(&returned),
+            ShardInput::Restore(unfinished) => self.shard.restore_intent(&unfinished),
+            ShardInput::Flush(reply) => self.reply_to_task(reply, |_| ()),
+            ShardInput::StartLogEpoch(reply) => self.reply_to_task(reply, Shard::start_log_epoch),
+            ShardInput::ListUnfinished(reply) => self.reply_to_task(reply, Shard::list_unfinished_intents),
+            ShardInput::Activate(reply) => self.reply_to_task(reply, Shard::activate),
+        }
+    }
+
+    fn reply_to_task<R>(&mut self, reply: oneshot::Sender<R>, call: fn(&mut Shard<D::Waiter, Node<D>>) -> R) {
+        let result = call(&mut self.shard);
+        self.flush_effects();
+        // A task ends early only with the whole executor.
+        let _ = reply.send(result);
+    }
+
+    /// A known intent and an expired trigger add no build, and get their usual answers.
+    fn admits_request(&mut self, key: IntentKey, token: Option<TokenId>, deadline_ms: u64) -> bool {
+        let counts = UnfinishedCounts {
+            token_count: self.shard.get_token_unfinished_count(token) as u64,
+            total_count: self.shard.get_unfinished_count() as u64,
+            active_token_count: self.shard.count_active_tokens() as u64,
+        };
+        let has_memory = counts.total_count
+            <= compute_token_budget(
+                self.node.get_max_unfinished_count_per_shard(),
+                counts.token_count,
+                counts.total_count,
+            );
+        let remaining_us = (deadline_ms * 1000).checked_sub(self.time_us);
+        let has_time = remaining_us
+            .is_none_or(|remaining_us| self.admission.admits_request(self.now_us, key, remaining_us, counts));
+        has_memory && has_time || self.shard.has_intent(key) || self.node.driver.may_have_outcome(key)
+    }
+
+    /// Returns false if `message` counts as lost, because it would add to too many unfinished intents. Clients are rejected
+    /// at the lowest number, and a termination at the highest, because it ends an intent.
+    fn has_memory_for(&self, message: &Message) -> bool {
+        let (key, factor) = match message {
+            Message::Request { request, .. } => (request.key, 2),
+            Message::Close { terms, needs_reply: true, .. } => (terms.key, 3),
+            Message::Close { terms, .. } | Message::Record { terms, .. } | Message::ChargeNotice { terms, .. } => {
+                (terms.key, 2)
+            }
+            _ => return true,
+        };
+        self.shard.get_unfinished_count() as u64 <= factor * self.node.get_max_unfinished_count_per_shard()
+            || self.shard.has_intent(key)
+            || self.node.driver.may_have_outcome(key)
+    }
+
+    fn publish_state(&mut self) {
+        let load = &self.node.shard_loads[self.shard_index];
+        load.build_delay_us.store(self.shard.get_backlog_us(), Ordering::Relaxed);
+        load.unfinished_count.store(self.shard.get_unfinished_count() as u64, Ordering::Relaxed);
+        let slot = self.shard.get_followed_slot();
+        if std::mem::replace(&mut self.reported_slot, slot) != slot {
+            self.node.driver.send_to_router(&mut vec![RouterInput::Followed { shard_index: self.shard_index, slot }]);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Incarnations: each start of an executor supersedes everything that its earlier starts said.
+
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
+use serde::{Deserialize, Serialize};
+
+/// One start of an executor. The order of the fields is the order of incarnations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// At least the ledger's newest slot after the start, so above the incarnations that every reachable peer forgot.
+    pub slot: Slot,
+    pub counter: u64,
+    /// Separates two processes that start from copies of one disk.
+    pub nonce: u64,
+}
+
+/// The newest known incarnation of each executor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Incarnations(pub [Incarnation; MAX_EXECUTOR_COUNT]);
+
+impl Incarnations {
+    /// Returns whether the records that `author` wrote in `incarnation` count.
+    pub fn is_current(&self, author: ExecutorIndex, incarnation: Incarnation) -> bool {
+        self.0[author] == incarnation
+    }
+
+    /// Takes the newer incarnation of each executor. Returns the executors whose incarnation changed.
+    pub fn merge(&mut self, other: &Self) -> ExecutorSet {
+        let superseded = ExecutorSet::from_count(MAX_EXECUTOR_COUNT).filter(|index| other.0[index] > self.0[index]);
+        superseded.iter().for_each(|index| self.0[index] = other.0[index]);
+        superseded
+    }
+}

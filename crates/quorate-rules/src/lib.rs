@@ -1,0 +1,35 @@
+//! Every check on which safety rests. The shard decides only when to ask them.
+//!
+//! | Rule | Where |
+//! | --- | --- |
+//! | A record is neither sent nor counted before its sync | [`UnsyncedRecord`] |
+//! | A vote names a version only if no other is viable in an earlier round | [`Tally::add_own_ballot`] |
+//! | What a certificate is | [`Tally::find_certificate`] |
+//! | Only certified bytes are sent, and only before the deadline | [`CertifiedTransaction`] |
+//! | When an intent is refused | [`Tally::has_refusal_proof`] |
+//! | When an absent outcome proves nothing | [`StoreCoverage::is_outside_retention`] |
+//! | When a client hears an outcome, or that there is none | [`is_answer_durable`], [`is_intent_unknown`] |
+//! | A fee payer is used only while every executor watches it | [`FeePayerTable`] |
+//! | Which ledger's blocks count | [`ExpectedLedger`] |
+//!
+//! The rules of a restart are in `incarnation.rs` and `quorate-membership`, which also has those of the emergency stop.
+
+mod answer;
+mod fee_payers;
+mod incarnation;
+mod ledger_identity;
+mod quorums;
+mod record;
+mod send;
+mod tally;
+mod unsynced;
+
+pub use answer::{IntentKind, StoreCoverage, is_answer_durable, is_intent_unknown};
+pub use fee_payers::{FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable};
+pub use incarnation::{Incarnation, Incarnations};
+pub use ledger_identity::{ExpectedLedger, GenesisHash, LedgerMismatch};
+pub use quorums::Quorums;
+pub use record::{Close, MAX_ROUND_COUNT, Record, Version, Vote};
+pub use send::{CertifiedTransaction, SendWindow};
+pub use tally::{Certificate, Tally, Viability};
+pub use unsynced::{LogSequence, UnsyncedRecord};

@@ -1,0 +1,5 @@
+//! Tests of the rules.
+
+mod fee_payers;
+mod strategies;
+mod tally;

@@ -1,0 +1,317 @@
+//! The state that all intents of a shard share, and the handle through which one intent acts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use quorate_rules::{Incarnations, IntentKind, LogSequence, StoreCoverage};
+use quorate_spending::SpendingMeter;
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
+use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Message, Priority, View};
+
+use crate::build_queue::BuildQueue;
+use crate::confirmed::ConfirmedOutcomes;
+use crate::missed_charges::MissedCharges;
+use crate::retry_budget::{RetryBudget, Urgency};
+use crate::table::IntentIndex;
+use crate::timer::{Timer, Timers};
+use crate::unfinished_counts::UnfinishedCounts;
+use crate::voting::{LedgerLink, VotingPool};
+use crate::{Effects, Event, SharedQueries};
+
+/// The time beyond a round trip after which an expected message counts as lost.
+const RETRY_MARGIN_US: u64 = 20_000;
+const MAX_BACKOFF_US: u64 = 1_000_000;
+/// How long a vote may precede its request, on links without queues, before the request counts as lost.
+const REQUEST_GRACE_US: u64 = 3_000;
+/// How long beyond the longest round trip late messages are expected.
+const LINGER_MARGIN_US: u64 = 100_000;
+/// How long the policy expects further mismatches after one.
+const MISMATCH_HOLD_US: u64 = 2_000_000;
+
+pub(super) struct SharedState {
+    pub cluster: Arc<Cluster>,
+    pub view: View,
+    pub incarnations: Incarnations,
+    /// False during recovery: the shard then records, but neither sends, votes nor answers.
+    pub is_active: bool,
+    pub synced_sequence: LogSequence,
+    /// See [`Shard::handle_protected`](super::Shard::handle_protected).
+    pub protected_sequence: LogSequence,
+    pub coverage: StoreCoverage,
+    /// An unknown id that is bound to an earlier slot is past the retention for a client.
+    pub client_watermark: Slot,
+    /// Landings that wait for a lookup, and so hold back the followed slot.
+    pub deferred_landing_count: usize,
+    pub retries: RetryBudget,
+    /// Until these times each executor's bytes are expected to differ from this one's, because they recently did.
+    mismatch_until_us: [u64; MAX_EXECUTOR_COUNT],
+    /// The same from full records alone. A compact vote may belong to another intent with the same key prefix.
+    proven_mismatch_until_us: [u64; MAX_EXECUTOR_COUNT],
+    /// Until this time no vote precedes the sequencer's, because concurrent intents have contended for a cap.
+    pub cap_contended_until_us: u64,
+    pub missed_charges: MissedCharges,
+    pub ledger_link: LedgerLink,
+    pub log_epoch: u64,
+    /// The number of unfinished intents whose newest log record is from an even and from an odd epoch.
+    pub epoch_intent_counts: [usize; 2],
+    pub unfinished: UnfinishedCounts,
+    pub confirmed: ConfirmedOutcomes,
+    pub voting_pool: VotingPool,
+    pub build_queue: BuildQueue,
+    /// Expired intents that wait for their turn to ask the peers for closes, and restored ones before their first step.
+    pub termination_queue: VecDeque<IntentIndex>,
+    pub sync_waiters: VecDeque<(LogSequence, IntentIndex)>,
+    pub protection_waiters: VecDeque<(LogSequence, IntentIndex)>,
+    /// Intents whose pinned slot has not arrived.
+    pub slot_waiters: Vec<IntentIndex>,
+    /// Intents by the followed slot at which they can take a step.
+    pub block_waiters: BTreeMap<Slot, Vec<IntentIndex>>,
+}
+
+impl SharedState {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self {
+            coverage: StoreCoverage::default(),
+            client_watermark: 0,
+            cluster,
+            view: View::default(),
+            incarnations: Incarnations::default(),
+            is_active: false,
+            synced_sequence: 0,
+            protected_sequence: LogSequence::MAX,
+            deferred_landing_count: 0,
+            retries: RetryBudget::default(),
+            mismatch_until_us: Default::default(),
+            proven_mismatch_until_us: Default::default(),
+            cap_contended_until_us: 0,
+            missed_charges: MissedCharges::default(),
+            ledger_link: LedgerLink::default(),
+            log_epoch: 0,
+            epoch_intent_counts: [0; 2],
+            unfinished: UnfinishedCounts::default(),
+            confirmed: ConfirmedOutcomes::default(),
+            voting_pool: VotingPool::default(),
+            build_queue: BuildQueue::default(),
+            termination_queue: VecDeque::new(),
+            sync_waiters: VecDeque::new(),
+            protection_waiters: VecDeque::new(),
+            slot_waiters: Vec::new(),
+            block_waiters: BTreeMap::new(),
+        }
+    }
+
+    /// Returns how long a message may precede the request that it refers to.
+    pub fn get_request_grace_us(&self) -> u64 {
+        REQUEST_GRACE_US + self.view.quorum_excess_us / 2
+    }
+}
+
+/// What an intent has in every stage.
+pub(super) struct Header {
+    pub key: IntentKey,
+    pub kind: IntentKind,
+    /// The earliest deadline known. `None` if only a query or an outcome has named the intent.
+    pub deadline_ms: Option<u64>,
+    pub timers: Timers,
+    /// Whether the intent is in the shard's list of intents to advance.
+    pub is_dirty: bool,
+    /// The slot under which the intent is in `block_waiters`.
+    pub awaited_slot: Slot,
+    /// The number of times that [`Timer::Retry`] has expired in the present stage.
+    retry_count: u8,
+}
+
+impl Header {
+    pub fn new(key: IntentKey) -> Self {
+        let (kind, timers) = Default::default();
+        Self { key, kind, deadline_ms: None, timers, is_dirty: false, awaited_slot: 0, retry_count: 0 }
+    }
+
+    /// Only some inputs name the kind, and the others leave it `Ordinary`.
+    pub fn update_kind(&mut self, kind: IntentKind) {
+        if kind != IntentKind::Ordinary {
+            self.kind = kind;
+        }
+    }
+
+    pub fn update_deadline(&mut self, deadline_ms: u64) {
+        self.deadline_ms = Some(self.deadline_ms.map_or(deadline_ms, |known_ms| known_ms.min(deadline_ms)));
+    }
+
+    pub fn get_terms(&self) -> IntentTerms {
+        IntentTerms { key: self.key, kind: self.kind, deadline_ms: self.deadline_ms.unwrap_or(0) }
+    }
+
+    /// Orders executors that are otherwise equal, differently for each intent. The key's first bytes select the shard.
+    pub fn get_tie_order(&self, index: ExecutorIndex) -> (u8, ExecutorIndex) {
+        (self.key.0[8 + index], index)
+    }
+
+    pub fn restart_backoff(&mut self) {
+        self.timers.stop(Timer::Retry);
+        self.retry_count = 0;
+    }
+}
+
+pub(super) struct Context<'a> {
+    pub queries: &'a dyn SharedQueries,
+    pub effects: &'a mut Effects,
+    pub shared: &'a mut SharedState,
+    pub header: &'a mut Header,
+    pub index: IntentIndex,
+    pub now_us: u64,
+}
+
+impl Context<'_> {
+    /// Sets `timer` to `due_us`, and returns whether that time has come.
+    pub fn poll_time(&mut self, timer: Timer, due_us: u64) -> bool {
+        self.header.timers.set(timer, due_us);
+        due_us <= self.now_us
+    }
+
+    /// Starts `timer` if it is stopped, and returns whether it has expired.
+    pub fn poll_timeout(&mut self, timer: Timer, timeout_us: u64) -> bool {
+        if self.header.timers.is_stopped(timer) {
+            self.header.timers.set(timer, self.now_us + timeout_us);
+        }
+        self.header.timers.has_expired(timer, self.now_us)
+    }
+
+    /// Returns whether no further message is expected, counted from the first call.
+    pub fn poll_linger(&mut self) -> bool {
+        self.poll_timeout(Timer::Linger, self.shared.cluster.max_round_trip_us + LINGER_MARGIN_US)
+    }
+
+    /// Returns whether the peers' replies are overdue, counted from the first call. Each expiry doubles the timeout.
+    pub fn poll_retry(&mut self) -> bool {
+        let is_due = self.header.timers.has_expired(Timer::Retry, self.now_us);
+        if is_due || self.header.timers.is_stopped(Timer::Retry) {
+            self.header.retry_count = self.header.retry_count.saturating_add(is_due.into());
+            let timeout_us = compute_backoff_us(self.compute_reply_timeout_us(), self.header.retry_count.into());
+            self.header.timers.set(Timer::Retry, self.now_us + timeout_us);
+        }
+        is_due
+    }
+
+    /// Returns whether `slot` is followed. If not, the intent is advanced again once it is.
+    pub fn poll_block(&mut self, slot: Slot) -> bool {
+        let followed_slot = self.shared.coverage.followed_slot;
+        if slot > followed_slot && !(followed_slot + 1..=slot).contains(&self.header.awaited_slot) {
+            self.header.awaited_slot = slot;
+            self.shared.block_waiters.entry(slot).or_default().push(self.index);
+        }
+        slot <= followed_slot
+    }
+
+    /// Returns the time within which the nearest healthy quorum answers a message, at its present delays.
+    pub fn compute_reply_timeout_us(&self) -> u64 {
+        let (cluster, view) = (&self.shared.cluster, &self.shared.view);
+        let delay_us = cluster.find_quorum_delay_us(view.suspected).or(cluster.find_quorum_delay_us(view.inactive));
+        delay_us.map_or(cluster.max_round_trip_us, |delay_us| 2 * delay_us)
+            + self.compute_queue_margin_us()
+            + RETRY_MARGIN_US
+    }
+
+    /// Returns how much later a reply can be without any loss. Queues may still grow, so they count twice.
+    pub fn compute_queue_margin_us(&self) -> u64 {
+        2 * self.shared.view.quorum_excess_us.max(self.shared.build_queue.get_delay_us(self.now_us))
+    }
+
+    /// Converts a deadline in cluster time to the monotonic clock.
+    pub fn to_monotonic_us(&self, deadline_ms: u64) -> u64 {
+        deadline_ms.saturating_mul(1000).saturating_add_signed(-self.shared.view.clock_offset_us)
+    }
+
+    /// Returns the deadline on the monotonic clock, or zero if there is none.
+    pub fn get_deadline_us(&self) -> u64 {
+        self.header.deadline_ms.map_or(0, |deadline_ms| self.to_monotonic_us(deadline_ms))
+    }
+
+    /// Returns whether the intent has a deadline that has not passed.
+    pub fn is_open(&self) -> bool {
+        self.now_us < self.get_deadline_us()
+    }
+
+    /// Returns Unix time on the cluster's clock.
+    pub fn get_cluster_time_us(&self) -> u64 {
+        self.now_us.saturating_add_signed(self.shared.view.clock_offset_us)
+    }
+
+    /// Returns the active peers that hear this executor.
+    pub fn get_reachable_peers(&self) -> ExecutorSet {
+        self.shared.cluster.find_reachable_peers(&self.shared.view)
+    }
+
+    /// Returns the active peers that are stopped or hear no quorum. Their heartbeats arrive, but no votes.
+    pub fn find_isolated_peers(&self) -> ExecutorSet {
+        let (cluster, view) = (&self.shared.cluster, &self.shared.view);
+        let hears_quorum =
+            |peer: ExecutorIndex| (cluster.members - view.silent_at[peer]).len() >= cluster.get_quorum_size();
+        (cluster.peers - view.inactive).filter(|peer| view.stopped.contains(peer) || !hears_quorum(peer))
+    }
+
+    pub fn try_take_tokens(&mut self, count: usize, urgency: Urgency) -> bool {
+        self.shared.retries.try_take_tokens(self.now_us, count, urgency)
+    }
+
+    pub fn record_mismatch(&mut self, peers: ExecutorSet) {
+        peers.iter().for_each(|peer| self.shared.mismatch_until_us[peer] = self.now_us + MISMATCH_HOLD_US);
+    }
+
+    /// Returns the peers whose bytes have recently differed from this executor's.
+    pub fn get_divergent_peers(&self) -> ExecutorSet {
+        self.shared.cluster.peers.filter(|peer| self.now_us < self.shared.mismatch_until_us[peer])
+    }
+
+    /// Notes that a record of `peer` names other bytes for a request that this executor has built.
+    pub fn record_proven_mismatch(&mut self, peer: ExecutorIndex) {
+        self.record_mismatch(ExecutorSet::from_index(peer));
+        self.shared.proven_mismatch_until_us[peer] = self.now_us + MISMATCH_HOLD_US;
+    }
+
+    pub fn get_proven_divergent_peers(&self) -> ExecutorSet {
+        self.shared.cluster.peers.filter(|peer| self.now_us < self.shared.proven_mismatch_until_us[peer])
+    }
+
+    /// Appends `record`. The intent is advanced again when the record is synced.
+    pub fn append_log(&mut self, record: LogRecord) -> LogSequence {
+        let sequence = self.effects.log_sequence;
+        if record.is_refusal() && self.shared.protected_sequence < sequence {
+            self.shared.protection_waiters.push_back((sequence, self.index));
+        }
+        self.effects.log_records.push(record);
+        self.shared.sync_waiters.push_back((sequence, self.index));
+        sequence
+    }
+
+    /// Returns the meter for a change that the log must get.
+    pub fn open_spending(&mut self) -> &SpendingMeter {
+        self.effects.has_charges = true;
+        self.queries.get_spending()
+    }
+
+    /// Sends a message that helps the intent to land if it is open, and else only to get its outcome.
+    pub fn send_message(&mut self, receivers: ExecutorSet, message: Message) {
+        let live = Delivery { priority: Priority::Live, expires_us: self.get_deadline_us() };
+        self.send_with_delivery(receivers, message, if self.is_open() { live } else { Delivery::REPAIR });
+    }
+
+    pub fn send_with_delivery(&mut self, receivers: ExecutorSet, message: Message, delivery: Delivery) {
+        if self.shared.is_active && !receivers.is_empty() {
+            self.effects.messages.push((receivers, message, delivery));
+        }
+    }
+
+    pub fn broadcast_message(&mut self, message: Message) {
+        self.send_message(self.shared.cluster.peers, message);
+    }
+
+    pub fn report_event(&mut self, event: Event) {
+        self.effects.events.push((self.header.key, event));
+    }
+}
+
+/// Returns `interval_us`, doubled `attempt_count` times.
+pub(super) fn compute_backoff_us(interval_us: u64, attempt_count: u64) -> u64 {
+    interval_us.saturating_mul(1 << attempt_count.min(20)).min(MAX_BACKOFF_US)
+}

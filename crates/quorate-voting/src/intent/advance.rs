@@ -1,0 +1,253 @@
+//! The steps that an intent takes after its input, and the answers to its clients.
+
+use std::ops::BitAnd;
+
+use quorate_rules::{IntentKind, is_answer_durable, is_intent_unknown};
+use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason};
+use quorate_wire::{Delivery, Message};
+
+use super::{Client, Intent, Stage};
+use crate::OutcomeSource;
+use crate::context::Context;
+use crate::retry_budget::Urgency;
+use crate::timer::Timer;
+use crate::voting::Voting;
+
+impl<W> Intent<W> {
+    /// Takes every step that is possible now. Returns false if the intent must leave memory.
+    pub fn advance_state(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
+        let mut is_retained =
+            !context.shared.is_active || !self.is_unfinished() || self.advance_voting(context, answers);
+        if let Stage::Finished(finished) = &self.stage {
+            is_retained = !context.poll_linger() || !finished.is_synced(context);
+            if let Some(answer) = self.advance_finished(context) {
+                self.answer_clients(&answer, answers);
+            }
+        }
+        self.expire_clients(context, answers);
+        is_retained |= !self.clients.is_empty();
+        if let Stage::Finished(finished) = &self.stage
+            && !is_retained
+            && self.has_missed_answer
+            && (is_answer_durable(self.synced_peers, &context.shared.cluster.quorums)
+                || context.shared.confirmed.find_outcome(context.header.key).is_some())
+        {
+            context.shared.confirmed.insert(finished.outcome);
+        }
+        if let Some(voting) = self.get_voting_mut().filter(|_| !is_retained) {
+            voting.release_resources(context);
+        }
+        is_retained
+    }
+
+    /// Returns whether the intent must stay in memory even without a waiting client.
+    fn advance_voting(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
+        let (kind, is_known, has_clients) =
+            (context.header.kind, context.header.deadline_ms.is_some(), !self.clients.is_empty());
+        let Stage::Voting(voting) = &mut self.stage else { return true };
+        if let Some(outcome) = voting.match_messages(context) {
+            self.update_outcome(context, outcome, OutcomeSource::Peer);
+            return true;
+        }
+        if context.shared.coverage.is_outside_retention(kind) {
+            let expiry_slot = kind.get_bound_slot().unwrap_or(0) + context.shared.cluster.settings.lifetime_slots;
+            let is_retained = voting.poll_charge_inquiry(context, expiry_slot, self.synced_peers);
+            // The inquiries of several voters must not wait for each other. The floor shows that this is no denial.
+            self.send_no_record(context);
+            self.answer_clients(&Answer::OutsideRetention, answers);
+            return is_retained;
+        }
+        voting.release_synced_record(context);
+        voting.count_followed_slot(context.shared.cluster.get_own_index(), context.shared.coverage.followed_slot);
+        let is_refused = voting.get_tally().has_refusal_proof(&context.shared.cluster.quorums);
+        if is_refused
+            && kind != IntentKind::DryRun
+            && let Some(reason) = voting.poll_refusal_reason(context)
+        {
+            let outcome = create_refusal(context, voting, reason);
+            self.update_outcome(context, outcome, OutcomeSource::RefusalProof);
+            return true;
+        }
+        if !is_known {
+            self.advance_unknown(context, answers);
+            return false;
+        }
+        let is_retained = voting.advance_state(context, has_clients);
+        self.querying_peers = ExecutorSet::EMPTY;
+        if !self.record_querying_peers.is_empty() {
+            voting.send_state(context, std::mem::take(&mut self.record_querying_peers));
+        }
+        if kind == IntentKind::DryRun {
+            // A dry run never lands, so its refusal needs neither a proof nor a disk.
+            let is_over = is_refused || !context.is_open();
+            let has_quorum = context.get_reachable_peers().len() + 1 >= context.shared.cluster.get_quorum_size();
+            let create_answer = || match is_refused || has_quorum {
+                true => Answer::Final {
+                    outcome: create_refusal(context, voting, voting.choose_dry_run_reason()),
+                    is_conflict: false,
+                },
+                false => Answer::Pending(PendingReason::NoQuorum),
+            };
+            if let Some(answer) = voting.find_dry_run_answer().or_else(|| is_over.then(create_answer)) {
+                self.answer_clients(&answer, answers);
+            }
+            return is_retained;
+        }
+        // After the deadline the termination asks the peers.
+        if has_clients && context.is_open() && !std::mem::replace(&mut self.is_announced, true) {
+            context.broadcast_message(voting.create_query(context, false));
+        }
+        is_retained
+    }
+
+    fn send_no_record(&mut self, context: &mut Context) {
+        let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent has a record") };
+        self.record_querying_peers = ExecutorSet::EMPTY;
+        for peer in std::mem::take(&mut self.querying_peers).iter() {
+            let (key, retention_watermark) = (context.header.key, context.shared.coverage.retention_watermark);
+            let message = Message::NoRecord { key, query_id: voting.get_query_id(peer), retention_watermark };
+            context.send_message(ExecutorSet::from_index(peer), message);
+        }
+    }
+
+    /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
+    fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
+        self.send_no_record(context);
+        let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
+        if let Some(denying_peers) = self.clients.iter().map(|client| client.denying_peers).reduce(BitAnd::bitand) {
+            let receivers = context.get_reachable_peers() - denying_peers;
+            let is_retry_due = context.poll_retry() && context.try_take_tokens(receivers.len(), Urgency::Low);
+            if !std::mem::replace(&mut self.is_announced, true) {
+                context.broadcast_message(voting.create_query(context, true));
+            } else if is_retry_due {
+                context.send_message(receivers, voting.create_query(context, true));
+            }
+        }
+        let quorums = &context.shared.cluster.quorums;
+        let is_too_old =
+            context.header.kind.get_bound_slot().is_some_and(|slot| slot < context.shared.client_watermark);
+        let answer = if is_too_old { Answer::OutsideRetention } else { Answer::Unknown };
+        for index in (0..self.clients.len()).rev() {
+            if is_intent_unknown(self.clients[index].denying_peers, quorums) {
+                answers.push((self.clients.swap_remove(index).waiter, answer));
+            }
+        }
+    }
+
+    /// Returns the final answer once it is durable.
+    fn advance_finished(&mut self, context: &mut Context) -> Option<Answer> {
+        let Stage::Finished(finished) = &mut self.stage else { return None };
+        if !finished.is_synced(context) {
+            return None;
+        }
+        if !self.clients.is_empty()
+            && let Some(&confirmed) = context.shared.confirmed.find_outcome(context.header.key)
+        {
+            finished.merge_outcome(context, &confirmed);
+        }
+        let mut querying_peers = std::mem::take(&mut self.querying_peers);
+        // Without receipts nobody announces a landing, and the node of a peer with a client may omit it.
+        if context.shared.ledger_link.delay.lacks_receipts {
+            querying_peers |= self.ingress_peers;
+        }
+        if !querying_peers.is_empty() {
+            context.send_message(querying_peers, finished.to_message(context, false));
+        }
+        // An acknowledgement shares its packet with the votes.
+        let acknowledgement = Message::OutcomeAcknowledgement { head: context.header.key.into() };
+        context.send_with_delivery(
+            std::mem::take(&mut self.ingress_peers) - querying_peers,
+            acknowledgement,
+            Delivery::LIVE,
+        );
+        if self.clients.is_empty() {
+            return None;
+        }
+        let shared = &context.shared;
+        let is_outside_retention = shared.coverage.is_outside_retention(context.header.kind);
+        let is_confirmed = shared.confirmed.find_outcome(context.header.key).is_some();
+        let is_durable = is_confirmed || is_answer_durable(self.synced_peers, &shared.cluster.quorums);
+        // A block does not name the action that ran, so the active peers get one reply timeout to tell it.
+        let awaits_action =
+            finished.lacks_action() && !(shared.cluster.peers - shared.view.inactive - self.reporting_peers).is_empty();
+        let is_overdue = (!is_durable || awaits_action) && context.poll_retry();
+        if is_durable && (!awaits_action || is_overdue) {
+            context.header.restart_backoff();
+            return Some(Answer::Final { outcome: finished.outcome, is_conflict: false });
+        }
+        // The peers may have dropped the outcome, and then never acknowledge it.
+        if is_outside_retention && is_overdue {
+            return Some(Answer::OutsideRetention);
+        }
+        let complete_peers = if awaits_action { self.synced_peers & self.reporting_peers } else { self.synced_peers };
+        let receivers = context.get_reachable_peers() - complete_peers;
+        let is_first = !receivers.is_empty() && !std::mem::replace(&mut self.is_announced, true);
+        if is_first && finished.outcome.action_hash.is_some() && !finished.outcome.voters.is_empty() {
+            context.send_message(receivers, Message::AcknowledgementRequest { key: context.header.key });
+        } else if is_first || is_overdue && context.try_take_tokens(receivers.len(), Urgency::Low) {
+            context.send_message(receivers, finished.to_message(context, true));
+        }
+        None
+    }
+
+    fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Answer)>) {
+        answers.extend(self.clients.drain(..).map(|client| client.create_answer(*answer)));
+    }
+
+    /// Gives `Pending` to the clients whose wait has ended.
+    fn expire_clients(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
+        for index in (0..self.clients.len()).rev() {
+            if self.clients[index].expiry_us <= context.now_us {
+                // A confirmed outcome waits only for its action.
+                let answer = match context.shared.confirmed.find_outcome(context.header.key) {
+                    Some(&outcome) if self.get_voting().is_none() => Answer::Final { outcome, is_conflict: false },
+                    _ => Answer::Pending(self.get_pending_reason(context)),
+                };
+                self.has_missed_answer |= self.get_voting().is_none();
+                answers.push(self.clients.swap_remove(index).create_answer(answer));
+            }
+        }
+        let expiry_us = self.clients.iter().map(|client| client.expiry_us).min();
+        context.header.timers.set(Timer::ClientWait, expiry_us.unwrap_or(u64::MAX));
+    }
+
+    fn get_pending_reason(&self, context: &Context) -> PendingReason {
+        let cluster = &context.shared.cluster;
+        let awaits_expiry = |voting: &Voting| {
+            voting.get_tally().get_closed().len() >= cluster.get_quorum_size()
+                || !context.is_open() && voting.get_certificate().is_some()
+        };
+        if context.shared.view.has_second_quorum || cluster.find_quorum_delay_us(context.shared.view.inactive).is_none()
+        {
+            PendingReason::NoQuorum
+        } else if self.get_voting().is_some_and(awaits_expiry) {
+            PendingReason::AwaitingExpiry
+        } else {
+            PendingReason::InProgress
+        }
+    }
+}
+
+impl<W> Client<W> {
+    /// Returns the waiter, and `answer` with the conflict of this client's request.
+    fn create_answer(self, mut answer: Answer) -> (W, Answer) {
+        if let Answer::Final { outcome, is_conflict } = &mut answer {
+            *is_conflict = self.action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
+        }
+        (self.waiter, answer)
+    }
+}
+
+fn create_refusal(context: &Context, voting: &Voting, reason: RefusalReason) -> Outcome {
+    let bound_slot = context.header.kind.get_bound_slot();
+    let first_pin = voting.get_candidates().list_summaries().first().map(|request| request.pinned_slot);
+    Outcome {
+        key: context.header.key,
+        status: OutcomeStatus::Refused { reason },
+        pinned_slot: bound_slot.or(first_pin),
+        action_hash: None,
+        voters: ExecutorSet::EMPTY,
+        is_slot_bound: bound_slot.is_some(),
+        details: Default::default(),
+    }
+}

@@ -1,0 +1,156 @@
+//! Passes the peers' messages to their intents.
+
+use quorate_types::{ExecutorIndex, KeyPrefix};
+use quorate_wire::{KeyHead, Message, TimeTag};
+use smallvec::SmallVec;
+
+use super::{Shard, SharedQueries};
+use crate::compact::{CompactContent, CompactMessage};
+use crate::table::IntentIndex;
+use crate::voting::Voting;
+
+impl<W, Q: SharedQueries> Shard<W, Q> {
+    /// Handles a message of the current incarnation of `sender`.
+    pub fn handle_message(&mut self, sender: ExecutorIndex, message: Message) {
+        if !self.shared.is_active {
+            return;
+        }
+        let prefix = message.get_prefix();
+        let (check, content) = match message {
+            Message::CompactVote { check, round, follows_skips, excluded, .. } => {
+                (check, CompactContent::Vote { round, follows_skips, excluded })
+            }
+            Message::CompactOutcome { check, report, .. } => (check, CompactContent::Outcome(report)),
+            Message::SendNotice { time, .. } => return self.handle_send_notice(sender, prefix, time),
+            message => return self.handle_full_message(sender, message),
+        };
+        let compact = CompactMessage { sender, check, content, received_us: self.now_us };
+        let indexes = self.list_by_prefix(prefix);
+        if indexes.is_empty() {
+            self.early_messages.insert(prefix, compact);
+        }
+        for index in indexes {
+            let Some((intent, context)) = self.open_intent(index) else { continue };
+            if intent.get_voting_mut().is_some_and(|voting| voting.handle_compact_message(&context, compact)) {
+                self.update_intent(index, |_, _| ());
+            }
+        }
+    }
+
+    /// A notice only postpones a send, so the intent need not advance before its timer expires.
+    fn handle_send_notice(&mut self, sender: ExecutorIndex, prefix: KeyPrefix, time: TimeTag) {
+        if self.shared.view.unable_to_submit.contains(sender) {
+            return;
+        }
+        for index in self.list_by_prefix(prefix) {
+            if let Some(voting) = self.intents.get_mut(index).and_then(|entry| entry.intent.get_voting_mut()) {
+                voting.handle_send_notice(self.now_us, sender, time);
+            }
+        }
+    }
+
+    fn list_by_prefix(&self, prefix: KeyPrefix) -> SmallVec<[IntentIndex; 2]> {
+        self.intents.iter_by_prefix(prefix).collect()
+    }
+
+    fn handle_full_message(&mut self, sender: ExecutorIndex, message: Message) {
+        let prefix = message.get_prefix();
+        match message {
+            Message::Request { request, is_ingress } => self.load_and_update(request.key, |intent, context| {
+                intent.handle_peer_request(context, sender, request, is_ingress);
+            }),
+            Message::Record { terms, author, record } => {
+                let (author, incarnation) = author.unwrap_or((sender, self.shared.incarnations.0[sender]));
+                if self.shared.cluster.peers.contains(author)
+                    && self.shared.incarnations.is_current(author, incarnation)
+                {
+                    self.load_and_update(terms.key, |intent, context| {
+                        context.header.update_kind(terms.kind);
+                        context.header.update_deadline(terms.deadline_ms);
+                        intent.handle_record(context, author, &record);
+                    });
+                }
+            }
+            Message::Close { terms, round_count, close, followed_slot, needs_reply, token, time } => {
+                self.load_and_update(terms.key, |intent, context| {
+                    context.header.update_kind(terms.kind);
+                    // The close of a late or settled copy does not cut short a request that others can still land.
+                    context.header.deadline_ms.get_or_insert(terms.deadline_ms);
+                    intent.handle_close(context, sender, round_count.into(), close, needs_reply);
+                    if let Some(voting) = intent.get_voting_mut() {
+                        voting.count_followed_slot(sender, followed_slot);
+                        voting.update_close_token(token);
+                        voting.update_close_time(time);
+                    }
+                })
+            }
+            // The counters of a recovery's source may include a landing whose outcome it has dropped.
+            Message::ChargeNotice { terms, .. } if self.shared.coverage.is_outside_retention(terms.kind) => {}
+            Message::ChargeNotice { terms, request } => {
+                self.load_and_update(terms.key, |intent, context| intent.handle_charge_notice(context, terms, request))
+            }
+            // An outcome that the store has dropped would appear in its stream a second time.
+            // The floor may come from a peer, and this store then still has the outcome and acknowledges it.
+            Message::Outcome { outcome, is_synced, is_ingress }
+                if !outcome.is_retained(self.shared.coverage.retention_watermark) =>
+            {
+                if is_ingress {
+                    self.load_intent(outcome.key);
+                }
+                self.update_by_key(outcome.key, |intent, context| {
+                    // An inquiry is for a charge that no outcome has replaced here.
+                    let is_awaited =
+                        |voting: &&mut Voting| voting.has_charge_inquiry() && outcome.get_signature().is_some();
+                    match intent.get_voting_mut().filter(|voting| !is_awaited(voting)) {
+                        None => intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress),
+                        Some(voting) => {
+                            voting.handle_inquiry_denial(sender);
+                            if is_ingress {
+                                intent.add_ingress_peer(sender);
+                            }
+                        }
+                    }
+                });
+            }
+            Message::Outcome { outcome, is_synced, is_ingress } => {
+                self.load_and_update(outcome.key, |intent, context| {
+                    intent.handle_peer_outcome(context, sender, *outcome, is_synced, is_ingress);
+                })
+            }
+            Message::Query { key, needs_records, is_ingress, query_id } => self.load_and_update(key, |intent, _| {
+                intent.handle_query(sender, needs_records, is_ingress);
+                if let Some(voting) = intent.get_voting_mut() {
+                    voting.set_query_id(sender, query_id);
+                }
+            }),
+            Message::NoRecord { key, query_id, retention_watermark } => self.update_by_key(key, |intent, context| {
+                if let Some(voting) = intent.get_voting_mut() {
+                    voting.handle_inquiry_denial(sender);
+                }
+                if context.header.kind.get_bound_slot().is_none_or(|slot| slot >= retention_watermark) {
+                    intent.handle_denial(context.shared.cluster.get_own_index(), sender, query_id);
+                }
+            }),
+            Message::AcknowledgementRequest { key } => {
+                self.load_and_update(key, |intent, _| intent.add_ingress_peer(sender))
+            }
+            Message::OutcomeAcknowledgement { head } => {
+                for index in self.list_by_prefix(prefix) {
+                    self.update_intent(index, |intent, context| {
+                        if KeyHead::from(context.header.key) == head {
+                            intent.handle_acknowledgement(sender);
+                        }
+                    });
+                }
+            }
+            Message::PrefixQuery { .. } => {
+                for index in self.list_by_prefix(prefix) {
+                    self.update_intent(index, |intent, _| intent.handle_query(sender, true, false));
+                }
+            }
+            Message::CompactVote { .. } | Message::CompactOutcome { .. } | Message::SendNotice { .. } => {
+                unreachable!("message={message:?}")
+            }
+        }
+    }
+}

@@ -1,0 +1,502 @@
+//! The intents of one key range, from request to outcome.
+//!
+//! The driver passes input to the `handle_*` methods, calls [`Shard::advance_state`], and drains the [`Effects`].
+//! Building is the only slow step, so it happens outside the shard, between [`Shard::take_builds`] and
+//! [`Shard::handle_builds`].
+
+mod builds;
+mod messages;
+
+use std::sync::Arc;
+
+pub use builds::BuildId;
+use quorate_rules::{Incarnations, IntentKind, LogSequence};
+use quorate_types::{Answer, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Message, UnfinishedIntent, View};
+use smallvec::SmallVec;
+
+use crate::build_result::BuildNumber;
+use crate::compact::EarlyMessages;
+use crate::context::{Context, SharedState};
+use crate::intent::{Client, Intent};
+use crate::retry_budget::Urgency;
+use crate::table::{Entry, IntentIndex, IntentTable};
+use crate::timer::TimerWheel;
+use crate::voting::{Candidate, Voting};
+use crate::{Effects, OutcomeSource, PREFETCH_BATCH_COUNT, SharedQueries};
+
+/// A batch of expired intents starts its termination at most this often. A build that has waited as long is a backlog.
+const TERMINATION_INTERVAL_US: u64 = 1_000;
+const TERMINATION_BATCH_COUNT: usize = 32;
+/// Under a backlog a batch has this size, so that expired intents cannot fill the memory.
+const BACKLOG_TERMINATION_BATCH_COUNT: usize = 2;
+/// The work on this many intents takes about as long as a load from memory.
+const PREFETCH_DISTANCE: usize = 2;
+
+/// `W` identifies a waiting client.
+pub struct Shard<W, Q> {
+    pub effects: Effects,
+    pub answers: Vec<(W, Answer)>,
+    pub(crate) queries: Arc<Q>,
+    pub(crate) shared: SharedState,
+    pub(crate) intents: IntentTable<W>,
+    dirty_indexes: Vec<IntentIndex>,
+    timers: TimerWheel,
+    early_messages: EarlyMessages,
+    /// The newest block passed to [`Shard::handle_block`].
+    received_slot: Slot,
+    next_termination_us: u64,
+    build_count: BuildNumber,
+    build_count_at_new_slot: BuildNumber,
+    now_us: u64,
+}
+
+impl<W, Q: SharedQueries> Shard<W, Q> {
+    /// Creates a shard in recovery. It handles no message and no client before [`Shard::activate`].
+    pub fn new(cluster: Arc<Cluster>, queries: Arc<Q>) -> Self {
+        Self {
+            effects: Effects::new(),
+            answers: Vec::new(),
+            queries,
+            shared: SharedState::new(cluster),
+            intents: IntentTable::new(),
+            dirty_indexes: Vec::new(),
+            timers: TimerWheel::new(),
+            early_messages: EarlyMessages::default(),
+            received_slot: 0,
+            next_termination_us: 0,
+            build_count: 0,
+            build_count_at_new_slot: 0,
+            now_us: 0,
+        }
+    }
+
+    /// Sets the monotonic time of the calls that follow.
+    pub fn set_time(&mut self, now_us: u64) {
+        self.now_us = now_us;
+    }
+
+    pub fn set_view(&mut self, view: View) {
+        self.raise_retention_watermark(view.retention_watermark);
+        self.shared.view = view;
+    }
+
+    /// Reports that the store may lack the outcomes of slot-bound ids below `slot`. It must precede their removal.
+    pub fn raise_retention_watermark(&mut self, slot: Slot) {
+        self.shared.coverage.retention_watermark = self.shared.coverage.retention_watermark.max(slot);
+    }
+
+    /// Reports that no client can start or settle a slot-bound id below `slot` any more.
+    pub fn set_client_watermark(&mut self, slot: Slot) {
+        self.shared.client_watermark = slot;
+    }
+
+    pub fn set_ledger_delay(&mut self, delay: LedgerDelay) {
+        self.shared.ledger_link.delay = delay;
+    }
+
+    /// Announces input for the intents with `prefixes`, of which there should be at most [`PREFETCH_BATCH_COUNT`].
+    pub fn prefetch_intents(&self, prefixes: impl Iterator<Item = KeyPrefix> + Clone) {
+        prefixes.clone().for_each(|prefix| self.intents.prefetch_bucket(prefix));
+        let indexes = prefixes.filter_map(|prefix| self.intents.iter_by_prefix(prefix).next());
+        let indexes: SmallVec<[_; PREFETCH_BATCH_COUNT]> =
+            indexes.inspect(|&index| self.intents.prefetch_entry(index)).collect();
+        let votings = indexes.iter().filter_map(|&index| self.intents.get(index)?.intent.get_voting());
+        votings.for_each(Voting::prefetch_message_state);
+    }
+
+    /// Starts to load the intents that follow the one at `position` in `indexes`. Called for each position in turn, it
+    /// overlaps their cache misses with the work on the earlier ones.
+    fn prefetch_ahead(&self, indexes: &[IntentIndex], position: usize) {
+        let list_due = |distance: usize| {
+            let start = if position == 0 { 0 } else { position + distance };
+            indexes.iter().take(position + distance + 1).skip(start)
+        };
+        for &index in list_due(2 * PREFETCH_DISTANCE) {
+            self.intents.prefetch_entry(index);
+            self.timers.prefetch_intent(index);
+        }
+        list_due(PREFETCH_DISTANCE).for_each(|&index| self.intents.prefetch_stage(index));
+    }
+
+    /// Returns the intent at `index`, if there is one, and the context in which it acts.
+    fn open_intent(&mut self, index: IntentIndex) -> Option<(&mut Intent<W>, Context<'_>)> {
+        let Entry { header, intent } = self.intents.get_mut(index)?;
+        Some((
+            intent,
+            Context {
+                queries: &*self.queries,
+                effects: &mut self.effects,
+                shared: &mut self.shared,
+                header,
+                index,
+                now_us: self.now_us,
+            },
+        ))
+    }
+
+    /// Applies `update` if there is an intent at `index`, and marks the intent to be advanced.
+    fn update_intent(&mut self, index: IntentIndex, update: impl FnOnce(&mut Intent<W>, &mut Context)) {
+        let Some((intent, mut context)) = self.open_intent(index) else { return };
+        update(intent, &mut context);
+        if !std::mem::replace(&mut context.header.is_dirty, true) {
+            self.dirty_indexes.push(index);
+        }
+    }
+
+    /// Does the same only if the intent has no outcome.
+    fn update_voting(&mut self, index: IntentIndex, update: impl FnOnce(&mut Voting, &mut Context)) {
+        if self.intents.get(index).is_some_and(|entry| entry.intent.get_voting().is_some()) {
+            self.update_intent(index, |intent, context| {
+                update(intent.get_voting_mut().expect("it was checked"), context)
+            });
+        }
+    }
+
+    fn update_by_key(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<W>, &mut Context)) {
+        if let Some(index) = self.intents.find_index(key) {
+            self.update_intent(index, update);
+        }
+    }
+
+    fn load_intent(&mut self, key: IntentKey) -> IntentIndex {
+        self.intents.find_index(key).unwrap_or_else(|| {
+            let (lookup, early_messages) = (self.queries.find_outcome(key), self.early_messages.take(key.to_prefix()));
+            let intent = Intent::new(lookup, early_messages, &mut self.shared.voting_pool);
+            self.shared.unfinished.total_count += usize::from(intent.get_voting().is_some());
+            self.shared.retries.count_intent();
+            self.intents.insert(key, intent)
+        })
+    }
+
+    fn load_and_update(&mut self, key: IntentKey, update: impl FnOnce(&mut Intent<W>, &mut Context)) {
+        let index = self.load_intent(key);
+        self.update_intent(index, update);
+    }
+
+    /// Marks the intents with `indexes` to be advanced.
+    fn wake_intents(&mut self, indexes: &[IntentIndex]) {
+        for batch in indexes.chunks(PREFETCH_BATCH_COUNT) {
+            batch.iter().for_each(|&index| self.intents.prefetch_entry(index));
+            batch.iter().for_each(|&index| self.update_intent(index, |_, _| ()));
+        }
+    }
+
+    /// Closes an intent that this executor's disk or a peer's recovery reply knows, unless it has an outcome.
+    pub fn restore_intent(&mut self, unfinished: &UnfinishedIntent) {
+        let terms = unfinished.terms;
+        assert!(!self.shared.is_active, "restore_intent after activation: key={}", terms.key);
+        if terms.kind != IntentKind::DryRun {
+            let index = self.load_intent(terms.key);
+            self.update_intent(index, |_, context| context.header.update_kind(terms.kind));
+            self.update_voting(index, |voting, context| voting.restore(context, unfinished));
+        }
+    }
+
+    /// Ends recovery. Recovery copies outcomes into the store without the shard, so restored intents are looked up again.
+    /// After an outage they outnumber the live ones, so those without an outcome take their first step in turns.
+    pub fn activate(&mut self) {
+        self.shared.is_active = true;
+        let indexes = self.intents.list_indexes();
+        for (position, &index) in indexes.iter().enumerate() {
+            self.prefetch_ahead(&indexes, position);
+            let (intent, mut context) = self.open_intent(index).expect("the index was just listed");
+            intent.reload(&mut context);
+            match intent.get_voting() {
+                Some(_) => self.shared.termination_queue.push_back(index),
+                None => self.update_intent(index, |_, _| ()),
+            }
+        }
+        self.update_followed_slot();
+    }
+
+    /// Returns the intents that a recovering peer must close.
+    pub fn list_unfinished_intents(&mut self) -> Vec<UnfinishedIntent> {
+        let own_index = self.shared.cluster.get_own_index();
+        let entries = self.intents.list_indexes().into_iter().filter_map(|index| self.intents.get(index));
+        let to_unfinished = |Entry { header, intent }: &Entry<W>| {
+            let voting = intent.get_voting().filter(|_| header.kind != IntentKind::DryRun)?;
+            let max_expiry_slot = voting.get_records().find_max_expiry_slot(own_index)?;
+            let mut requests = voting.get_candidates().list_summaries().into_vec();
+            // The counters may include a charge that is not reserved.
+            let spending = voting.get_candidates().has_charge().then(|| self.queries.get_spending());
+            if spending.is_some_and(|spending| !spending.has_reservation(header.key)) {
+                requests.iter_mut().for_each(|request| request.charge.clear());
+            }
+            let (close, close_token) =
+                (voting.get_tally().get_close(own_index), voting.get_records().get_close_token());
+            Some(UnfinishedIntent {
+                terms: header.get_terms(),
+                max_expiry_slot,
+                requests,
+                has_record: true,
+                close,
+                close_token,
+                reserved_s: spending.and_then(|spending| spending.find_reserved_s(header.key)),
+            })
+        };
+        entries.filter_map(to_unfinished).collect()
+    }
+
+    /// Discards what superseded incarnations said. The driver calls it before it passes a message that carried them.
+    pub fn merge_incarnations(&mut self, incarnations: &Incarnations) {
+        let superseded = self.shared.incarnations.merge(incarnations) & self.shared.cluster.peers;
+        if superseded.is_empty() {
+            return;
+        }
+        self.early_messages.discard_senders(superseded);
+        for index in self.intents.list_indexes() {
+            self.update_intent(index, |intent, _| intent.discard_executors(superseded));
+        }
+    }
+
+    fn create_client(&self, key: IntentKey, waiter: W, timeout_us: u64) -> Client<W> {
+        assert!(self.shared.is_active, "client call during recovery: key={key}");
+        Client {
+            waiter,
+            action_hashes: None,
+            expiry_us: self.now_us + timeout_us,
+            query_id: 0,
+            denying_peers: ExecutorSet::EMPTY,
+        }
+    }
+
+    /// Starts or joins the intent. `waiter` gets one answer, at the latest after `timeout_us`.
+    pub fn handle_client_request(&mut self, request: Request, waiter: W, timeout_us: u64) {
+        let (key, (client, candidate)) = (request.key, self.create_request_client(request, waiter, timeout_us));
+        self.load_and_update(key, |intent, context| intent.handle_client_request(context, client, candidate));
+    }
+
+    /// Does the same, but neither builds nor forwards the request.
+    pub fn handle_held_request(&mut self, request: Request, waiter: W, timeout_us: u64) {
+        let (key, (client, candidate)) = (request.key, self.create_request_client(request, waiter, timeout_us));
+        self.load_and_update(key, |intent, context| intent.handle_held_request(context, client, &candidate));
+    }
+
+    fn create_request_client(&self, request: Request, waiter: W, timeout_us: u64) -> (Client<W>, Candidate) {
+        let candidate = Candidate::new(&*self.queries, request, self.shared.cluster.get_own_index());
+        let action_hashes = Some([candidate.action_hash, candidate.body_hash]);
+        (Client { action_hashes, ..self.create_client(candidate.request.key, waiter, timeout_us) }, candidate)
+    }
+
+    /// Reads the intent's outcome, and stores nothing. `bound_slot` is the pinned slot of a slot-bound id.
+    pub fn handle_client_query(&mut self, key: IntentKey, bound_slot: Option<Slot>, waiter: W, timeout_us: u64) {
+        let client = self.create_client(key, waiter, timeout_us);
+        self.load_and_update(key, |intent, context| {
+            context.header.update_kind(IntentKind::from_bound_slot(bound_slot));
+            intent.handle_client_query(context, client);
+        });
+    }
+
+    /// Waits for the outcome of a known intent, and refuses an unknown one without starting it.
+    pub fn handle_client_settle(
+        &mut self,
+        key: IntentKey,
+        bound_slot: Option<Slot>,
+        token: Option<TokenId>,
+        waiter: W,
+        timeout_us: u64,
+    ) {
+        let client = self.create_client(key, waiter, timeout_us);
+        self.load_and_update(key, |intent, context| {
+            context.header.update_kind(IntentKind::from_bound_slot(bound_slot));
+            intent.handle_client_settle(context, client, token);
+        });
+    }
+
+    /// Reports that every append through `sequence` is durable.
+    pub fn handle_synced(&mut self, sequence: LogSequence) {
+        self.shared.synced_sequence = sequence;
+        let waiters = std::iter::from_fn(|| self.shared.sync_waiters.pop_front_if(|waiter| waiter.0 <= sequence));
+        let indexes: SmallVec<[_; PREFETCH_BATCH_COUNT]> = waiters.map(|(_, index)| index).collect();
+        self.wake_intents(&indexes);
+    }
+
+    /// Reports that a start would detect the loss of any append through `sequence`. From the first call on, a refusal counts
+    /// as synced only after that. Nothing else can replace a refusal, whereas the blocks make up for a lost landing.
+    pub fn handle_protected(&mut self, sequence: LogSequence) {
+        self.shared.protected_sequence = sequence;
+        while let Some((_, index)) = self.shared.protection_waiters.pop_front_if(|waiter| waiter.0 <= sequence) {
+            self.wake_intents(&[index]);
+        }
+    }
+
+    /// Completes a [`Lookup::Deferred`].
+    pub fn handle_lookup(&mut self, key: IntentKey, stored: Option<Outcome>) {
+        self.update_by_key(key, |intent, context| intent.handle_lookup(context, stored));
+        self.update_followed_slot();
+    }
+
+    /// Reports that the ledger has accepted, now or earlier, the bytes that this executor submitted for `key`.
+    pub fn handle_receipt(&mut self, key: IntentKey, slot: Slot) {
+        self.shared.ledger_link.record_receipt(self.now_us, key);
+        self.update_by_key(key, |intent, context| {
+            if let Some(outcome) = intent.get_voting().and_then(|voting| voting.handle_receipt(slot)) {
+                intent.update_outcome(context, outcome, OutcomeSource::Receipt);
+            }
+        });
+    }
+
+    /// Reports that every landing through `slot` is in the outcome store or was passed to [`Shard::handle_landings`].
+    pub fn handle_block(&mut self, slot: Slot) {
+        self.received_slot = slot;
+        self.update_followed_slot();
+    }
+
+    /// Handles some of this shard's landings in the block of `slot`, ahead of [`Shard::handle_block`].
+    pub fn handle_landings(&mut self, slot: Slot, landings: &[Landing]) {
+        for batch in landings.chunks(PREFETCH_BATCH_COUNT) {
+            batch.iter().for_each(|landing| self.intents.prefetch_bucket(landing.key.to_prefix()));
+            let indexes =
+                batch.iter().filter_map(|landing| self.intents.iter_by_prefix(landing.key.to_prefix()).next());
+            let indexes: SmallVec<[_; PREFETCH_BATCH_COUNT]> = indexes.collect();
+            for (position, landing) in batch.iter().enumerate() {
+                self.prefetch_ahead(&indexes, position);
+                let (key, outcome) = (landing.key, landing.to_outcome(slot));
+                self.load_and_update(key, |intent, context| {
+                    _ = intent.update_outcome(context, outcome, OutcomeSource::Block)
+                });
+            }
+        }
+    }
+
+    fn update_followed_slot(&mut self) {
+        if self.shared.deferred_landing_count == 0 && self.shared.coverage.followed_slot < self.received_slot {
+            self.shared.coverage.followed_slot = self.received_slot;
+            let later = self.shared.block_waiters.split_off(&(self.received_slot + 1));
+            std::mem::replace(&mut self.shared.block_waiters, later)
+                .values()
+                .for_each(|indexes| self.wake_intents(indexes));
+        }
+    }
+
+    /// Returns the slot through which every landing has been passed to [`Effects::log_records`] or was in the store.
+    pub fn get_followed_slot(&self) -> Slot {
+        self.shared.coverage.followed_slot
+    }
+
+    /// Appends the records of long-lived intents again. Afterwards no unfinished intent depends on a log record from
+    /// before the previous call.
+    pub fn start_log_epoch(&mut self) {
+        if self.shared.epoch_intent_counts[(self.shared.log_epoch as usize + 1) % 2] > 0 {
+            for index in self.intents.list_indexes() {
+                if let Some((intent, mut context)) = self.open_intent(index)
+                    && let Some(voting) = intent.get_voting_mut()
+                {
+                    voting.renew_log_record(&mut context);
+                }
+            }
+        }
+        self.shared.log_epoch += 1;
+        self.compact_waiters();
+    }
+
+    /// Removes the entries of intents that have left. They would accumulate while the blocks or the state feed stall.
+    fn compact_waiters(&mut self) {
+        let SharedState { block_waiters, slot_waiters, unfinished, .. } = &mut self.shared;
+        if slot_waiters.len() + block_waiters.values().map(Vec::len).sum::<usize>() <= 2 * unfinished.total_count {
+            return;
+        }
+        let compact = |indexes: &mut Vec<IntentIndex>, slot: Option<Slot>| {
+            indexes.retain(|&index| {
+                self.intents.get(index).is_some_and(|Entry { header, intent }| {
+                    intent.get_voting().is_some() && slot.is_none_or(|slot| slot == header.awaited_slot)
+                })
+            });
+            indexes.sort_unstable();
+            indexes.dedup();
+            !indexes.is_empty()
+        };
+        compact(slot_waiters, None);
+        block_waiters.retain(|&slot, indexes| compact(indexes, Some(slot)));
+    }
+
+    /// Handles the expired timers, and takes every step that the input so far allows, except builds.
+    pub fn advance_state(&mut self) {
+        self.query_early_messages();
+        let mut expired: SmallVec<[IntentIndex; 128]> = SmallVec::new();
+        self.timers.expire_entries(self.now_us, |index| expired.push(index));
+        self.wake_intents(&expired);
+        self.grant_termination_turns();
+        let (mut dirty_indexes, mut answers) =
+            (std::mem::take(&mut self.dirty_indexes), std::mem::take(&mut self.answers));
+        for (position, &index) in dirty_indexes.iter().enumerate() {
+            self.prefetch_ahead(&dirty_indexes, position);
+            let Some((intent, mut context)) = self.open_intent(index) else { continue };
+            context.header.is_dirty = false;
+            if intent.advance_state(&mut context, &mut answers) {
+                let time_us = context.header.timers.find_next_time_us(context.now_us);
+                self.timers.schedule_intent(index, time_us);
+            } else {
+                self.timers.schedule_intent(index, None);
+                self.intents.remove(index);
+            }
+        }
+        self.timers.flush_entries();
+        dirty_indexes.clear();
+        (self.dirty_indexes, self.answers) = (dirty_indexes, answers);
+    }
+
+    /// Asks for the requests that compact messages have referred to. A slow peer's messages are only late.
+    fn query_early_messages(&mut self) {
+        let (grace_us, shared) = (self.shared.get_request_grace_us(), &mut self.shared);
+        self.early_messages.expire_messages(self.now_us, grace_us, |prefix, sender| {
+            if !shared.view.suspected.contains(sender) && shared.retries.try_take_tokens(self.now_us, 1, Urgency::Low) {
+                self.effects.messages.push((
+                    ExecutorSet::from_index(sender),
+                    Message::PrefixQuery { prefix },
+                    Delivery::LIVE,
+                ));
+            }
+        });
+    }
+
+    fn grant_termination_turns(&mut self) {
+        if self.shared.termination_queue.is_empty() || self.now_us < self.next_termination_us {
+            return;
+        }
+        self.next_termination_us = self.now_us + TERMINATION_INTERVAL_US;
+        let has_backlog = self.get_build_delay_us() > TERMINATION_INTERVAL_US;
+        for _ in 0..if has_backlog { BACKLOG_TERMINATION_BATCH_COUNT } else { TERMINATION_BATCH_COUNT } {
+            let Some(index) = self.shared.termination_queue.pop_front() else { return };
+            self.update_voting(index, |voting, _| voting.grant_termination_turn());
+        }
+    }
+
+    /// Returns whether the intent is in memory.
+    pub fn has_intent(&self, key: IntentKey) -> bool {
+        self.intents.find_index(key).is_some()
+    }
+
+    /// Returns whether the intent is in memory with a request or an outcome.
+    pub fn has_request(&self, key: IntentKey) -> bool {
+        let entry = self.intents.find_index(key).and_then(|index| self.intents.get(index));
+        entry.is_some_and(|entry| {
+            entry.intent.get_voting().is_none_or(|voting| !voting.get_candidates().as_slice().is_empty())
+        })
+    }
+
+    pub fn get_unfinished_count(&self) -> usize {
+        self.shared.unfinished.total_count
+    }
+
+    /// Returns how many of the unfinished intents began with a request of `token`, at any ingress.
+    pub fn get_token_unfinished_count(&self, token: Option<TokenId>) -> usize {
+        self.shared.unfinished.get_token_count(token)
+    }
+
+    /// Returns how many tokens have an unfinished intent.
+    pub fn count_active_tokens(&self) -> usize {
+        self.shared.unfinished.count_active_tokens()
+    }
+
+    /// Returns the time at which [`Shard::advance_state`] has work without new input.
+    pub fn find_next_timeout_us(&self) -> Option<u64> {
+        let termination_us = (!self.shared.termination_queue.is_empty()).then_some(self.next_termination_us);
+        let query_us = self.early_messages.find_next_time_us(self.shared.get_request_grace_us());
+        [self.timers.find_next_time_us(), termination_us, query_us].into_iter().flatten().min()
+    }
+}
+
+#[cfg(test)]
+mod tests;

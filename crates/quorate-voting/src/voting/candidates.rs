@@ -1,0 +1,359 @@
+//! The requests for one intent, and this executor's builds of them.
+
+use quorate_rules::{IntentKind, Tally, Version};
+use quorate_spending::Headroom;
+use quorate_types::{
+    ActionHash, BuildError, BuiltTransaction, Execution, ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Outcome,
+    OutcomeDetails, OutcomeStatus, RefusalReason, Request, RequestHash, Signature, Slot, TokenId,
+};
+use quorate_wire::{Delivery, IntentTerms, RequestSummary, RequestTag, VoteCheck};
+use smallvec::SmallVec;
+
+use crate::build_result::BuildNumber;
+use crate::context::{Context, Header};
+use crate::missed_charges::create_notice;
+use crate::{BuildResult, Event, SharedQueries};
+
+/// An executor keeps this many of its own clients' requests for one intent.
+const MAX_OWN_CANDIDATE_COUNT: usize = 4;
+/// Past this many requests, only those with a vote are kept. It covers what all ingresses share, because a peer's vote
+/// cannot be read without its request.
+const MAX_CANDIDATE_COUNT: usize = MAX_OWN_CANDIDATE_COUNT * MAX_EXECUTOR_COUNT;
+
+enum Build {
+    Missing,
+    AwaitingSlot,
+    Built(BuiltTransaction, VoteCheck),
+    Refused(RefusalReason),
+}
+
+pub struct Candidate {
+    pub request: Request,
+    pub request_hash: RequestHash,
+    pub action_hash: ActionHash,
+    pub body_hash: ActionHash,
+    /// The executor from which the request came: this one, if a client sent it.
+    pub sender: ExecutorIndex,
+    /// False while only this executor knows the request.
+    pub is_shared: bool,
+    build: Build,
+    /// Whether an attempt to build the request has yet to start.
+    needs_build: bool,
+    /// The attempt whose result is awaited.
+    running_build: Option<BuildNumber>,
+}
+
+impl Candidate {
+    pub fn new(queries: &dyn SharedQueries, request: Request, sender: ExecutorIndex) -> Self {
+        let (request_hash, body_hash) = request.compute_hashes();
+        let action_hash = queries.compute_action_hash(&request.body).unwrap_or(body_hash);
+        Self {
+            request,
+            request_hash,
+            action_hash,
+            body_hash,
+            sender,
+            is_shared: true,
+            build: Build::Missing,
+            needs_build: true,
+            running_build: None,
+        }
+    }
+
+    fn has_charge(&self) -> bool {
+        self.get_transaction().is_some_and(|built| !built.charge.is_empty())
+    }
+
+    pub fn to_summary(&self) -> RequestSummary {
+        let built = self.get_transaction();
+        RequestSummary {
+            token: self.request.token,
+            pinned_slot: self.request.pinned_slot,
+            action_hash: self.action_hash,
+            signature_head: built.map(|built| (&built.signature).into()),
+            charge: built.map(|built| built.charge.clone()).unwrap_or_default(),
+        }
+    }
+
+    pub fn get_transaction(&self) -> Option<&BuiltTransaction> {
+        match &self.build {
+            Build::Built(transaction, _) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub fn get_version(&self) -> Option<Version> {
+        self.get_transaction().map(|transaction| Version::from_build(self.request_hash, transaction))
+    }
+
+    pub fn is_awaiting_slot(&self) -> bool {
+        matches!(self.build, Build::AwaitingSlot)
+    }
+
+    /// Returns the outcome of this request's landing with `signature`, which need not be this executor's.
+    pub fn to_outcome(&self, signature: Signature, slot: Slot, voters: ExecutorSet) -> Outcome {
+        let built = self.get_transaction().filter(|built| built.signature == signature);
+        let execution = Execution { fee_lamports: built.map(|built| built.fee_lamports), ..Execution::default() };
+        let fee_payer = built.map(|built| built.fee_payer);
+        Outcome {
+            key: self.request.key,
+            status: OutcomeStatus::Submitted { signature, slot },
+            pinned_slot: Some(self.request.pinned_slot),
+            action_hash: Some(self.action_hash),
+            voters,
+            is_slot_bound: self.request.flags.is_slot_bound,
+            details: OutcomeDetails { token: self.request.token, fee_payer, execution, ..OutcomeDetails::default() },
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Candidates {
+    list: SmallVec<[Candidate; 1]>,
+    /// The requests from before a restart, and the builds that a cap has discarded.
+    summaries: Vec<RequestSummary>,
+    /// The request whose certified bytes a peer has sent. The log does not get it, because no vote has reserved it.
+    announced: Option<Box<RequestSummary>>,
+    /// The deadline of the first request that was built or announced, or zero. It dates the charge, whereas a settlement
+    /// or an expired copy lowers the intent's deadline also if the peers land it.
+    charge_deadline_ms: u64,
+    /// The API token of the first request that has one.
+    token: Option<TokenId>,
+}
+
+impl Candidates {
+    pub fn as_slice(&self) -> &[Candidate] {
+        &self.list
+    }
+
+    pub fn get_token(&self) -> Option<TokenId> {
+        self.token
+    }
+
+    /// Returns a summary of each request, the earliest first.
+    pub fn list_summaries(&self) -> SmallVec<[RequestSummary; 1]> {
+        self.summaries.iter().cloned().chain(self.list.iter().map(Candidate::to_summary)).collect()
+    }
+
+    pub fn find_first_token(&self) -> Option<TokenId> {
+        self.summaries.iter().find_map(|summary| summary.token).or(self.token)
+    }
+
+    /// Reserves the charge of a transaction that a peer has sent.
+    pub fn add_announced_request(&mut self, context: &Context, request: Box<RequestSummary>, deadline_ms: u64) {
+        self.update_charge_deadline(deadline_ms);
+        context.queries.get_spending().reserve_announced_charge(context.header.key, &request);
+        self.announced.get_or_insert(request);
+    }
+
+    fn update_charge_deadline(&mut self, deadline_ms: u64) {
+        if self.charge_deadline_ms == 0 {
+            self.charge_deadline_ms = deadline_ms;
+        }
+    }
+
+    /// Returns the intent's terms for the meter and for a charge notice.
+    pub fn get_charge_terms(&self, header: &Header) -> IntentTerms {
+        let terms = header.get_terms();
+        IntentTerms { deadline_ms: terms.deadline_ms.max(self.charge_deadline_ms), ..terms }
+    }
+
+    pub fn get_announced(&self) -> Option<&RequestSummary> {
+        self.announced.as_deref()
+    }
+
+    /// Keeps those of `summaries` that tell something new.
+    pub fn restore_summaries(&mut self, summaries: &[RequestSummary]) {
+        for summary in summaries {
+            let is_covered_by = |known: &RequestSummary| match summary.signature_head {
+                Some(_) if summary.charge.is_empty() => known.signature_head == summary.signature_head,
+                Some(_) => known == summary,
+                None => true,
+            };
+            if !self.summaries.iter().any(is_covered_by) {
+                self.summaries.push(summary.clone());
+            }
+        }
+    }
+
+    pub fn has_charge(&self) -> bool {
+        self.announced.is_some()
+            || self.list.iter().any(Candidate::has_charge)
+            || self.summaries.iter().any(|summary| !summary.charge.is_empty())
+    }
+
+    /// Returns the sender of the request of `version`, and how near a vote for it would be to a cap, unless it has no
+    /// charge or is a dry run.
+    pub fn assess_headroom(&self, context: &Context, version: &Version) -> Option<(ExecutorIndex, Headroom)> {
+        let candidate = self.find_by_hash(version.request_hash).filter(|candidate| candidate.has_charge())?;
+        let assess_charge =
+            || context.queries.get_spending().assess_headroom(context.header.key, &candidate.to_summary());
+        (context.header.kind != IntentKind::DryRun).then(|| (candidate.sender, assess_charge()))
+    }
+
+    /// Reserves the charge of a vote for `version`; a dry run only checks it. If it would exceed a cap, this refuses the
+    /// request and returns false.
+    pub fn reserve_charge(&mut self, context: &mut Context, version: &Version) -> bool {
+        let candidate = self.list.iter_mut().find(|candidate| candidate.request_hash == version.request_hash);
+        let Some(candidate) = candidate.filter(|candidate| candidate.has_charge()) else { return true };
+        let (spending, key, summary) = (context.queries.get_spending(), context.header.key, candidate.to_summary());
+        let result = match context.header.kind {
+            IntentKind::DryRun => spending.check_charge(key, &summary),
+            _ => spending.reserve_charge(key, &summary),
+        };
+        let Err(detail) = result else { return true };
+        context.effects.exceeded_caps.push((key, detail));
+        candidate.build = Build::Refused(RefusalReason::PeriodLimitExceeded);
+        // The other executors may still land it.
+        self.summaries.push(summary);
+        false
+    }
+
+    /// Replaces the intent's reservation by what `outcome` has spent. A landing counts even without this executor's vote.
+    pub fn count_spending(&self, context: &mut Context, outcome: &Outcome) {
+        if !self.has_charge() {
+            let is_built = self.list.iter().any(|candidate| candidate.get_transaction().is_some());
+            if outcome.get_signature().is_some() && !is_built {
+                context.record_uncounted_landing();
+            }
+            return;
+        }
+        let mut requests = self.list_summaries();
+        requests.extend(self.announced.as_deref().cloned());
+        let mut terms = self.get_charge_terms(context.header);
+        let is_confirmed = context.open_spending().count_outcome(outcome, &requests, terms.deadline_ms);
+        match requests.into_iter().find(|request| request.has_landed(outcome) && !request.charge.is_empty()) {
+            Some(request) if is_confirmed => {
+                // After a restart only the reservation may show the period, and a notice's receiver has none.
+                let period_start_s = context.queries.get_spending().find_period_start_s();
+                terms.deadline_ms = terms.deadline_ms.max(period_start_s.unwrap_or(0) * 1000);
+                // Only the block has shown the landing, so its sender's notices may be lost too.
+                if outcome.voters.is_empty() && self.announced.is_none() {
+                    let notice = create_notice(context.queries.get_spending(), terms, request.clone());
+                    context.send_with_delivery(context.get_reachable_peers(), notice, Delivery::REPAIR);
+                }
+                context.record_counted_landing(terms, request);
+            }
+            None if outcome.get_signature().is_some() => context.record_uncounted_landing(),
+            _ => {}
+        }
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.list.len() > 1
+    }
+
+    pub fn find_by_hash(&self, request_hash: RequestHash) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| candidate.request_hash == request_hash)
+    }
+
+    pub fn find_by_tag(&self, tag: RequestTag) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| RequestTag::from(candidate.request_hash) == tag)
+    }
+
+    pub fn find_by_check(&self, check: VoteCheck) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| matches!(candidate.build, Build::Built(_, own) if own == check))
+    }
+
+    /// Returns the request that this executor has built to the bytes of `version`.
+    pub fn find_by_version(&self, version: &Version) -> Option<&Candidate> {
+        self.list.iter().find(|candidate| candidate.get_version().is_some_and(|own| own.has_same_bytes(version)))
+    }
+
+    /// Returns whether some request has not been tried yet.
+    pub fn has_missing_build(&self) -> bool {
+        self.list.iter().any(|candidate| matches!(candidate.build, Build::Missing))
+    }
+
+    /// Returns whether every request is built or can never be.
+    pub fn are_resolved(&self) -> bool {
+        self.list.iter().all(|candidate| matches!(candidate.build, Build::Built(..) | Build::Refused(_)))
+    }
+
+    /// Returns the reason for the first request if there is one, and none can be built.
+    pub fn find_refusal(&self) -> Option<RefusalReason> {
+        let Build::Refused(reason) = self.list.first()?.build else { return None };
+        self.list.iter().all(|candidate| matches!(candidate.build, Build::Refused(_))).then_some(reason)
+    }
+
+    /// Returns the stored candidate if its request is new.
+    pub fn add_candidate(&mut self, context: &mut Context, candidate: Candidate, tally: &Tally) -> Option<&Candidate> {
+        let (request_hash, request) = (candidate.request_hash, &candidate.request);
+        if let (None, Some(token)) = (self.token, request.token) {
+            self.token = Some(token);
+            context.shared.unfinished.assign_intent(token);
+        }
+        let has_vote = || tally.get_versions().iter().any(|version| version.request_hash == request_hash);
+        let is_own = |candidate: &Candidate| candidate.sender == context.shared.cluster.get_own_index();
+        let is_full = self.list.len() >= MAX_CANDIDATE_COUNT
+            || is_own(&candidate) && self.list.iter().filter(|known| is_own(known)).count() >= MAX_OWN_CANDIDATE_COUNT;
+        if let Some(known) = self.list.iter_mut().find(|known| known.request_hash == request_hash) {
+            known.is_shared |= !is_own(&candidate);
+            return None;
+        }
+        if is_full && !has_vote() {
+            return None;
+        }
+        context.report_event(Event::RequestReceived {
+            sender: candidate.sender as u8,
+            request_hash,
+            pinned_slot: request.pinned_slot,
+            deadline_ms: request.deadline_ms,
+        });
+        self.list.push(candidate);
+        self.list.last()
+    }
+
+    /// Marks the request as known to the peers, and returns it if it was not.
+    pub fn share_request(&mut self, request_hash: RequestHash) -> Option<Request> {
+        let candidate = self.list.iter_mut().find(|candidate| candidate.request_hash == request_hash)?;
+        (!std::mem::replace(&mut candidate.is_shared, true)).then(|| candidate.request.clone())
+    }
+
+    /// Returns whether an attempt to build some request has yet to start.
+    pub fn needs_build(&self) -> bool {
+        self.list.iter().any(|candidate| candidate.needs_build)
+    }
+
+    /// Returns the next request to build. If there is a certificate, only the one with `certified_hash` is built.
+    pub fn start_build(&mut self, number: BuildNumber, certified_hash: Option<RequestHash>) -> Option<&Request> {
+        for candidate in &mut self.list {
+            let is_relevant = certified_hash.is_none_or(|request_hash| request_hash == candidate.request_hash);
+            if std::mem::take(&mut candidate.needs_build) && is_relevant {
+                candidate.running_build = Some(number);
+                return Some(&candidate.request);
+            }
+        }
+        None
+    }
+
+    /// Ignores `result` if it belongs to an earlier intent with the same index.
+    pub fn store_build(&mut self, context: &mut Context, number: BuildNumber, result: BuildResult) {
+        let Some(candidate) = self.list.iter_mut().find(|candidate| candidate.running_build == Some(number)) else {
+            return;
+        };
+        candidate.running_build = None;
+        candidate.build = match result {
+            Ok(built) => {
+                let check = VoteCheck::new(&Version::from_build(candidate.request_hash, &built));
+                Build::Built(built, check)
+            }
+            Err(BuildError::Refused(reason)) => Build::Refused(reason),
+            Err(BuildError::SlotUnavailable) => {
+                context.shared.slot_waiters.push(context.index);
+                Build::AwaitingSlot
+            }
+        };
+        if candidate.has_charge() {
+            let deadline_ms = candidate.request.deadline_ms;
+            self.update_charge_deadline(deadline_ms);
+        }
+    }
+
+    /// Makes the requests that waited for their pinned slot due for another attempt.
+    pub fn handle_new_slot(&mut self) {
+        for candidate in &mut self.list {
+            candidate.needs_build |= candidate.is_awaiting_slot() && candidate.running_build.is_none();
+        }
+    }
+}

@@ -1,0 +1,590 @@
+//! An intent without an outcome. [`Voting`] passes its input to the parts below, and orders their steps.
+
+mod build_plan;
+mod candidates;
+mod charge_inquiry;
+mod exchange;
+mod policy;
+mod pool;
+mod records;
+mod refusal_reason;
+mod relay;
+mod submission;
+mod termination;
+
+use std::ops::RangeInclusive;
+
+use quorate_rules::{Certificate, Close, IntentKind, Record, Tally, Vote};
+use quorate_spending::Headroom;
+use quorate_types::{
+    Answer, ExecutorIndex, ExecutorSet, Outcome, OutcomeStatus, RefusalReason, Request, Slot, TokenId, prefetch_value,
+};
+use quorate_wire::{Message, RequestSummary, TimeTag, UnfinishedIntent};
+
+use self::build_plan::BuildPlan;
+pub(super) use self::candidates::Candidate;
+use self::candidates::Candidates;
+use self::charge_inquiry::ChargeInquiry;
+use self::exchange::Exchange;
+use self::policy::{Policy, SequencerStep, SequencerWait, poll_sequencer};
+pub(super) use self::pool::VotingPool;
+use self::records::Records;
+pub(super) use self::submission::LedgerLink;
+use self::submission::Submission;
+use self::termination::Termination;
+use super::Event;
+use super::compact::{CompactContent, CompactMessage};
+use super::context::{Context, Header};
+use super::retry_budget::Urgency;
+use super::timer::Timer;
+use crate::BuildResult;
+use crate::build_result::BuildNumber;
+
+/// How long after its deadline an intent is advanced if a peer has reported its landing.
+const LANDED_DEADLINE_DELAY_US: u64 = 600_000;
+/// An intent whose deadline is nearer than this does not watch for the expiry of its bytes.
+const MIN_DEADLINE_REDUCTION_US: u64 = 1_000_000;
+
+#[derive(Default)]
+pub(super) struct Voting {
+    candidates: Candidates,
+    build_plan: BuildPlan,
+    records: Records,
+    exchange: Exchange,
+    policy: Policy,
+    certificate: Option<Certificate>,
+    submission: Submission,
+    termination: Termination,
+    charge_inquiry: ChargeInquiry,
+    /// Whether a client has given the intent to this executor, which then owes it an outcome.
+    is_ingress: bool,
+    /// Whether the peers wait for this executor's vote, because a cap is near.
+    is_sequencer: bool,
+    sequencer_wait: SequencerWait,
+    /// The reason for a close if the intent was never open here.
+    arrival_reason: Option<RefusalReason>,
+}
+
+impl Voting {
+    pub fn get_candidates(&self) -> &Candidates {
+        &self.candidates
+    }
+
+    pub fn get_records(&self) -> &Records {
+        &self.records
+    }
+
+    pub fn get_tally(&self) -> &Tally {
+        self.records.get_tally()
+    }
+
+    pub fn get_certificate(&self) -> Option<&Certificate> {
+        self.certificate.as_ref()
+    }
+
+    /// Returns the certified request, if this executor has built it and its landing would spend a charge.
+    pub fn find_certified_charge(&self, kind: IntentKind) -> Option<RequestSummary> {
+        let candidate = self.candidates.find_by_version(&self.get_certificate()?.version)?;
+        Some(candidate.to_summary()).filter(|request| kind != IntentKind::DryRun && !request.charge.is_empty())
+    }
+
+    /// Returns whether the peers wait for this executor to announce a refusal.
+    pub fn is_initiator(&self) -> bool {
+        self.termination.has_asked_peers()
+    }
+
+    /// A request for a known intent joins it: it is sent to the peers only if this executor comes to vote for it.
+    /// Returns whether it was sent now.
+    pub fn handle_client_request(&mut self, context: &mut Context, mut candidate: Candidate) -> bool {
+        self.is_ingress = true;
+        self.records.update_close_token(candidate.request.token);
+        if context.now_us >= context.to_monotonic_us(candidate.request.deadline_ms) {
+            if context.header.deadline_ms.is_some() {
+                return false;
+            }
+            self.arrival_reason = Some(RefusalReason::WindowPassed);
+            relay::forward_expired_request(context, &candidate.request);
+        }
+        context.header.update_deadline(candidate.request.deadline_ms);
+        candidate.is_shared = context.is_open() && !self.records.has_own_record() && self.certificate.is_none();
+        let added = self.candidates.add_candidate(context, candidate, self.records.get_tally());
+        let Some(candidate) = added.filter(|candidate| candidate.is_shared) else { return false };
+        context.broadcast_message(Message::Request { request: candidate.request.clone(), is_ingress: true });
+        true
+    }
+
+    /// Logs a request whose pin is not chosen yet. This executor then owes the intent an outcome, also after a restart.
+    pub fn handle_held_request(&mut self, context: &mut Context, candidate: &Candidate) {
+        self.is_ingress = true;
+        if context.header.deadline_ms.is_none() {
+            context.header.update_deadline(candidate.request.deadline_ms);
+            self.candidates.restore_summaries(&[candidate.to_summary()]);
+        }
+        self.records.log_requests(context, &self.candidates);
+    }
+
+    /// Gives an unknown intent a deadline in the past, so that it is closed without a request.
+    pub fn handle_client_settle(&mut self, header: &mut Header, token: Option<TokenId>) {
+        self.is_ingress = true;
+        self.records.update_close_token(token);
+        if header.deadline_ms.is_none() {
+            header.update_deadline(0);
+            self.arrival_reason = Some(RefusalReason::NotStarted);
+        }
+    }
+
+    pub fn handle_peer_request(
+        &mut self,
+        context: &mut Context,
+        sender: ExecutorIndex,
+        request: Request,
+        is_ingress: bool,
+    ) {
+        // A copy that has expired on its arrival does not cut short a request that can still land.
+        if !is_ingress && context.is_open() && context.now_us >= context.to_monotonic_us(request.deadline_ms) {
+            return;
+        }
+        context.header.update_deadline(request.deadline_ms);
+        let candidate = Candidate::new(context.queries, request, sender);
+        let added = self.candidates.add_candidate(context, candidate, self.records.get_tally());
+        if let Some(candidate) = added.filter(|_| is_ingress) {
+            relay::relay_request(context, sender, &candidate.request);
+        }
+    }
+
+    /// Notes the token that a peer's close names, for a refusal that no request explains here.
+    pub fn update_close_token(&mut self, token: Option<TokenId>) {
+        self.records.update_close_token(token);
+    }
+
+    pub fn handle_record(&mut self, context: &mut Context, author: ExecutorIndex, record: &Record) {
+        self.records.count_record(context, author, record);
+    }
+
+    pub fn handle_close(
+        &mut self,
+        context: &mut Context,
+        author: ExecutorIndex,
+        round_count: usize,
+        close: Close,
+        needs_reply: bool,
+    ) {
+        self.records.count_close(context, author, round_count, close);
+        if needs_reply {
+            self.termination.add_initiator(context, author);
+        }
+    }
+
+    /// Notes that `executor` has found no landing in the blocks through `slot`.
+    pub fn count_followed_slot(&mut self, executor: ExecutorIndex, slot: Slot) {
+        self.records.count_followed_slot(executor, slot);
+    }
+
+    /// Returns whether the intent must be advanced. While its build is deferred no vote can be read, so votes wait for
+    /// the build's review.
+    pub fn handle_compact_message(&mut self, context: &Context, message: CompactMessage) -> bool {
+        self.exchange.add_message(message);
+        let is_deferred = context.header.timers.is_running(Timer::BackupBuild, context.now_us);
+        !is_deferred || !matches!(message.content, CompactContent::Vote { .. })
+    }
+
+    /// Starts to load the parts that a compact message or a notice changes.
+    pub fn prefetch_message_state(&self) {
+        prefetch_value(&self.exchange);
+        prefetch_value(&self.submission);
+    }
+
+    pub fn get_query_id(&self, executor: ExecutorIndex) -> u32 {
+        self.exchange.get_query_id(executor)
+    }
+
+    pub fn set_query_id(&mut self, executor: ExecutorIndex, query_id: u32) {
+        self.exchange.set_query_id(executor, query_id);
+    }
+
+    /// Returns the outcome that the ledger's receipt for this executor's copy proves.
+    pub fn handle_receipt(&self, slot: Slot) -> Option<Outcome> {
+        let certificate = self.get_certificate().filter(|_| self.submission.has_sent())?;
+        let candidate = self.candidates.find_by_version(&certificate.version)?;
+        Some(candidate.to_outcome(candidate.get_transaction()?.signature, slot, certificate.voters))
+    }
+
+    pub fn handle_send_notice(&mut self, now_us: u64, sender: ExecutorIndex, time: TimeTag) {
+        self.submission.handle_notice(now_us, sender, time);
+    }
+
+    pub fn update_close_time(&mut self, time: Option<TimeTag>) {
+        self.records.update_close_time(time);
+    }
+
+    /// Returns the time of the first send of a landing, or of the first close of a refusal.
+    pub fn get_shared_time(&self, outcome: &Outcome) -> Option<TimeTag> {
+        match outcome.status {
+            OutcomeStatus::Submitted { .. } => self.submission.get_first_send_time(),
+            OutcomeStatus::Refused { .. } => self.records.get_first_close_time(),
+        }
+    }
+
+    pub fn handle_charge_notice(&mut self, context: &Context, request: Box<RequestSummary>, deadline_ms: u64) {
+        self.candidates.add_announced_request(context, request, deadline_ms);
+    }
+
+    pub fn handle_new_slot(&mut self) {
+        self.candidates.handle_new_slot();
+    }
+
+    pub fn grant_termination_turn(&mut self) {
+        self.termination.grant_turn();
+    }
+
+    /// Forgets everything that the superseded incarnations of `executors` said.
+    pub fn discard_executors(&mut self, executors: ExecutorSet) {
+        self.records.discard_authors(executors);
+        self.exchange.discard_senders(executors);
+    }
+
+    pub fn restore(&mut self, context: &mut Context, unfinished: &UnfinishedIntent) {
+        context.header.update_deadline(unfinished.terms.deadline_ms);
+        self.candidates.restore_summaries(&unfinished.requests);
+        self.records.update_close_token(unfinished.close_token);
+        if unfinished.has_record {
+            self.records.write_recovery_close(context, &self.candidates, unfinished);
+        } else {
+            // It may still vote, as on an intent that its disk does not know, and it owes the intent an outcome.
+            self.is_ingress = true;
+            self.records.log_requests(context, &self.candidates);
+        }
+    }
+
+    pub fn renew_log_record(&mut self, context: &mut Context) {
+        self.records.renew_log_record(context, &self.candidates);
+    }
+
+    /// Takes the intent out of the shard's counts, before it finishes or leaves memory.
+    pub fn release_resources(&mut self, context: &mut Context) {
+        self.records.leave_log_epoch(context);
+        context.shared.unfinished.remove_intent(self.candidates.get_token());
+        // During recovery the node settles the charges of the intents that the store has an outcome of.
+        if context.shared.is_active && self.candidates.has_charge() {
+            let key = context.header.key;
+            context.open_spending().spend_reservation(key);
+        }
+    }
+
+    /// Returns whether a peer's vote is here, readable or not.
+    fn has_votes(&self) -> bool {
+        !(self.get_tally().get_authors() | self.exchange.get_unmatched_senders()).is_empty()
+    }
+
+    /// Takes the intent out of the build queue, and passes each request to build now to `on_build`, with the next of
+    /// `numbers`. If those run out, the intent returns to the queue.
+    pub fn take_builds(
+        &mut self,
+        context: &mut Context,
+        numbers: RangeInclusive<BuildNumber>,
+        mut on_build: impl FnMut(BuildNumber, &Request),
+    ) {
+        let has_votes = self.has_votes();
+        if self.exchange.find_landing_report(&self.candidates).is_some()
+            || !self.build_plan.leave_queue(context, &self.candidates, has_votes)
+        {
+            return;
+        }
+        let certified_hash = self.get_certificate().map(|certificate| certificate.version.request_hash);
+        for number in numbers {
+            let Some(request) = self.candidates.start_build(number, certified_hash) else { return };
+            on_build(number, request);
+        }
+        self.build_plan.queue_builds(context, &self.candidates, has_votes);
+    }
+
+    pub fn store_build(&mut self, context: &mut Context, number: BuildNumber, result: BuildResult) {
+        self.candidates.store_build(context, number, result);
+    }
+
+    /// Reads the compact messages that have become readable. Returns the outcome if one of them gives it.
+    pub fn match_messages(&mut self, context: &mut Context) -> Option<Outcome> {
+        self.exchange.match_messages(context, &self.candidates, &mut self.records)
+    }
+
+    /// Returns the token of the first request, or else of a call that has closed the intent without one.
+    fn find_first_token(&self) -> Option<TokenId> {
+        self.candidates.find_first_token().or(self.records.get_close_token())
+    }
+
+    /// Adds what this executor knows of the request that landed to `outcome`, which may come from a block alone.
+    pub fn complete_outcome(&self, outcome: &mut Outcome) {
+        let OutcomeStatus::Submitted { signature, slot } = outcome.status else {
+            outcome.details.token = outcome.details.token.or_else(|| self.find_first_token());
+            return;
+        };
+        let report = self.exchange.find_landing_report(&self.candidates);
+        let has_signature =
+            |candidate: &&Candidate| candidate.get_transaction().is_some_and(|built| built.signature == signature);
+        let built = self.candidates.as_slice().iter().find(has_signature);
+        let Some(landed) = built.or_else(|| self.candidates.find_by_tag(report?.request_tag)) else {
+            if let Some(request) = self.candidates.list_summaries().iter().find(|request| request.has_landed(outcome)) {
+                request.complete_outcome(outcome);
+            }
+            return;
+        };
+        let known_voters =
+            self.get_certificate().map(|certificate| certificate.voters).or(report.map(|report| report.voters));
+        let voters = known_voters.filter(|_| outcome.voters.is_empty()).unwrap_or(outcome.voters);
+        let mut own = landed.to_outcome(signature, slot, voters);
+        // A minority cannot tell its request from an equal one that another token gave to the majority.
+        own.details.token = own.details.token.filter(|_| !voters.is_empty());
+        // The ledger's fee and a peer's token take precedence.
+        outcome.details.merge(&own.details);
+        *outcome = Outcome { details: outcome.details, ..own };
+    }
+
+    /// Returns whether this executor built the request that has landed in other bytes.
+    pub fn has_built_landed_request(&self) -> bool {
+        match self.exchange.find_landing_report(&self.candidates) {
+            Some(report) => self.candidates.find_by_tag(report.request_tag).and_then(Candidate::get_version).is_some(),
+            // A block does not name the request, but a vote for other bytes of the only known request does.
+            None => {
+                !self.candidates.is_contested() && !self.records.find_mismatched_voters(&self.candidates).is_empty()
+            }
+        }
+    }
+
+    /// Counts and sends this executor's record once it is synced. A close after the deadline goes only to initiators.
+    pub fn release_synced_record(&mut self, context: &mut Context) {
+        let Some((record, previous_round_count)) = self.records.take_synced_record(context) else { return };
+        if context.is_open() && !self.records.send_close(context, context.shared.cluster.peers, false) {
+            if std::mem::take(&mut self.is_sequencer) {
+                let (peers, own_index) = (context.shared.cluster.peers, context.shared.cluster.get_own_index());
+                self.records.send_records(context, peers, ExecutorSet::from_index(own_index));
+            }
+            exchange::publish_ballot(context, &self.candidates, &self.records, &record, previous_round_count);
+        }
+    }
+
+    /// Takes every step that the records allow. Returns false if this executor has no part left in the intent.
+    pub fn advance_state(&mut self, context: &mut Context, has_clients: bool) -> bool {
+        if self.certificate.is_none()
+            && let Some(certificate) = self.get_tally().find_certificate(&context.shared.cluster.quorums)
+        {
+            context.report_event(Event::Certified { round: certificate.round as u8, voters: certificate.voters });
+            self.certificate = Some(certificate);
+            context.header.restart_backoff();
+        }
+        if self.certificate.is_none() && context.is_open() {
+            self.exchange.report_quorum(context, &self.candidates, &self.records);
+        }
+        self.refund_void_votes(context);
+        self.exchange.query_missing_input(context, &self.candidates, &self.records, has_clients);
+        let has_landed = self.exchange.find_landing_report(&self.candidates).is_some();
+        if !has_landed && self.poll_expiry(context) {
+            // The meter takes a deadline as evidence of a landing's period.
+            context
+                .header
+                .update_deadline(context.get_cluster_time_us().saturating_sub(MIN_DEADLINE_REDUCTION_US) / 1000);
+        }
+        // The block finishes a landed intent, usually before anything that follows the deadline has an effect.
+        let delay_us = if has_landed && !has_clients { LANDED_DEADLINE_DELAY_US } else { 0 };
+        context.header.timers.set(Timer::Deadline, context.get_deadline_us().saturating_add(delay_us));
+        let is_expired = !context.is_open();
+        // The build plan starts it again if the build stays deferred.
+        context.header.timers.stop(Timer::BackupBuild);
+        if !is_expired && !has_landed {
+            self.vote_and_submit(context, has_clients);
+        }
+        if context.header.kind == IntentKind::DryRun {
+            let awaits_slot = self.candidates.as_slice().iter().any(Candidate::is_awaiting_slot);
+            // The wait for late messages starts once this executor's vote has been sent.
+            if !is_expired && (awaits_slot || self.records.is_awaiting_sync()) {
+                context.header.timers.stop(Timer::Linger);
+                return true;
+            }
+            return !context.poll_linger();
+        }
+        if !has_landed && self.candidates.as_slice().iter().any(Candidate::is_awaiting_slot) {
+            self.records.log_requests(context, &self.candidates);
+        }
+        if has_clients && (has_landed || is_expired && self.certificate.is_some()) {
+            self.query_outcome(context);
+        }
+        let own_index = context.shared.cluster.get_own_index();
+        if !self.termination.answer_initiators(context, &self.records)
+            && is_expired
+            && self.records.can_write(own_index)
+        {
+            self.records.write_close(context, &self.candidates, self.choose_close_reason());
+        }
+        !is_expired || self.terminate_intent(context, has_clients, has_landed)
+    }
+
+    /// Releases the reservation of votes that the peers' closes keep out of every certificate. The refusal may take until
+    /// the expiry, and a further vote reserves the charge again.
+    fn refund_void_votes(&self, context: &Context) {
+        if !self.get_tally().get_closed().is_empty()
+            && self.candidates.has_charge()
+            && self.certificate.is_none()
+            && self.candidates.get_announced().is_none()
+            && self.records.are_own_votes_void(&context.shared.cluster)
+        {
+            context.queries.get_spending().refund_reservation(context.header.key);
+        }
+    }
+
+    /// Returns whether all bytes that the intent can still send have expired, long before its deadline. A certified
+    /// version stays viable, so no round can replace it.
+    fn poll_expiry(&self, context: &mut Context) -> bool {
+        if context.get_deadline_us() < context.now_us + MIN_DEADLINE_REDUCTION_US {
+            return false;
+        }
+        match &self.certificate {
+            Some(certificate) => context.poll_block(certificate.version.expiry_slot),
+            // The close of a restarted executor names the expiry of its votes, but no version.
+            None if self.records.find_max_expiry_slot(context.shared.cluster.get_own_index()).unwrap_or(0) == 0 => {
+                false
+            }
+            None => context.poll_block(termination::find_last_slot(context, &self.candidates, &self.records)),
+        }
+    }
+
+    fn vote_and_submit(&mut self, context: &mut Context, has_clients: bool) {
+        let has_votes = self.has_votes();
+        self.build_plan.queue_builds(context, &self.candidates, has_votes);
+        if let Some(certificate) = &self.certificate {
+            let certified = self.candidates.find_by_version(&certificate.version);
+            if let Some(candidate) = certified.filter(|_| context.header.kind != IntentKind::DryRun) {
+                self.submission.send_due_transmission(
+                    context,
+                    certificate,
+                    candidate,
+                    &self.records,
+                    self.exchange.get_unmatched_senders(),
+                );
+            }
+            return;
+        }
+        if self.candidates.is_contested() {
+            self.exchange.relay_ballots(context, &self.records);
+        }
+        self.exchange.retry_round(context, &self.candidates, &self.records, has_clients);
+        if !self.records.can_write(context.shared.cluster.get_own_index()) {
+            return;
+        }
+        if let Some(reason) = self.candidates.find_refusal() {
+            self.records.write_close(context, &self.candidates, reason);
+        } else if let Some((round, mut ballot)) =
+            self.policy.choose_ballot(context, &self.candidates, &self.records, &self.exchange)
+        {
+            if let Some(Vote { version, excluded }) = &mut ballot {
+                let headroom = self.candidates.assess_headroom(context, version);
+                if headroom.is_some_and(|(_, headroom)| headroom != Headroom::Ample) {
+                    context.repeat_recent_notices();
+                }
+                let (tally, wait) = (self.records.get_tally(), &mut self.sequencer_wait);
+                match headroom.map(|headroom| poll_sequencer(context, headroom, tally, wait)) {
+                    None | Some(SequencerStep::Decide) => {}
+                    Some(SequencerStep::DecideAsSequencer) => self.is_sequencer = true,
+                    Some(SequencerStep::VoteEarly(impaired)) => *excluded = impaired,
+                    Some(SequencerStep::Wait) => return,
+                    Some(SequencerStep::Refuse) => {
+                        return self.records.write_close(context, &self.candidates, RefusalReason::PeriodLimitExceeded);
+                    }
+                }
+                if !self.candidates.reserve_charge(context, version) {
+                    return self.vote_and_submit(context, has_clients);
+                }
+            }
+            if let Some(request) = ballot.and_then(|vote| self.candidates.share_request(vote.version.request_hash)) {
+                context.broadcast_message(Message::Request { request, is_ingress: true });
+            }
+            self.records.write_ballot(context, &self.candidates, round, ballot);
+        }
+    }
+
+    /// Asks the peers for an outcome that they may have, so that a client does not depend on this executor's blocks.
+    fn query_outcome(&self, context: &mut Context) {
+        // A termination asks for the outcome too, and needs the retry timer.
+        if self.termination.has_started() || context.shared.ledger_link.delay.lacks_receipts || !context.poll_retry() {
+            return;
+        }
+        let receivers = context.get_reachable_peers();
+        if context.try_take_tokens(receivers.len(), Urgency::Low) {
+            context.send_message(receivers, self.exchange.create_query(context, false, true));
+        }
+    }
+
+    /// Terminates an expired intent once that falls to this executor. Returns false if it never will.
+    fn terminate_intent(&mut self, context: &mut Context, has_clients: bool, has_landed: bool) -> bool {
+        let is_due = if (self.is_ingress || has_clients) && !has_landed {
+            match self.get_certificate() {
+                // Certified bytes can land until they expire, so no earlier close could prove a refusal.
+                Some(certificate) => context.poll_block(certificate.version.expiry_slot),
+                None if self.arrival_reason.is_some() => true,
+                None => self.termination.poll_late_outcome(context),
+            }
+        } else {
+            let is_due = self.termination.poll_takeover(context, &self.candidates, &self.records);
+            // If nobody could build a request, only its holders know that the intent was accepted.
+            if is_due && !self.records.has_own_record() && !has_clients && self.candidates.as_slice().is_empty() {
+                return false;
+            }
+            is_due
+        };
+        if is_due {
+            let reason = self.choose_close_reason();
+            self.termination.collect_closes(context, &self.candidates, &mut self.records, reason);
+        }
+        true
+    }
+
+    /// Answers the peers that have asked for the intent's requests and records.
+    pub fn send_state(&self, context: &mut Context, receivers: ExecutorSet) {
+        exchange::send_state(context, receivers, &self.candidates, &self.records);
+    }
+
+    pub fn create_query(&self, context: &Context, needs_records: bool) -> Message {
+        self.exchange.create_query(context, needs_records, true)
+    }
+
+    /// Returns the cause of a refusal if the votes show it.
+    fn find_voting_reason(&self) -> Option<RefusalReason> {
+        let versions = self.get_tally().get_versions();
+        if self.certificate.is_some() {
+            Some(RefusalReason::LedgerTimeout)
+        } else if versions.iter().any(|left| versions.iter().any(|right| left.find_mismatch(right).is_some())) {
+            Some(RefusalReason::DigestMismatch)
+        } else {
+            self.records.is_split().then_some(RefusalReason::Collision)
+        }
+    }
+
+    /// An executor that knows no cause repeats a peer's, so that most refusals have a quorum of equal reasons.
+    fn choose_close_reason(&self) -> RefusalReason {
+        let awaits_slot = self.candidates.as_slice().first().is_some_and(Candidate::is_awaiting_slot);
+        (self.find_voting_reason().or(self.candidates.find_refusal()).or(self.arrival_reason))
+            .or(awaits_slot.then_some(RefusalReason::PinUnavailable))
+            .or_else(|| refusal_reason::find_specific_reason(self.get_tally()))
+            .unwrap_or(RefusalReason::QuorumTimeout)
+    }
+
+    /// Names the cause of a dry run's refusal, which only its ingress reports.
+    pub fn choose_dry_run_reason(&self) -> RefusalReason {
+        let reason = self.find_voting_reason().or_else(|| refusal_reason::find_specific_reason(self.get_tally()));
+        reason.unwrap_or_else(|| self.choose_close_reason())
+    }
+
+    /// Returns the reason of a proven refusal once no further close is expected. Meanwhile it adds this executor's.
+    pub fn poll_refusal_reason(&mut self, context: &mut Context) -> Option<RefusalReason> {
+        let reason = refusal_reason::poll_refusal_reason(context, self.get_tally(), self.is_initiator());
+        if reason.is_none() && self.records.can_write(context.shared.cluster.get_own_index()) {
+            self.records.write_close(context, &self.candidates, self.choose_close_reason());
+        }
+        reason
+    }
+
+    /// Returns the answer to a dry run that has a certificate.
+    pub fn find_dry_run_answer(&self) -> Option<Answer> {
+        let certificate = self.get_certificate()?;
+        let pinned_slot = self.candidates.find_by_hash(certificate.version.request_hash)?.request.pinned_slot;
+        Some(Answer::DryRunCertified { pinned_slot, voters: certificate.voters })
+    }
+}

@@ -1,0 +1,189 @@
+//! The collision policy: when to vote, for which request, and whom to exclude. Nothing here affects safety.
+
+mod exclusions;
+mod sequencer;
+
+use std::cmp::Reverse;
+
+use quorate_rules::{MAX_ROUND_COUNT, Tally, Version, Viability, Vote};
+use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_wire::Cluster;
+
+use self::exclusions::{choose_contested_exclusions, choose_first_exclusions, get_preferred_exclusions};
+pub use self::sequencer::{SequencerStep, SequencerWait, poll_sequencer};
+use super::candidates::{Candidate, Candidates};
+use super::exchange::Exchange;
+use super::records::Records;
+use crate::context::Context;
+use crate::timer::Timer;
+
+#[derive(Default)]
+pub struct Policy {
+    /// The round to which the running timers belong.
+    timed_round: usize,
+}
+
+impl Policy {
+    /// Returns this executor's next round and its ballot, where `None` is a skip; or nothing while it should wait.
+    pub fn choose_ballot(
+        &mut self,
+        context: &mut Context,
+        candidates: &Candidates,
+        records: &Records,
+        exchange: &Exchange,
+    ) -> Option<(usize, Option<Vote>)> {
+        if candidates.as_slice().is_empty() || candidates.has_missing_build() {
+            return None;
+        }
+        let tally = records.get_tally();
+        let round = self.choose_round(context, candidates, records)?;
+        let cluster = &context.shared.cluster;
+        let viability = tally.compute_earlier_viability(&cluster.quorums, cluster.get_own_index(), round);
+        let built = candidates.as_slice().iter().filter_map(|candidate| Some((candidate, candidate.get_version()?)));
+        // A quorum of equal votes ends the contest, also if their exclusions prevented a certificate.
+        let has_won = |version: &Version| {
+            (0..round).any(|earlier| tally.find_voters(earlier, version).len() >= cluster.get_quorum_size())
+        };
+        let chosen = built.filter(|(_, version)| viability.permits(version)).min_by_key(|(candidate, version)| {
+            (
+                !has_won(version),
+                Reverse(tally.find_voters(round, version).len()),
+                // The peers cannot prefer a request that they lack.
+                !candidate.is_shared && !tally.get_versions().iter().any(|voted| voted.has_same_bytes(version)),
+                candidate.request.pinned_slot,
+                version.request_hash,
+            )
+        });
+        let Some((candidate, version)) = chosen else {
+            // A skip tells the others at once that a lagging executor will not break their tie. Any other skip
+            // would only use up a round, and all of them if a quorum lacks the slot.
+            let is_permitted = |candidate: &Candidate| match viability {
+                Viability::None => true,
+                Viability::One(viable) => viable.request_hash == candidate.request_hash,
+                Viability::Many => false,
+            };
+            let lacks_slot =
+                candidates.as_slice().iter().any(|candidate| candidate.is_awaiting_slot() && is_permitted(candidate));
+            // If a quorum can vote without this executor, the skip need not wait for the tie to show.
+            let has_other_quorum = context.shared.view.missing_slot.is_some_and(|slot| {
+                candidates.as_slice().iter().all(|candidate| candidate.request.pinned_slot <= slot)
+            });
+            let open_rounds = tally.get_round_count(cluster.get_own_index())..(round + 1).min(MAX_ROUND_COUNT - 1);
+            let may_skip = |&round: &usize| lacks_slot && (has_other_quorum || exchange.is_round_split(records, round));
+            return open_rounds.rev().find(may_skip).filter(|_| candidates.is_contested()).map(|round| (round, None));
+        };
+        let voters = tally.find_voters(round, &version);
+        // A rival that leads this round lacks only its request here, or the ballots that permit it. A vote before they
+        // arrive would split the round again.
+        let is_leading = |rival: &Version| {
+            rival.request_hash != version.request_hash && tally.find_voters(round, rival).len() > voters.len()
+        };
+        let is_decided = has_won(&version) || voters.len() + 1 >= cluster.get_quorum_size();
+        if round > 0
+            && tally.get_versions().iter().any(is_leading)
+            && !context.poll_timeout(Timer::NextRound, context.shared.cluster.settings.vote_timeout_us)
+        {
+            return None;
+        }
+        let mismatched = records.find_mismatched_voters(candidates);
+        let excluded = match round {
+            0 => choose_first_exclusions(context, candidate.sender, mismatched),
+            _ if candidates.is_contested() && !is_decided => {
+                choose_contested_exclusions(context, tally, round, &version, mismatched)?
+            }
+            // There is no tie to break, and any vote may be needed.
+            _ => mismatched,
+        } - voters;
+        // Excluding a quorum would leave no certificate at all.
+        let cluster = &context.shared.cluster;
+        let excluded = Some(excluded & cluster.peers).filter(|set| {
+            set.len() < cluster.get_quorum_size() || round > 0 && *set == get_preferred_exclusions(cluster)
+        });
+        Some((round, Some(Vote { version, excluded: excluded.unwrap_or_default() })))
+    }
+
+    /// Joins the newest round that a peer has entered, or starts the next once a quorum has failed in the last.
+    fn choose_round(&mut self, context: &mut Context, candidates: &Candidates, records: &Records) -> Option<usize> {
+        let tally = records.get_tally();
+        let cluster = &context.shared.cluster;
+        let known_round_count = tally.get_max_round_count();
+        let round = tally.get_round_count(cluster.get_own_index()).max(known_round_count.saturating_sub(1));
+        if std::mem::replace(&mut self.timed_round, round) != round {
+            [Timer::NextRound, Timer::PreferredVote].into_iter().for_each(|timer| context.header.timers.stop(timer));
+        }
+        if round == 0 {
+            return choose_first_round(context, candidates, tally);
+        }
+        if round < known_round_count {
+            return Some(round);
+        }
+        let entered = tally.get_authors().filter(|author| tally.get_round_count(author) >= round);
+        // A closed executor does not count: two others would use up the rounds before a distant third has their ballots.
+        if round >= MAX_ROUND_COUNT || entered.len() < cluster.get_quorum_size() {
+            return None;
+        }
+        // Only exclusions can have kept a quorum of equal votes from a certificate, and the next round has none.
+        let has_quorum = |version: &Version| tally.find_voters(round - 1, version).len() >= cluster.get_quorum_size();
+        if tally.get_versions().iter().any(has_quorum) {
+            return Some(round);
+        }
+        // The timeout is for the votes of unsuspected peers, and only if those can complete a certificate.
+        let awaited = cluster.members - context.shared.view.suspected - context.find_isolated_peers();
+        let is_decided = tally.compute_viability(&cluster.quorums, round - 1, cluster.members - awaited - entered)
+            == Viability::None
+            && awaited.len() >= cluster.get_quorum_size();
+        let predict_wait_us = |receiver| {
+            predict_next_vote_us(cluster, records, entered, awaited - entered, receiver).saturating_sub(context.now_us)
+        };
+        let vote_wait_us = predict_wait_us(cluster.get_own_index());
+        // A tie does not wait for a vote that takes longer than the next round. It does if a peer gets that vote before
+        // this executor's next, because the peer may then choose another version, and the round splits again.
+        let is_overtaken = |peer| {
+            predict_wait_us(peer)
+                > cluster.settings.vote_timeout_us + cluster.get_delay_us(cluster.get_own_index(), peer)
+        };
+        let is_distant = || {
+            cluster.find_quorum_delay_us(cluster.members - awaited).is_some_and(|us| vote_wait_us > us)
+                && (entered & awaited & cluster.peers).iter().all(is_overtaken)
+        };
+        let timeout_us = if candidates.is_contested() && is_distant() { 0 } else { vote_wait_us }
+            + context.compute_queue_margin_us()
+            + cluster.settings.vote_timeout_us;
+        (is_decided || context.poll_timeout(Timer::NextRound, timeout_us)).then_some(round)
+    }
+}
+
+/// Returns 0, or 1 for a spare executor that the first votes exclude. Its *standby vote* in that round completes a
+/// certificate if two other executors have just failed. Returns nothing while the first votes are expected.
+fn choose_first_round(context: &mut Context, candidates: &Candidates, tally: &Tally) -> Option<usize> {
+    let (cluster, own_index) = (&context.shared.cluster, context.shared.cluster.get_own_index());
+    let is_spare = matches!(candidates.as_slice(), [candidate] if cluster.get_spare_executors(candidate.sender).contains(own_index));
+    let is_excluding = |voter| tally.get_vote(voter, 0).is_some_and(|vote| vote.excluded.contains(own_index));
+    if !is_spare || tally.get_versions().len() > 1 || !tally.get_authors().iter().all(is_excluding) {
+        return Some(0);
+    }
+    let own_version = candidates.as_slice()[0].get_version();
+    if own_version.is_some_and(|version| tally.find_voters(0, &version).len() + 1 >= cluster.get_quorum_size()) {
+        return Some(1);
+    }
+    context.poll_timeout(Timer::FirstVotes, context.shared.get_request_grace_us()).then_some(0)
+}
+
+/// Returns the earliest time at which a vote of one of `awaited` can reach `receiver`. A request travels with the first
+/// votes.
+fn predict_next_vote_us(
+    cluster: &Cluster,
+    records: &Records,
+    entered: ExecutorSet,
+    awaited: ExecutorSet,
+    receiver: ExecutorIndex,
+) -> u64 {
+    let own_index = cluster.get_own_index();
+    let arrival_times_us = entered.iter().flat_map(|author| {
+        let sent_us = records.get_arrival_us(author).saturating_sub(cluster.get_delay_us(author, own_index));
+        awaited
+            .iter()
+            .map(move |voter| sent_us + cluster.get_delay_us(author, voter) + cluster.get_delay_us(voter, receiver))
+    });
+    arrival_times_us.min().unwrap_or(0)
+}

@@ -1,0 +1,292 @@
+//! The records about one intent: the peers' as they arrive, and this executor's on its way through the log.
+
+use quorate_rules::{Close, LogSequence, Record, Tally, UnsyncedRecord, Version, Vote};
+use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, RefusalReason, Slot, TokenId};
+use quorate_wire::{Cluster, LogRecord, Message, TimeTag, UnfinishedIntent};
+
+use super::candidates::Candidates;
+use crate::Event;
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct Records {
+    tally: Tally,
+    /// When each executor's newest ballot arrived.
+    arrival_times_us: [u64; MAX_EXECUTOR_COUNT],
+    unsynced: UnsyncedRecord,
+    has_own_record: bool,
+    /// The log epoch of this executor's newest log record of the intent.
+    log_epoch: Option<u64>,
+    /// The token that this executor's close names: that of a logged request, a client's call or a peer's close.
+    close_token: Option<TokenId>,
+    first_close_time: Option<TimeTag>,
+}
+
+impl Records {
+    pub fn get_tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    pub fn get_arrival_us(&self, author: ExecutorIndex) -> u64 {
+        self.arrival_times_us[author]
+    }
+
+    pub fn get_close_token(&self) -> Option<TokenId> {
+        self.close_token
+    }
+
+    pub fn update_close_token(&mut self, token: Option<TokenId>) {
+        self.close_token = self.close_token.or(token);
+    }
+
+    pub fn get_first_close_time(&self) -> Option<TimeTag> {
+        self.first_close_time
+    }
+
+    pub fn update_close_time(&mut self, time: Option<TimeTag>) {
+        self.first_close_time = self.first_close_time.into_iter().chain(time).reduce(TimeTag::choose_earlier);
+    }
+
+    pub fn has_own_record(&self) -> bool {
+        self.has_own_record
+    }
+
+    pub fn is_awaiting_sync(&self) -> bool {
+        self.unsynced.get_record().is_some()
+    }
+
+    /// Returns whether this executor has not closed, and no record of its own awaits the sync.
+    pub fn can_write(&self, own_index: ExecutorIndex) -> bool {
+        !self.is_awaiting_sync() && !self.tally.get_closed().contains(own_index)
+    }
+
+    /// Returns whether the votes name different requests.
+    pub fn is_split(&self) -> bool {
+        self.tally.get_versions().windows(2).any(|pair| pair[0].request_hash != pair[1].request_hash)
+    }
+
+    pub fn iter_votes(&self, voter: ExecutorIndex) -> impl Iterator<Item = Vote> {
+        (0..self.tally.get_round_count(voter)).filter_map(move |round| self.tally.get_vote(voter, round))
+    }
+
+    /// Returns whether this executor has voted, and the peers' records keep each of its votes out of every certificate.
+    pub fn are_own_votes_void(&self, cluster: &Cluster) -> bool {
+        let (tally, own_index) = (&self.tally, cluster.get_own_index());
+        let has_lost_votes = |author| tally.get_close(author).map(|close| close.has_lost_votes);
+        let is_void = |round| {
+            let Some(vote) = tally.get_vote(own_index, round) else { return true };
+            let is_unknown = |peer| tally.get_round_count(peer) <= round && has_lost_votes(peer) != Some(false);
+            let possible = cluster.members.filter(is_unknown) | tally.find_voters(round, &vote.version);
+            (possible - vote.excluded).len() < cluster.get_quorum_size()
+        };
+        !self.is_awaiting_sync()
+            && has_lost_votes(own_index) != Some(true)
+            && self.iter_votes(own_index).next().is_some()
+            && (0..tally.get_round_count(own_index)).all(is_void)
+    }
+
+    /// Returns the executors that voted other bytes for a request that this executor has built.
+    pub fn find_mismatched_voters(&self, candidates: &Candidates) -> ExecutorSet {
+        let is_mismatch = |version: &Version| {
+            let own = candidates.find_by_hash(version.request_hash).and_then(|candidate| candidate.get_transaction());
+            own.is_some_and(|own| own.digest != version.digest)
+        };
+        if !self.tally.get_versions().iter().any(is_mismatch) {
+            return ExecutorSet::EMPTY;
+        }
+        self.tally.get_authors().filter(|voter| self.iter_votes(voter).any(|vote| is_mismatch(&vote.version)))
+    }
+
+    /// Counts the synced record of `author`.
+    pub fn count_record(&mut self, context: &mut Context, author: ExecutorIndex, record: &Record) {
+        self.update_tally(context, author, context.now_us, |tally| tally.merge_record(author, record));
+    }
+
+    /// Counts a synced ballot of `author`, if it is the next.
+    pub fn count_ballot(
+        &mut self,
+        context: &mut Context,
+        author: ExecutorIndex,
+        round: usize,
+        ballot: Option<Vote>,
+        arrival_us: u64,
+    ) {
+        self.update_tally(context, author, arrival_us, |tally| tally.merge_ballot(author, round, ballot));
+    }
+
+    pub fn count_close(&mut self, context: &mut Context, author: ExecutorIndex, round_count: usize, close: Close) {
+        self.update_tally(context, author, context.now_us, |tally| tally.merge_close(author, round_count, close));
+    }
+
+    /// Applies `merge`, which extends the record of `author`, and reports what it has added.
+    fn update_tally(
+        &mut self,
+        context: &mut Context,
+        author: ExecutorIndex,
+        arrival_us: u64,
+        merge: impl FnOnce(&mut Tally),
+    ) {
+        let (first_round, closed, was_split) =
+            (self.tally.get_round_count(author), self.tally.get_closed(), self.is_split());
+        merge(&mut self.tally);
+        let executor = author as u8;
+        for round in first_round..self.tally.get_round_count(author) {
+            self.arrival_times_us[author] = arrival_us;
+            let is_first = (0..round).all(|earlier_round| self.tally.get_vote(author, earlier_round).is_none());
+            let (ballot, round) = (self.tally.get_vote(author, round), round as u8);
+            context.report_event(ballot.map_or(Event::SkipCounted { executor, round }, |vote| Event::VoteCounted {
+                voter: executor,
+                round,
+                is_first,
+                excluded: vote.excluded,
+                request_hash: vote.version.request_hash,
+                digest: vote.version.digest,
+            }));
+        }
+        if !was_split && self.is_split() {
+            context.report_event(Event::SplitVote);
+        }
+        if let Some(close) = self.tally.get_close(author).filter(|_| !closed.contains(author)) {
+            context.report_event(Event::CloseCounted { executor, reason: close.reason });
+        }
+    }
+
+    pub fn count_followed_slot(&mut self, author: ExecutorIndex, slot: Slot) {
+        self.tally.merge_followed_slot(author, slot);
+    }
+
+    pub fn discard_authors(&mut self, authors: ExecutorSet) {
+        authors.iter().for_each(|author| self.tally.discard_record(author));
+    }
+
+    /// Returns this executor's newest record, synced or not.
+    fn get_own_record(&self, own_index: ExecutorIndex) -> Record {
+        self.unsynced.get_record().cloned().unwrap_or_else(|| self.tally.get_record(own_index))
+    }
+
+    fn append_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) -> LogSequence {
+        if record.close.is_some() {
+            self.update_close_time(Some(TimeTag::from_time_ms(context.get_cluster_time_us() / 1000)));
+            let request_token = candidates.find_first_token();
+            self.close_token = request_token.or(self.close_token);
+            if let (None, Some(token)) = (request_token, self.close_token) {
+                context.append_log(LogRecord::CloseToken(context.header.key, token));
+            }
+        }
+        if candidates.has_charge() {
+            let terms = context.header.get_terms();
+            let record = context.queries.get_spending().create_reservation_record(terms.key, terms.deadline_ms);
+            context.effects.log_records.extend(record);
+        }
+        self.leave_log_epoch(context);
+        self.log_epoch = Some(context.shared.log_epoch);
+        context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
+        context.append_log(LogRecord::Intent {
+            terms: context.header.get_terms(),
+            record,
+            requests: candidates.list_summaries(),
+        })
+    }
+
+    pub fn leave_log_epoch(&mut self, context: &mut Context) {
+        if let Some(epoch) = self.log_epoch.take() {
+            context.shared.epoch_intent_counts[epoch as usize % 2] -= 1;
+        }
+    }
+
+    /// Appends this executor's record again if it is from an earlier epoch.
+    pub fn renew_log_record(&mut self, context: &mut Context, candidates: &Candidates) {
+        if self.log_epoch.is_some_and(|epoch| epoch < context.shared.log_epoch) {
+            self.append_record(context, candidates, self.get_own_record(context.shared.cluster.get_own_index()));
+        }
+    }
+
+    /// Logs the requests of an intent that has no log record, and can get no vote yet. A restart then does not forget
+    /// the intent.
+    pub fn log_requests(&mut self, context: &mut Context, candidates: &Candidates) {
+        if self.log_epoch.is_none() {
+            self.append_record(context, candidates, Record::default());
+        }
+    }
+
+    fn write_record(&mut self, context: &mut Context, candidates: &Candidates, record: Record) {
+        self.has_own_record = true;
+        self.unsynced = UnsyncedRecord::new(self.append_record(context, candidates, record.clone()), record);
+    }
+
+    /// # Panics
+    /// If the rules do not permit `ballot`.
+    pub fn write_ballot(&mut self, context: &mut Context, candidates: &Candidates, round: usize, ballot: Option<Vote>) {
+        let cluster = &context.shared.cluster;
+        let record = self.tally.add_own_ballot(&cluster.quorums, cluster.get_own_index(), round, ballot);
+        self.write_record(context, candidates, record.expect("the policy chooses among the permitted versions"));
+    }
+
+    pub fn write_close(&mut self, context: &mut Context, candidates: &Candidates, reason: RefusalReason) {
+        self.write_record(
+            context,
+            candidates,
+            self.tally.get_record(context.shared.cluster.get_own_index()).with_close(reason),
+        );
+    }
+
+    /// Closes the intent during recovery, with every earlier vote of this executor unknown.
+    pub fn write_recovery_close(
+        &mut self,
+        context: &mut Context,
+        candidates: &Candidates,
+        unfinished: &UnfinishedIntent,
+    ) {
+        let own_index = context.shared.cluster.get_own_index();
+        if !self.has_own_record() || unfinished.max_expiry_slot > self.get_own_record(own_index).get_max_expiry_slot() {
+            let mut record = Record::from_recovery(unfinished.max_expiry_slot);
+            if let (Some(close), Some(earlier)) =
+                (&mut record.close, self.get_own_record(own_index).close.or(unfinished.close))
+            {
+                close.reason = earlier.reason;
+            }
+            self.tally.discard_record(own_index);
+            self.write_record(context, candidates, record);
+        }
+    }
+
+    /// Counts this executor's record once it is synced. Returns it, and the number of rounds entered before it.
+    pub fn take_synced_record(&mut self, context: &mut Context) -> Option<(Record, usize)> {
+        let record = self.unsynced.take_synced_record(context.shared.synced_sequence)?;
+        let own_index = context.shared.cluster.get_own_index();
+        let previous_round_count = self.tally.get_round_count(own_index);
+        self.count_record(context, own_index, &record);
+        Some((record, previous_round_count))
+    }
+
+    /// Returns the latest expiry in the records, if any executor has one.
+    pub fn find_max_expiry_slot(&self, own_index: ExecutorIndex) -> Option<Slot> {
+        let synced = self.tally.get_authors().iter().map(|author| self.tally.get_record(author));
+        let own = self.has_own_record().then(|| self.get_own_record(own_index));
+        synced.chain(own).map(|record| record.get_max_expiry_slot()).max()
+    }
+
+    /// Sends the records of `authors` in full.
+    pub fn send_records(&self, context: &mut Context, receivers: ExecutorSet, authors: ExecutorSet) {
+        for index in (authors & self.tally.get_authors()).iter() {
+            let is_own = index == context.shared.cluster.get_own_index();
+            let author = (!is_own).then(|| (index, context.shared.incarnations.0[index]));
+            let (terms, record) = (context.header.get_terms(), Box::new(self.tally.get_record(index)));
+            context.send_message(receivers - ExecutorSet::from_index(index), Message::Record { terms, author, record });
+        }
+    }
+
+    /// Sends this executor's close, if that is synced. Returns whether it is.
+    pub fn send_close(&self, context: &mut Context, receivers: ExecutorSet, needs_reply: bool) -> bool {
+        let own_index = context.shared.cluster.get_own_index();
+        let Some(close) = self.tally.get_close(own_index) else { return false };
+        let (terms, round_count) = (context.header.get_terms(), self.tally.get_round_count(own_index) as u8);
+        let (followed_slot, token) = (context.shared.coverage.followed_slot, self.close_token);
+        let time = self.first_close_time;
+        context.send_message(
+            receivers,
+            Message::Close { terms, round_count, close, followed_slot, needs_reply, token, time },
+        );
+        true
+    }
+}

@@ -1,0 +1,191 @@
+//! Sends certified bytes to the ledger. `journal/first-submitter.md` has the measurements.
+//!
+//! A certificate holder that knows of no copy waits for its turn, sends the *first copy*, and tells its peers. Nothing
+//! but the deadline withholds that copy. Once a copy is known, every holder sends *repeats* if it appears to be lost.
+
+mod ledger_link;
+mod order;
+mod queue_model;
+
+use quorate_rules::{Certificate, CertifiedTransaction, SendWindow};
+use quorate_types::{ExecutorIndex, ExecutorSet};
+use quorate_wire::{Delivery, Message, TimeTag};
+
+use self::ledger_link::TransmissionKind;
+pub use self::ledger_link::{FIRST_MARGIN_US, LedgerLink};
+use self::order::Turn;
+use super::candidates::Candidate;
+use super::records::Records;
+use crate::Event;
+use crate::context::{Context, compute_backoff_us};
+use crate::missed_charges::create_notice;
+use crate::timer::Timer;
+
+/// How much longer than the ledger's round trip a receipt takes without a queue.
+const RECEIPT_MARGIN_US: u64 = 5_000;
+/// An executor stops waiting for its peers this long before its copy would be too late.
+const LAST_CHANCE_MARGIN_US: u64 = 10_000;
+/// A first copy that would arrive late is tried again at this interval, because the link's delay may fall.
+const HELD_TRANSMISSION_INTERVAL_US: u64 = 5_000;
+/// Without receipts, the connection gets the bytes again at this interval.
+const BLIND_RESEND_INTERVAL_US: u64 = 100_000;
+
+#[derive(Clone, Copy)]
+struct KnownCopy {
+    sender: ExecutorIndex,
+    /// When this executor sent the copy, or heard of it.
+    time_us: u64,
+}
+
+#[derive(Default)]
+pub struct Submission {
+    /// When this executor sends the first copy, if it knows of none by then.
+    first_turn: Option<Turn>,
+    /// This executor's newest copy, or else the first that a peer has announced.
+    known_copy: Option<KnownCopy>,
+    /// The earliest time in a notice, this executor's own included.
+    first_send_time: Option<TimeTag>,
+    send_count: u64,
+    /// A copy was due, but was not predicted to arrive in time.
+    was_held: bool,
+}
+
+impl Submission {
+    pub fn has_sent(&self) -> bool {
+        self.send_count > 0
+    }
+
+    pub fn handle_notice(&mut self, now_us: u64, sender: ExecutorIndex, time: TimeTag) {
+        self.known_copy.get_or_insert(KnownCopy { sender, time_us: now_us });
+        self.first_send_time = Some(self.first_send_time.map_or(time, |known| known.choose_earlier(time)));
+    }
+
+    pub fn get_first_send_time(&self) -> Option<TimeTag> {
+        self.first_send_time
+    }
+
+    /// Sends the certified bytes of `candidate` if a copy is due. The peers in `mismatched` do not have those bytes.
+    pub fn send_due_transmission(
+        &mut self,
+        context: &mut Context,
+        certificate: &Certificate,
+        candidate: &Candidate,
+        records: &Records,
+        mismatched: ExecutorSet,
+    ) {
+        let Some(built) = candidate.get_transaction() else { return };
+        let (now_us, timers) = (context.now_us, &context.header.timers);
+        if !timers.is_stopped(Timer::Send) && !timers.has_expired(Timer::Send, now_us) {
+            return;
+        }
+        let due_kind = match self.known_copy {
+            // Only a block shows a landing on such a ledger, so no copy can wait for the fate of another.
+            _ if context.shared.ledger_link.delay.lacks_receipts => Some(TransmissionKind::First),
+            Some(copy) => self.poll_repeat(context, copy).then_some(TransmissionKind::Repeat),
+            None => {
+                let find_turn = || order::find_first_turn(context, records, certificate, mismatched);
+                let due_us =
+                    compute_due_us(context, *self.first_turn.get_or_insert_with(find_turn), TransmissionKind::First);
+                context.poll_time(Timer::Send, due_us).then_some(TransmissionKind::First)
+            }
+        };
+        let Some(kind) = due_kind else { return };
+        let (view, link) = (&context.shared.view, &context.shared.ledger_link);
+        // The driver checks the end of the lease with the deadline, so a pause cannot carry a send past it.
+        let lease_end_ms = view.lease_end_us.saturating_add_signed(view.clock_offset_us) / 1000;
+        let window = SendWindow {
+            time_us: context.shared.view.is_clock_bounded.then(|| context.get_cluster_time_us()),
+            deadline_ms: context.header.get_terms().deadline_ms.min(lease_end_ms + get_one_way_us(context) / 1000),
+            // This margin does not advance the turns, or every holder would send a first copy.
+            transit_us: compute_transit_us(context, kind)
+                + link.compute_backlog_margin_us(self.was_held).max(link.compute_in_flight_margin_us(now_us)),
+        };
+        let request = (&candidate.request, candidate.request_hash);
+        let Some(transaction) = CertifiedTransaction::new(certificate, request, built, window) else {
+            self.was_held = true;
+            return context.header.timers.set(Timer::Send, now_us + HELD_TRANSMISSION_INTERVAL_US);
+        };
+        context.effects.transactions.push(transaction);
+        if !self.has_sent() && !built.charge.is_empty() {
+            let notice =
+                create_notice(context.queries.get_spending(), context.header.get_terms(), candidate.to_summary());
+            context.send_with_delivery(context.shared.cluster.peers - certificate.voters, notice, Delivery::LIVE);
+        }
+        self.record_send(context);
+    }
+
+    fn record_send(&mut self, context: &mut Context) {
+        let own_copy = KnownCopy { sender: context.shared.cluster.get_own_index(), time_us: context.now_us };
+        let is_first = self.known_copy.replace(own_copy).is_none();
+        self.send_count += 1;
+        if context.shared.ledger_link.delay.lacks_receipts {
+            if self.send_count == 1 {
+                context.report_event(Event::Sent);
+            }
+            return context.header.timers.set(Timer::Send, context.now_us + BLIND_RESEND_INTERVAL_US);
+        }
+        context.report_event(Event::Sent);
+        // The receipt of a resend cannot be told from that of an earlier copy.
+        if self.send_count == 1 {
+            context.shared.ledger_link.record_send(context.now_us, context.header.key);
+        }
+        if is_first {
+            let time = *self.first_send_time.insert(TimeTag::from_time_ms(context.get_cluster_time_us() / 1000));
+            context.broadcast_message(Message::SendNotice { prefix: context.header.key.to_prefix(), time });
+        }
+        context.header.timers.set(Timer::Send, self.compute_overdue_us(context, own_copy));
+    }
+
+    /// Returns whether to repeat `copy` now. Otherwise it sets the timer for the next decision.
+    fn poll_repeat(&self, context: &mut Context, copy: KnownCopy) -> bool {
+        let (now_us, overdue_us) = (context.now_us, self.compute_overdue_us(context, copy));
+        if !context.poll_time(Timer::Send, overdue_us) {
+            return false;
+        }
+        let interval_us = ((now_us - copy.time_us) / 2).max(HELD_TRANSMISSION_INTERVAL_US);
+        context.header.timers.set(Timer::Send, now_us + interval_us);
+        let round_trip_us = 2 * get_one_way_us(context);
+        context.shared.ledger_link.try_admit_repeat(now_us, overdue_us, round_trip_us)
+    }
+
+    /// Returns when the outcome of `copy` is overdue on a link without a queue.
+    fn compute_overdue_us(&self, context: &Context, copy: KnownCopy) -> u64 {
+        if self.has_sent() {
+            copy.time_us + compute_backoff_us(2 * get_one_way_us(context) + RECEIPT_MARGIN_US, self.send_count - 1)
+        } else {
+            compute_due_us(
+                context,
+                order::find_backup_turn(context, copy.sender, copy.time_us),
+                TransmissionKind::Repeat,
+            )
+        }
+    }
+}
+
+/// Returns the delay from this executor to the ledger without a queue.
+fn get_one_way_us(context: &Context) -> u64 {
+    let settings = &context.shared.cluster.settings;
+    settings.ledger_delays_us[settings.own_index].max(context.shared.ledger_link.delay.round_trip_us / 2)
+}
+
+/// Returns how long before the deadline a copy must leave.
+fn compute_transit_us(context: &Context, kind: TransmissionKind) -> u64 {
+    get_one_way_us(context) + context.shared.ledger_link.compute_margin_us(kind)
+}
+
+/// Returns the time of `turn`, or this executor's last chance if that is earlier.
+fn compute_due_us(context: &Context, turn: Turn, kind: TransmissionKind) -> u64 {
+    let last_chance_us =
+        context.get_deadline_us().saturating_sub(compute_transit_us(context, kind) + LAST_CHANCE_MARGIN_US);
+    // A quorum of earlier senders includes a healthy one, so an executor far from the ledger need not send on speculation.
+    // If their notices are overdue, or not due within the window, the order is in doubt and they may be waiting too.
+    // A backlog makes all notices late, and further copies would add to it.
+    let notice_period_us =
+        last_chance_us..context.get_deadline_us().saturating_sub(FIRST_MARGIN_US + LAST_CHANCE_MARGIN_US);
+    let is_order_plausible = turn.notice_due_us.is_none_or(|due_us| notice_period_us.contains(&due_us))
+        || context.shared.build_queue.is_deferring(context.now_us);
+    if turn.rank >= context.shared.cluster.get_quorum_size() && is_order_plausible {
+        return turn.time_us;
+    }
+    turn.time_us.min(last_chance_us)
+}

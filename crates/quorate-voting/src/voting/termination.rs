@@ -1,0 +1,141 @@
+//! How an intent that has passed its deadline gets its outcome, for less than a landing costs.
+//!
+//! Most executors do nothing at the deadline, because a block or a peer will tell them the outcome. One of them, the
+//! initiator, closes the intent, asks the others for their closes, and announces the refusal that those prove. That is
+//! the ingress or, some slots after the bytes have expired, any executor with a record. A close names the slot that its
+//! sender has followed, so if bytes may have a certificate, the initiator asks after their expiry. Initiators take turns
+//! from the shard's termination queue, which yields to the builds.
+
+use quorate_types::{ExecutorIndex, ExecutorSet, RefusalReason, Slot};
+
+use super::candidates::Candidates;
+use super::records::Records;
+use crate::context::Context;
+use crate::retry_budget::Urgency;
+use crate::timer::Timer;
+
+/// The slots after the expiry that the ingress has for its termination, before the next executor starts one.
+const TAKEOVER_SLOTS: Slot = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Step {
+    #[default]
+    Passive,
+    Queued,
+    /// The intent has had its turn, and asks the peers once its close is synced.
+    Closing,
+    AwaitingCloses,
+}
+
+#[derive(Default)]
+pub struct Termination {
+    step: Step,
+    /// The followed slot at which this executor stops waiting for others.
+    takeover_slot: Option<Slot>,
+    /// The peers that wait for this executor's close.
+    initiators: ExecutorSet,
+    /// The peers that were asked for theirs. Asking one again takes a token, except for the first time after the expiry.
+    asked: ExecutorSet,
+    /// This executor's followed slot when it last asked.
+    asked_slot: Slot,
+}
+
+impl Termination {
+    pub fn has_started(&self) -> bool {
+        self.step != Step::Passive
+    }
+
+    /// Returns whether some peer relies on this executor to announce a refusal.
+    pub fn has_asked_peers(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
+    /// Notes that `peer` terminates the intent, and leaves it time for that.
+    pub fn add_initiator(&mut self, context: &mut Context, peer: ExecutorIndex) {
+        self.initiators.insert(peer);
+        if self.step == Step::Passive {
+            let round_trips_us = 2 * context.shared.cluster.max_round_trip_us + context.compute_reply_timeout_us();
+            context.header.timers.set(Timer::Termination, context.now_us + round_trips_us);
+        }
+    }
+
+    pub fn grant_turn(&mut self) {
+        if self.step == Step::Queued {
+            self.step = Step::Closing;
+        }
+    }
+
+    /// Returns whether a landing just before the deadline, or another ingress's refusal, would have been announced.
+    pub fn poll_late_outcome(&self, context: &mut Context) -> bool {
+        context.poll_timeout(Timer::Termination, context.compute_reply_timeout_us())
+    }
+
+    /// Returns whether the others have had their time to terminate the intent.
+    pub fn poll_takeover(&mut self, context: &mut Context, candidates: &Candidates, records: &Records) -> bool {
+        let slot = *self.takeover_slot.get_or_insert_with(|| {
+            let cluster = &context.shared.cluster;
+            let own_order = context.header.get_tie_order(cluster.get_own_index());
+            let earlier = cluster.peers.filter(|peer| context.header.get_tie_order(peer) < own_order);
+            let last_slot = find_last_slot(context, candidates, records);
+            last_slot.max(context.shared.coverage.followed_slot) + TAKEOVER_SLOTS + earlier.len() as Slot
+        });
+        context.poll_block(slot)
+    }
+
+    /// Sends this executor's close to the peers that have asked for it. Returns false if there is none yet.
+    pub fn answer_initiators(&mut self, context: &mut Context, records: &Records) -> bool {
+        let is_answered = self.initiators.is_empty() || records.send_close(context, self.initiators, false);
+        if is_answered {
+            self.initiators = ExecutorSet::EMPTY;
+        }
+        is_answered
+    }
+
+    /// Takes the initiator's next step. `reason` is for this executor's own close.
+    pub fn collect_closes(
+        &mut self,
+        context: &mut Context,
+        candidates: &Candidates,
+        records: &mut Records,
+        reason: RefusalReason,
+    ) {
+        let tally = records.get_tally();
+        let (closed, expiry_slot) = (tally.get_closed(), tally.find_expiry_slot(&context.shared.cluster.quorums));
+        let receivers = context.get_reachable_peers() - expiry_slot.map_or(closed, |slot| tally.find_followers(slot));
+        let is_first_after_expiry = expiry_slot.is_some_and(|slot| self.asked_slot < slot);
+        match self.step {
+            Step::Queued => {}
+            // The proof needs only the blocks through the expiry from here on.
+            _ if expiry_slot.is_some_and(|slot| !context.poll_block(slot)) => {}
+            Step::AwaitingCloses if !context.poll_retry() || receivers.is_empty() => {}
+            Step::Passive | Step::AwaitingCloses => {
+                self.step = Step::Queued;
+                context.shared.termination_queue.push_back(context.index);
+            }
+            Step::Closing if records.can_write(context.shared.cluster.get_own_index()) => {
+                records.write_close(context, candidates, reason)
+            }
+            Step::Closing if closed.contains(context.shared.cluster.get_own_index()) => {
+                let repeated = if is_first_after_expiry { ExecutorSet::EMPTY } else { receivers & self.asked };
+                let may_repeat = context.try_take_tokens(repeated.len(), Urgency::Low);
+                records.send_close(context, if may_repeat { receivers } else { receivers - repeated }, true);
+                if repeated.is_empty() && !receivers.is_empty() {
+                    context.header.restart_backoff();
+                }
+                (self.step, self.asked) = (Step::AwaitingCloses, self.asked | receivers);
+                self.asked_slot = context.shared.coverage.followed_slot;
+                context.poll_retry();
+            }
+            Step::Closing => {}
+        }
+    }
+}
+
+/// Returns the last slot in which the bytes of a known request or vote can land.
+pub fn find_last_slot(context: &Context, candidates: &Candidates, records: &Records) -> Slot {
+    let cluster = &context.shared.cluster;
+    let pins = candidates.as_slice().iter().map(|candidate| candidate.request.pinned_slot);
+    let pins = pins.chain(candidates.get_announced().map(|request| request.pinned_slot));
+    let expiry_slots = pins.map(|slot| slot + cluster.settings.lifetime_slots);
+    expiry_slots.chain(records.find_max_expiry_slot(cluster.get_own_index())).max().unwrap_or(0)
+}

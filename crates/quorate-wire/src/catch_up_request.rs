@@ -1,0 +1,59 @@
+//! The first and the last frame of a transfer between executors.
+
+use quorate_rules::Incarnations;
+use quorate_types::{MAX_EXECUTOR_COUNT, Outcome, OutcomeStatus, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::{LogPosition, Phase, StopIds, StorePosition};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatchUpScope {
+    /// For a recovery: every outcome, and the unfinished intents.
+    Outcomes,
+    /// The same with keys in place of outcomes, while another peer sends those.
+    Keys,
+    /// The refusals that an active executor lacks.
+    Refusals,
+    /// The outcomes that an executor lacks whose ledger nodes have a gap in their blocks.
+    Gap,
+}
+
+impl CatchUpScope {
+    /// Returns whether an executor in `phase` may serve this scope. A stored refusal is true even on an incomplete disk.
+    pub fn permits_source(self, phase: Phase) -> bool {
+        matches!((phase, self), (Phase::Recovering | Phase::Active, _) | (Phase::Rebuilding, Self::Refusals))
+    }
+}
+
+/// Asks a peer to sync `incarnations`, then to send what `scope` names, from `position` in its store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUpRequest {
+    pub incarnations: Incarnations,
+    pub position: StorePosition,
+    pub scope: CatchUpScope,
+    /// The requester has every landing through this slot.
+    pub followed_slot: Slot,
+    pub retention_watermark: Slot,
+}
+
+impl CatchUpRequest {
+    pub fn needs_outcome(&self, outcome: &Outcome) -> bool {
+        let is_followed = matches!(outcome.status, OutcomeStatus::Submitted { slot, .. } if slot <= self.followed_slot);
+        !is_followed && outcome.is_retained(self.retention_watermark)
+    }
+}
+
+/// The peer's state at a moment before it listed its unfinished intents and the last of its outcomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUpReply {
+    pub incarnations: Incarnations,
+    pub phase: Phase,
+    /// How far the peer has seen the requester's log.
+    pub seen_position: LogPosition,
+    pub followed_slot: Slot,
+    pub retention_watermark: Slot,
+    /// For each executor, a position in its store before which the requester now has every refusal.
+    pub refusal_positions: [StorePosition; MAX_EXECUTOR_COUNT],
+    /// See [`PersistentState::revoked_stop_ids`].
+    pub revoked_stop_ids: StopIds,
+}

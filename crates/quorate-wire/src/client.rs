@@ -1,0 +1,61 @@
+//! What the gateway and a node exchange about the calls of clients.
+
+use quorate_types::{Answer, IntentKey, Slot, TokenId};
+
+/// What clients need to know to make a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeState {
+    /// The newest slot that the fastest quorum holds.
+    pub pin_slot: Slot,
+    /// The newest slot that this executor or any peer holds.
+    pub newest_slot: Slot,
+    /// Outcomes of slot-bound ids below this slot may be gone, whatever the present retention.
+    pub retention_watermark: Slot,
+    /// Recovery is complete. Before that the slots above may be this executor's alone, or zero.
+    pub is_ready: bool,
+    /// The time of this executor has been measured against a quorum's clocks, so it can compute a request's deadline.
+    pub has_cluster_time: bool,
+    /// This executor and the active peers that hear it form a quorum.
+    pub has_quorum: bool,
+    pub is_stopped: bool,
+    /// This executor hears a quorum, but its own requests or votes are delayed, and not by a general overload.
+    pub is_slow: bool,
+}
+
+/// A copy of a request that its client has sent to another executor. If no peer forwards the intent in time, `waiter`
+/// gets `Promoted` or `Rejected`, and otherwise nothing.
+pub struct Backup<W> {
+    pub key: IntentKey,
+    pub token: Option<TokenId>,
+    /// Equal for the backups of one client. It only selects the length of the hold.
+    pub client_id: u32,
+    pub deadline_ms: u64,
+    pub waiter: W,
+}
+
+/// A call gets either `Accepted` (optional) and then one `Answer`, or one `Rejected`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The request needs no copy at another executor: it was forwarded, or its intent is known or past its deadline.
+    Accepted,
+    Answer(Answer),
+    Rejected(Rejection),
+    /// For a [`Backup`] only: the driver must now validate and submit its request.
+    Promoted,
+}
+
+/// Why an executor did not take a call. The call had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    Overloaded,
+    Recovering,
+    Stopped,
+    /// The state feeds of the nearest quorum lag, so the intent would be built from old state.
+    StaleFeed,
+    /// The id's outcome may be in a damaged record, which awaits its repair.
+    Damaged,
+    /// Too few executors can read the ledger, or none can send to it.
+    LedgerUnavailable,
+    /// The request needs entries of a lookup table that this executor could not read from a final block.
+    TableUnavailable,
+}

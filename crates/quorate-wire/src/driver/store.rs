@@ -1,0 +1,83 @@
+//! The outcome store of an executor.
+
+use std::ops::Range;
+
+use quorate_types::{IntentKey, Outcome, Slot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    Absent,
+    Found(Outcome),
+    /// The driver reads the disk and then calls `Shard::handle_lookup`.
+    Deferred,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStatus {
+    /// The next sequence number.
+    pub outcome_count: u64,
+    pub synced_count: u64,
+    /// At least the highest slot in which one of the synced outcomes landed.
+    pub highest_slot: Slot,
+}
+
+/// A read has met a record that fails its checksum. `Node::run_repairs` replaces it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a stored outcome is damaged, and awaits its repair")]
+pub struct Damaged;
+
+/// The outcomes by key, and by sequence number in the order of their insertion.
+pub trait Store {
+    /// After [`Lookup::Deferred`], the driver reads the key and calls `Node::complete_lookup`.
+    fn find_outcome(&self, key: IntentKey) -> Lookup;
+
+    /// Returns false if the store certainly has no outcome of `key`. It starts no read.
+    fn may_have_outcome(&self, key: IntentKey) -> bool;
+
+    /// Announces look-ups or inserts of `keys`, so that their cache misses overlap.
+    fn prefetch_outcomes(&self, _keys: impl Iterator<Item = IntentKey>) {}
+
+    fn insert_outcome(&self, outcome: &Outcome);
+
+    fn get_store_status(&self) -> StoreStatus;
+
+    /// Permits the store to drop the slot-bound outcomes that are pinned below `slot`.
+    fn set_retention_watermark(&self, slot: Slot);
+
+    fn read_outcome(&self, key: IntentKey) -> impl Future<Output = Result<Option<Outcome>, Damaged>>;
+
+    /// Returns those of `keys` that are neither known nor quarantined.
+    fn list_unknown_keys(&self, keys: Vec<IntentKey>) -> impl Future<Output = Vec<IntentKey>>;
+
+    /// Adds the outcomes whose keys are neither known nor quarantined, and returns their number.
+    fn import_outcomes(&self, outcomes: &[Outcome]) -> impl Future<Output = usize>;
+
+    /// Returns the outcomes of up to `limit` sequence numbers from `sequence`, and the number that follows them.
+    fn scan_outcomes(&self, sequence: u64, limit: usize) -> impl Future<Output = Result<(Vec<Outcome>, u64), Damaged>>;
+
+    /// Replaces the stored outcomes with `sequences` by their `copies`, except for the time. Returns false if it cannot yet.
+    fn complete_outcomes(&self, sequences: Range<u64>, copies: &[Outcome]) -> impl Future<Output = bool>;
+
+    /// Makes every outcome durable, and returns the synced count.
+    fn sync_store(&self) -> impl Future<Output = u64>;
+}
+
+/// The records of the store that fail their checksum.
+pub trait StoreRepair {
+    /// Returns the hash by which every executor's store knows a damaged record of `key`.
+    fn hash_key(key: IntentKey) -> u64;
+
+    /// Returns whether a record that is known to be damaged has the hash of `key`.
+    fn is_quarantined(&self, key: IntentKey) -> bool;
+
+    /// Returns the hashes of the oldest `limit` records that are known to be damaged.
+    fn list_damaged_hashes(&self, limit: usize) -> Vec<u64>;
+
+    /// Returns the hash of the record at `sequence` if it is known to be damaged.
+    fn find_damaged_hash(&self, sequence: u64) -> Option<u64>;
+
+    fn read_by_hash(&self, hash: u64) -> impl Future<Output = Result<Vec<Outcome>, Damaged>>;
+
+    /// Durably replaces the damaged records that have the hashes of `outcomes`, and drops those with `dropped_hashes`.
+    fn repair_outcomes(&self, outcomes: &[Outcome], dropped_hashes: &[u64]) -> impl Future<Output = ()>;
+}

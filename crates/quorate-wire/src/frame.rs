@@ -1,0 +1,50 @@
+//! The frames that a packet delivers, and their general encoding: a [`Message`], or a tag and a
+//! [`Heartbeat`], a [`FeePayerReport`] or a [`SpendingReport`].
+
+use quorate_rules::FeePayerReport;
+
+use crate::{DecodeError, Heartbeat, Message, SpendingReport, decode_value, encode_value};
+
+/// No variant of [`Message`] has one of these tags.
+const HEARTBEAT_TAG: u8 = 0x7f;
+const FEE_PAYERS_TAG: u8 = 0x70;
+const SPENDING_TAG: u8 = 0x71;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame {
+    Message(Message),
+    /// Boxed, because it would double the size of every frame.
+    Heartbeat(Box<Heartbeat>),
+    FeePayers(FeePayerReport),
+    Spending(SpendingReport),
+}
+
+impl Frame {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Message(message) => encode_value(message, output),
+            Self::FeePayers(report) => encode_value(&(FEE_PAYERS_TAG, report), output),
+            Self::Spending(report) => encode_value(&(SPENDING_TAG, report), output),
+            Self::Heartbeat(heartbeat) => encode_value(&(HEARTBEAT_TAG, heartbeat), output),
+        }
+    }
+}
+
+/// Decodes one frame from the start of `input`, and advances `input` past it.
+pub fn decode_frame(input: &mut &[u8], executor_count: usize) -> Result<Frame, DecodeError> {
+    if let [HEARTBEAT_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::Heartbeat);
+    }
+    if let [FEE_PAYERS_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::FeePayers);
+    }
+    if let [SPENDING_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::Spending);
+    }
+    let message: Message = decode_value(input)?;
+    message.validate(executor_count)?;
+    Ok(Frame::Message(message))
+}

@@ -1,0 +1,117 @@
+//! What the layers of the protocol exchange: peer messages, log records, the view of the cluster, and the traits for I/O.
+//!
+//! Messages and records use postcard, so variants and fields keep their order.
+
+mod catch_up;
+mod catch_up_request;
+mod client;
+mod cluster;
+mod condition;
+mod delivery;
+mod dictionary;
+mod driver;
+mod frame;
+mod header;
+mod health;
+mod heartbeat;
+mod log_record;
+mod message;
+mod packet;
+mod persistent_state;
+mod request;
+mod sparse_outcome;
+mod spending;
+mod summary;
+mod unfinished;
+mod view;
+
+pub use catch_up::CatchUpFrame;
+pub use catch_up_request::{CatchUpReply, CatchUpRequest, CatchUpScope};
+pub use client::{Backup, NodeState, Rejection, Reply};
+pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
+pub use condition::{Condition, ConditionEffect, Conditions};
+pub use delivery::{Delivery, Priority};
+pub use driver::{
+    Clock, Damaged, Landing, Ledger, LedgerDelay, LedgerStatus, Log, Lookup, StopFlag, Store, StoreRepair, StoreStatus,
+    Ticket,
+};
+pub use frame::{Frame, decode_frame};
+pub use header::{HeaderCodec, PROTOCOL_VERSION};
+pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
+pub use heartbeat::{ClockSample, Heartbeat, HeartbeatExtension, Phase, UnvotedLanding};
+pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
+pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, TimeTag, VoteCheck};
+pub use packet::PacketCodec;
+pub use persistent_state::{
+    Checkpoint, InheritedDamage, LogPosition, MAX_START_COUNT, PersistentState, StopId, StopIds, StorePosition,
+};
+use serde::Serialize;
+pub use spending::{Counter, Counters, SpendingReport};
+pub use summary::{RequestSummary, SignatureHead};
+pub use unfinished::UnfinishedIntent;
+pub use view::View;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("unsupported format version={actual}, expected={expected}")]
+    Version { actual: u8, expected: u8 },
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("{field}={value} is out of range")]
+    OutOfRange { field: &'static str, value: usize },
+}
+
+/// Appends the encoding of `value` to `output`.
+pub fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, VectorOutput(output)).expect("writing to a vector cannot fail");
+}
+
+/// Most writes are varints of a few bytes, for which `postcard::to_io` calls `memmove`.
+struct VectorOutput<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for VectorOutput<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() < size_of::<u64>() {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// Decodes one value from the start of `input`, and advances `input` past it.
+pub fn decode_value<'a, T: serde::Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, rest) = postcard::take_from_bytes(input)?;
+    *input = rest;
+    Ok(value)
+}
+
+/// Returns the first `length` bytes of `input`, and advances `input` past them.
+fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], DecodeError> {
+    input.split_off(..length).ok_or(DecodeError::Malformed(postcard::Error::DeserializeUnexpectedEnd))
+}
+
+fn check_version(input: &mut &[u8], expected: u8) -> Result<(), DecodeError> {
+    match decode_value(input)? {
+        actual if actual == expected => Ok(()),
+        actual => Err(DecodeError::Version { actual, expected }),
+    }
+}
+
+fn check_range(field: &'static str, value: usize, max_value: usize) -> Result<(), DecodeError> {
+    if value <= max_value { Ok(()) } else { Err(DecodeError::OutOfRange { field, value }) }
+}

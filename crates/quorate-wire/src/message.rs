@@ -1,0 +1,162 @@
+//! Messages between the shards of different executors.
+
+use quorate_rules::{Close, Incarnation, IntentKind, MAX_ROUND_COUNT, Record, Version};
+use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, RequestHash, Slot, TokenId};
+use serde::{Deserialize, Serialize};
+
+use crate::{DecodeError, RequestSummary, check_range, sparse_outcome};
+
+/// A hash of everything that a compact message leaves out. The receiver recomputes it from its own build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoteCheck([u8; 8]);
+
+impl VoteCheck {
+    /// `version.request_hash` covers the intent key, and `version.digest` determines the expiry slot.
+    pub fn new(version: &Version) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(&version.digest.0, version.request_hash.0).to_le_bytes())
+    }
+}
+
+/// Four bytes of a request's hash. They name the request to a receiver that has not built it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestTag([u8; 4]);
+
+impl From<RequestHash> for RequestTag {
+    fn from(hash: RequestHash) -> Self {
+        Self((hash.0 as u32).to_le_bytes())
+    }
+}
+
+/// The ledger has accepted a version of the request `request_tag`, `slot_offset` slots after its pinned slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LandingReport {
+    pub request_tag: RequestTag,
+    pub slot_offset: u8,
+    pub voters: ExecutorSet,
+}
+
+/// The low 16 bits of a recent Unix time in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimeTag([u8; 2]);
+
+impl TimeTag {
+    /// A tag that is further from the reader's clock is too old, or is from a wrong clock.
+    const MAX_OFFSET_MS: u16 = 500;
+
+    pub fn from_time_ms(time_ms: u64) -> Self {
+        Self((time_ms as u16).to_le_bytes())
+    }
+
+    fn subtract(self, other: Self) -> i16 {
+        i16::from_le_bytes(self.0).wrapping_sub(i16::from_le_bytes(other.0))
+    }
+
+    pub fn choose_earlier(self, other: Self) -> Self {
+        if self.subtract(other) <= 0 { self } else { other }
+    }
+
+    /// Returns the time with these bits, if one is near `now_ms`.
+    pub fn resolve_time_ms(self, now_ms: u64) -> Option<u64> {
+        let offset_ms = self.subtract(Self::from_time_ms(now_ms));
+        now_ms.checked_add_signed(offset_ms.into()).filter(|_| offset_ms.unsigned_abs() <= Self::MAX_OFFSET_MS)
+    }
+}
+
+/// What an executor that has no request needs in order to take part in an intent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IntentTerms {
+    pub key: IntentKey,
+    pub kind: IntentKind,
+    /// The earliest deadline that the sender knows.
+    pub deadline_ms: u64,
+}
+
+/// The first eight bytes of an intent key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyHead(KeyPrefix, [u8; 4]);
+
+impl From<IntentKey> for KeyHead {
+    fn from(key: IntentKey) -> Self {
+        Self(key.to_prefix(), [key.0[4], key.0[5], key.0[6], key.0[7]])
+    }
+}
+
+/// A message about one intent. Any message may be lost, delayed, duplicated or reordered.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement of the outcome.
+    Request { request: Request, is_ingress: bool },
+    /// The sender's vote in `round`. The receiver counts it once it knows a version that matches `check`, and the
+    /// sender's earlier ballots. With `follows_skips` those are all skips.
+    CompactVote { prefix: KeyPrefix, check: VoteCheck, round: u8, follows_skips: bool, excluded: ExecutorSet },
+    /// A receiver whose build matches `check` has the outcome. Any other waits for the signature in the block.
+    CompactOutcome { prefix: KeyPrefix, check: VoteCheck, report: LandingReport },
+    /// The sender has synced the intent's outcome.
+    OutcomeAcknowledgement { head: KeyHead },
+    /// The sender's record, or with `author` a record that it forwards.
+    Record { terms: IntentTerms, author: Option<(ExecutorIndex, Incarnation)>, record: Box<Record> },
+    /// With `is_ingress`, the sender has a waiting client and needs an acknowledgement.
+    Outcome {
+        #[serde(with = "sparse_outcome")]
+        outcome: Box<Outcome>,
+        is_synced: bool,
+        is_ingress: bool,
+    },
+    /// Asks for the outcome, and with `needs_records` for the requests and records of an unfinished intent.
+    Query { key: IntentKey, needs_records: bool, is_ingress: bool, query_id: u32 },
+    /// Asks for everything about the intents with `prefix`, after a compact message that the sender could not match.
+    PrefixQuery { prefix: KeyPrefix },
+    /// Answers a query for an intent that the sender does not know. `query_id` is the query's. It says nothing about
+    /// an id that is bound to a slot below `retention_watermark`.
+    NoRecord { key: IntentKey, query_id: u32, retention_watermark: Slot },
+    /// The sender has closed the intent after `round_count` rounds, and has found no landing in the blocks through
+    /// `followed_slot`. With `needs_reply` it asks for the receiver's close or outcome. `token` is for the refusal.
+    Close {
+        terms: IntentTerms,
+        round_count: u8,
+        close: Close,
+        followed_slot: Slot,
+        needs_reply: bool,
+        token: Option<TokenId>,
+        /// The time of the earliest close that the sender knows.
+        time: Option<TimeTag>,
+    },
+    /// The sender has a waiting client and a landing, which the receiver is expected to know from its blocks.
+    AcknowledgementRequest { key: IntentKey },
+    /// The sender has sent the first copy of the certified bytes to the ledger at `time`.
+    SendNotice { prefix: KeyPrefix, time: TimeTag },
+    /// The sender has sent the bytes of `request`, whose charge the receiver has not voted for.
+    ChargeNotice { terms: IntentTerms, request: Box<RequestSummary> },
+}
+
+impl Message {
+    pub fn get_prefix(&self) -> KeyPrefix {
+        match self {
+            Self::Request { request, .. } => request.key.to_prefix(),
+            Self::Outcome { outcome, .. } => outcome.key.to_prefix(),
+            Self::OutcomeAcknowledgement { head } => head.0,
+            Self::Record { terms, .. } | Self::Close { terms, .. } | Self::ChargeNotice { terms, .. } => {
+                terms.key.to_prefix()
+            }
+            Self::AcknowledgementRequest { key } | Self::Query { key, .. } | Self::NoRecord { key, .. } => {
+                key.to_prefix()
+            }
+            Self::CompactVote { prefix, .. }
+            | Self::CompactOutcome { prefix, .. }
+            | Self::PrefixQuery { prefix }
+            | Self::SendNotice { prefix, .. } => *prefix,
+        }
+    }
+
+    /// Checks the values that a shard uses as indexes or sizes.
+    pub(super) fn validate(&self, executor_count: usize) -> Result<(), DecodeError> {
+        match self {
+            Self::Request { request, .. } => check_range("body_bytes", request.body.len(), Request::MAX_BODY_BYTES),
+            Self::Record { author, record, .. } => {
+                check_range("author", author.map_or(0, |(index, _)| index), executor_count - 1)?;
+                check_range("round_count", record.ballots.len(), MAX_ROUND_COUNT)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! A packet between executors: a header with the sender's incarnations, then frames.
+//!
+//! | first byte | frame |
+//! | --- | --- |
+//! | `0x40` to `0x4f` | a request, as `request.rs` describes |
+//! | `0x7d` | dictionary entries: the window's start and the first index (varints), a count byte, the addresses |
+//! | `0x7e` | the first entry of the receiver's dictionary that the sender lacks (varint) |
+//! | `0x80` and the excluded set | a compact vote in round 0: its prefix and its check |
+//! | any other | a [`Frame`] in its general encoding |
+
+use quorate_rules::Incarnations;
+use quorate_types::{ExecutorIndex, ExecutorSet};
+
+use crate::dictionary::{Address, Dictionary, EntryIndex, Replica, Replication};
+use crate::request::{IndexedRequest, LAST_REQUEST_TAG, REQUEST_TAG, RequestContext, decode_request};
+use crate::{
+    DecodeError, Delivery, Frame, HeaderCodec, Message, Priority, decode_frame, decode_value, encode_value, take_bytes,
+};
+
+const DEFINITIONS_TAG: u8 = 0x7d;
+const ACKNOWLEDGEMENT_TAG: u8 = 0x7e;
+const VOTE_TAG: u8 = 0x80;
+
+const PRIORITIES: [Priority; 3] = [Priority::Heartbeat, Priority::Live, Priority::Repair];
+
+/// A packet that is being filled.
+#[derive(Default)]
+struct OpenPacket {
+    bytes: Vec<u8>,
+    context: RequestContext,
+    /// The latest expiry of its frames.
+    expires_us: u64,
+}
+
+/// The state of the links to and from one peer.
+#[derive(Default)]
+struct Link {
+    /// By priority.
+    packets: [OpenPacket; PRIORITIES.len()],
+    replication: Replication,
+    replica: Replica,
+}
+
+/// Packs one executor's outgoing frames into packets, and unpacks incoming packets.
+///
+/// Packets may be lost, delayed, duplicated or reordered, and none depends on another that may still be in flight.
+/// A packet has frames of one priority. Each finished one is passed to a `send` argument with its receiver.
+pub struct PacketCodec {
+    own_index: ExecutorIndex,
+    max_packet_bytes: usize,
+    headers: HeaderCodec,
+    dictionary: Dictionary,
+    links: Vec<Link>,
+    frame_bytes: Vec<u8>,
+}
+
+impl PacketCodec {
+    /// A packet exceeds `max_packet_bytes` only if a single frame requires it.
+    pub fn new(own_index: ExecutorIndex, executor_count: usize, max_packet_bytes: usize) -> Self {
+        Self {
+            own_index,
+            max_packet_bytes,
+            headers: HeaderCodec::new(&Incarnations::default()),
+            dictionary: Dictionary::default(),
+            links: std::iter::repeat_with(Link::default).take(executor_count).collect(),
+            frame_bytes: Vec::new(),
+        }
+    }
+
+    /// Puts `incarnations` on every later frame. Only one process may send requests under one own incarnation.
+    ///
+    /// # Panics
+    /// If a frame has been pushed since the last [`Self::close_packets`].
+    pub fn set_incarnations(&mut self, incarnations: &Incarnations) {
+        let has_changed = |index: ExecutorIndex| self.headers.get_incarnations().0[index] != incarnations.0[index];
+        if has_changed(self.own_index) {
+            self.dictionary = Dictionary::new(incarnations.0[self.own_index].nonce);
+        }
+        for (peer, link) in self.links.iter_mut().enumerate() {
+            let is_open = link.packets.iter().any(|packet| !packet.bytes.is_empty());
+            assert!(!is_open, "incarnations changed while a packet was open: peer={peer}");
+            if has_changed(self.own_index) || has_changed(peer) {
+                link.replication = Replication::default();
+            }
+        }
+        self.headers.set_incarnations(incarnations);
+    }
+
+    pub fn push_frame(
+        &mut self,
+        receivers: ExecutorSet,
+        frame: &Frame,
+        delivery: Delivery,
+        mut send: impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        if let Frame::Message(Message::Request { request, is_ingress }) = frame
+            && let Some(request) = IndexedRequest::new(request, *is_ingress, &mut self.dictionary)
+        {
+            for receiver in receivers.iter() {
+                let link = &mut self.links[receiver];
+                let base_index = link.replication.acknowledged_index;
+                link.append_frame(&self.headers, receiver, delivery, self.max_packet_bytes, &mut send, |packet| {
+                    request.encode(base_index, &mut packet.context, &mut packet.bytes);
+                });
+            }
+            return;
+        }
+        self.frame_bytes.clear();
+        match frame {
+            Frame::Message(Message::CompactVote { prefix, check, round: 0, excluded, .. }) => {
+                encode_value(&(VOTE_TAG | excluded.0, prefix, check), &mut self.frame_bytes);
+            }
+            _ => frame.encode(&mut self.frame_bytes),
+        }
+        for receiver in receivers.iter() {
+            self.append_frame_bytes(receiver, delivery, &mut send);
+        }
+        if matches!(frame, Frame::Heartbeat(_)) {
+            self.dictionary.refill_insertion_budget();
+            receivers.iter().for_each(|receiver| self.push_dictionary_frames(receiver, &mut send));
+        }
+    }
+
+    fn append_frame_bytes(
+        &mut self,
+        receiver: ExecutorIndex,
+        delivery: Delivery,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        self.links[receiver].append_frame(&self.headers, receiver, delivery, self.max_packet_bytes, send, |packet| {
+            packet.bytes.extend_from_slice(&self.frame_bytes);
+        });
+    }
+
+    fn push_dictionary_frames(
+        &mut self,
+        receiver: ExecutorIndex,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        let link = &mut self.links[receiver];
+        let is_current = self.headers.get_incarnations().is_current(receiver, link.replica.incarnation);
+        let missing_index = if is_current { link.replica.get_missing_index() } else { 0 };
+        self.frame_bytes.clear();
+        encode_value(&(ACKNOWLEDGEMENT_TAG, missing_index), &mut self.frame_bytes);
+        let window = self.dictionary.get_window();
+        if let Some(indexes) = link.replication.take_definitions(window.clone()) {
+            let count = (indexes.end - indexes.start) as u8;
+            encode_value(&(DEFINITIONS_TAG, window.start, indexes.start, count), &mut self.frame_bytes);
+            indexes.for_each(|index| self.frame_bytes.extend_from_slice(self.dictionary.get_address(index)));
+        }
+        self.append_frame_bytes(receiver, Delivery::HEARTBEAT, send);
+    }
+
+    /// Finishes the packets to `receivers`.
+    pub fn close_packets(&mut self, receivers: ExecutorSet, mut send: impl FnMut(ExecutorIndex, &[u8], Delivery)) {
+        for receiver in receivers.iter() {
+            for priority in PRIORITIES {
+                self.links[receiver].packets[priority as usize].close(receiver, priority, &mut send);
+            }
+        }
+    }
+
+    /// Appends the frames of `packet` to `frames`, and returns the incarnations that `sender` knows.
+    ///
+    /// Appends nothing on an error, or with `None`, which stands for a header that this process cannot expand.
+    pub fn decode_packet(
+        &mut self,
+        sender: ExecutorIndex,
+        mut packet: &[u8],
+        frames: &mut Vec<Frame>,
+    ) -> Result<Option<Incarnations>, DecodeError> {
+        let Some(incarnations) = self.headers.decode_header(sender, &mut packet)? else { return Ok(None) };
+        let first_index = frames.len();
+        self.decode_frames(sender, &incarnations, packet, frames).inspect_err(|_| frames.truncate(first_index))?;
+        Ok(Some(incarnations))
+    }
+
+    fn decode_frames(
+        &mut self,
+        sender: ExecutorIndex,
+        incarnations: &Incarnations,
+        mut packet: &[u8],
+        frames: &mut Vec<Frame>,
+    ) -> Result<(), DecodeError> {
+        let (input, executor_count, known) = (&mut packet, self.links.len(), self.headers.get_incarnations());
+        let Link { replica, replication, .. } = &mut self.links[sender];
+        let sender_incarnation = incarnations.0[sender];
+        if sender_incarnation > replica.incarnation {
+            *replica = Replica::new(sender_incarnation);
+        }
+        let mut replica = Some(replica).filter(|replica| replica.incarnation == sender_incarnation);
+        let mut context = RequestContext::default();
+        while let [tag, rest @ ..] = *input {
+            let mut frame_input = std::mem::replace(input, rest);
+            match *tag {
+                VOTE_TAG.. => {
+                    let ((prefix, check), excluded) = (decode_value(input)?, ExecutorSet(tag & !VOTE_TAG));
+                    frames.push(Frame::Message(Message::CompactVote {
+                        prefix,
+                        check,
+                        round: 0,
+                        follows_skips: false,
+                        excluded,
+                    }));
+                }
+                REQUEST_TAG..=LAST_REQUEST_TAG => {
+                    frames.extend(decode_request(*tag, input, &mut context, replica.as_deref())?.map(Frame::Message));
+                }
+                DEFINITIONS_TAG => {
+                    let (window_start, first_index, count): (EntryIndex, EntryIndex, u8) = decode_value(input)?;
+                    let addresses = take_bytes(input, usize::from(count) * size_of::<Address>())?.as_chunks().0;
+                    if let Some(replica) = &mut replica {
+                        replica.insert_entries(window_start, first_index, addresses);
+                    }
+                }
+                ACKNOWLEDGEMENT_TAG => {
+                    let index: EntryIndex = decode_value(input)?;
+                    let is_for_own_dictionary = known.is_current(self.own_index, incarnations.0[self.own_index]);
+                    if is_for_own_dictionary && sender_incarnation >= known.0[sender] {
+                        replication.handle_acknowledgement(index.min(self.dictionary.get_window().end));
+                    }
+                }
+                _ => {
+                    frames.push(decode_frame(&mut frame_input, executor_count)?);
+                    *input = frame_input;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Link {
+    /// Lets `encode` append a frame to the open packet or, if the frame does not fit there, to a new one.
+    fn append_frame(
+        &mut self,
+        headers: &HeaderCodec,
+        receiver: ExecutorIndex,
+        delivery: Delivery,
+        max_packet_bytes: usize,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+        encode: impl Fn(&mut OpenPacket),
+    ) {
+        let packet = &mut self.packets[delivery.priority as usize];
+        let previous_length = packet.bytes.len();
+        if previous_length > 0 {
+            encode(packet);
+            if packet.bytes.len() <= max_packet_bytes {
+                packet.expires_us = packet.expires_us.max(delivery.expires_us);
+                return;
+            }
+            packet.bytes.truncate(previous_length);
+            packet.close(receiver, delivery.priority, send);
+        }
+        headers.encode_header(receiver, &mut packet.bytes);
+        (packet.context, packet.expires_us) = (RequestContext::default(), delivery.expires_us);
+        encode(packet);
+    }
+}
+
+impl OpenPacket {
+    fn close(
+        &mut self,
+        receiver: ExecutorIndex,
+        priority: Priority,
+        send: &mut impl FnMut(ExecutorIndex, &[u8], Delivery),
+    ) {
+        if !self.bytes.is_empty() {
+            send(receiver, &self.bytes, Delivery { priority, expires_us: self.expires_us });
+            self.bytes.clear();
+        }
+    }
+}

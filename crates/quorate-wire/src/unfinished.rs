@@ -1,0 +1,23 @@
+//! An intent without an outcome, as a log or a peer reports it.
+
+use quorate_rules::Close;
+use quorate_types::{Slot, TokenId};
+use serde::{Deserialize, Serialize};
+
+use crate::{IntentTerms, RequestSummary};
+
+/// What recovery needs to close an intent that has no outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnfinishedIntent {
+    pub terms: IntentTerms,
+    pub max_expiry_slot: Slot,
+    pub requests: Vec<RequestSummary>,
+    /// False if the log has only the requests, which were waiting for their slot. Such an intent is not closed early.
+    pub has_record: bool,
+    /// The earlier close, whose reason the recovery repeats.
+    pub close: Option<Close>,
+    /// The token for a refusal that none of `requests` explains.
+    pub close_token: Option<TokenId>,
+    /// The Unix time at which a peer has reserved the charges of `requests`, if it knows that.
+    pub reserved_s: Option<u64>,
+}

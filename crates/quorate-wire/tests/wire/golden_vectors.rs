@@ -1,0 +1,289 @@
+//! Fixed encodings. A change to `golden_vectors.txt` needs a new format version.
+
+use std::num::{NonZeroU32, NonZeroU64};
+
+use quorate_rules::{FeePayerReport, Incarnation, Incarnations, IntentKind, Record};
+use quorate_types::{
+    ActionHash, Budget, Execution, ExecutionError, ExecutorSet, FeePayerId, IntentKey, Outcome, OutcomeDetails,
+    OutcomeStatus, RefusalReason, Request, RequestFlags, Resource, Signature, TokenId,
+};
+use quorate_wire::{
+    CatchUpReply, CatchUpRequest, CatchUpScope, Checkpoint, Counter, Frame, HeaderCodec, Heartbeat, HeartbeatExtension,
+    IntentTerms, LandingReport, LogPosition, LogRecord, Message, PersistentState, Phase, RequestSummary,
+    SpendingReport, StopIds, StorePosition, TimeTag, VoteCheck, decode_frame, encode_value,
+};
+
+use crate::packet::record_dictionary_exchange;
+use crate::strategies::{create_version, create_vote};
+
+const KEY: IntentKey = IntentKey(*b"0123456789abcdef");
+const DEADLINE_MS: u64 = 1_800_000_000_300;
+const TERMS: IntentTerms = IntentTerms { key: KEY, kind: IntentKind::SlotBound(300), deadline_ms: DEADLINE_MS };
+const INCARNATION: Incarnation = Incarnation { slot: 300, counter: 2, nonce: 3 };
+const INCARNATIONS: Incarnations = Incarnations([INCARNATION; 7]);
+const LOG_POSITION: LogPosition = LogPosition { incarnation: INCARNATION, sequence: 4 };
+const STORE_POSITION: StorePosition = StorePosition { incarnation: INCARNATION, outcome_count: 5 };
+const OUTCOME: Outcome = Outcome {
+    key: KEY,
+    status: OutcomeStatus::Submitted { signature: Signature([0xab; 64]), slot: 301 },
+    pinned_slot: Some(300),
+    action_hash: Some(ActionHash(6)),
+    voters: ExecutorSet(0b1011),
+    is_slot_bound: true,
+    details: OutcomeDetails {
+        time_ms: NonZeroU64::new(DEADLINE_MS),
+        token: Some(TokenId(NonZeroU32::MIN)),
+        fee_payer: Some(FeePayerId(NonZeroU32::MAX)),
+        execution: Execution {
+            error: Some(ExecutionError::UNKNOWN),
+            fee_lamports: Some(5_000),
+            solana_slot: Some(1_301),
+        },
+    },
+};
+
+fn create_request() -> Request {
+    let flags = RequestFlags { is_slot_bound: true, is_dry_run: false };
+    Request {
+        key: KEY,
+        pinned_slot: 300,
+        deadline_ms: DEADLINE_MS,
+        flags,
+        token: OUTCOME.details.token,
+        body: b"\0body"[..].into(),
+    }
+}
+
+fn create_record() -> Record {
+    Record::default().with_ballot(1, create_vote(2, &[4])).with_close(RefusalReason::QuorumTimeout)
+}
+
+const STOP_IDS: StopIds = [Some(26), None, None, None, None, None, None];
+
+fn create_summary() -> RequestSummary {
+    RequestSummary {
+        token: OUTCOME.details.token,
+        pinned_slot: 300,
+        action_hash: ActionHash(6),
+        signature_head: OUTCOME.get_signature().map(Into::into),
+        charge: vec![(Resource::Fee, 5_000), (Resource::Transfer, 19), (Resource::Mint([18; 32]), 20)],
+    }
+}
+
+/// Returns one frame of each kind.
+pub fn list_frames() -> Vec<Frame> {
+    let (key, prefix, check) = (KEY, KEY.to_prefix(), VoteCheck::new(&create_version(1)));
+    let (author, record) = (Some((3, INCARNATION)), Box::new(create_record()));
+    let messages = [
+        Message::Request { request: create_request(), is_ingress: true },
+        Message::CompactVote { prefix, check, round: 1, follows_skips: true, excluded: ExecutorSet(0b100) },
+        Message::CompactOutcome {
+            prefix,
+            check,
+            report: LandingReport {
+                request_tag: create_version(1).request_hash.into(),
+                slot_offset: 1,
+                voters: ExecutorSet(0b111),
+            },
+        },
+        Message::OutcomeAcknowledgement { head: key.into() },
+        Message::Record { terms: TERMS, author, record },
+        Message::Outcome { outcome: Box::new(OUTCOME), is_synced: true, is_ingress: false },
+        Message::Query { key, needs_records: true, is_ingress: false, query_id: 7 },
+        Message::PrefixQuery { prefix },
+        Message::NoRecord { key, query_id: 7, retention_watermark: 5 },
+        Message::Close {
+            terms: TERMS,
+            round_count: 2,
+            close: create_record().close.unwrap(),
+            followed_slot: 6,
+            needs_reply: true,
+            token: OUTCOME.details.token,
+            time: Some(TimeTag::from_time_ms(0xcafe)),
+        },
+        Message::AcknowledgementRequest { key },
+        Message::SendNotice { prefix, time: TimeTag::from_time_ms(0x01_beef) },
+        Message::ChargeNotice { terms: TERMS, request: Box::new(create_summary()) },
+    ];
+    let mut heartbeat = Heartbeat {
+        phase: Phase::Active,
+        newest_slot: 300,
+        backlog_us: 8,
+        can_submit: true,
+        silent: ExecutorSet(0b10),
+        stopped: ExecutorSet(4),
+        log_sequence: 9,
+        seen_position: Some(LOG_POSITION),
+        outcome_count: 10,
+        highest_outcome_slot: 11,
+        ledger_id: 23,
+        extension: Some(HeartbeatExtension {
+            is_disk_incomplete: false,
+            stop_id: Some(26),
+            unvoted_landing: Some((27, KEY)),
+            retention_watermark: 28,
+        }),
+        ..Heartbeat::default()
+    };
+    (heartbeat.clock.sent_us, heartbeat.clock.wall_offset_us, heartbeat.clock.echo) = (12, -13, Some((14, 15)));
+    let report = FeePayerReport { sent_us: 16, watched: vec![([17; 32], true)] };
+    let amounts = vec![(Budget { token: OUTCOME.details.token, resource: Resource::Transfer }, 19)];
+    let spending = SpendingReport { period_start_s: 18, slot: 299, amounts, unconfirmed_amounts: vec![20] };
+    messages
+        .into_iter()
+        .map(Frame::Message)
+        .chain([Frame::Heartbeat(heartbeat.into()), Frame::FeePayers(report), Frame::Spending(spending)])
+        .collect()
+}
+
+fn list_log_records() -> [LogRecord; 11] {
+    let progress = PersistentState {
+        incarnations: INCARNATIONS,
+        log_position: LOG_POSITION,
+        starts: vec![STORE_POSITION],
+        followed_slot: 299,
+        outcome_count: 16,
+        retention_watermark: 17,
+        ..PersistentState::from_init()
+    };
+    let (token, mint) = (OUTCOME.details.token, Resource::Mint([18; 32]));
+    [
+        LogRecord::Intent { terms: TERMS, record: create_record(), requests: [create_summary()].into() },
+        LogRecord::Outcome(OUTCOME),
+        LogRecord::Outcome(Outcome { status: OutcomeStatus::Refused { reason: RefusalReason::StalePin }, ..OUTCOME }),
+        LogRecord::PersistentState(Box::new(progress)),
+        LogRecord::Spending([(Budget { token, resource: mint }, Counter { updated_s: 21, spent: 22 })].into()),
+        LogRecord::Charge(KEY, [(Budget { token: None, resource: Resource::Fee }, Counter::default())].into()),
+        LogRecord::UnconfirmedSpending([(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
+        LogRecord::PresumedSpending(300, [(Budget { token, resource: Resource::Fee }, Counter::default())].into()),
+        LogRecord::SpendingPeriod(60),
+        LogRecord::CloseToken(KEY, TokenId::from_name("bot")),
+        LogRecord::ReservationTime(KEY, 21),
+    ]
+}
+
+fn collect_bytes(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(&mut bytes);
+    bytes
+}
+
+pub fn encode_frame(frame: &Frame) -> Vec<u8> {
+    collect_bytes(|bytes| frame.encode(bytes))
+}
+
+#[test]
+fn encodings_match_the_golden_vectors() {
+    let mut encodings = Vec::new();
+    for frame in list_frames() {
+        let bytes = encode_frame(&frame);
+        assert_eq!(decode_frame(&mut &bytes[..], 5), Ok(frame));
+        encodings.push(("frame", bytes));
+    }
+    let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
+    let progress = PersistentState {
+        checkpoint: Some(checkpoint),
+        stop_ids: [Some(28); 7],
+        revoked_stop_ids: STOP_IDS,
+        ..PersistentState::default()
+    };
+    for record in list_log_records().into_iter().chain([LogRecord::PersistentState(Box::new(progress))]) {
+        let bytes = collect_bytes(|bytes| record.encode(bytes));
+        assert_eq!(LogRecord::decode(&bytes), Ok(record));
+        encodings.push(("log_record", bytes));
+    }
+    let mut codec = HeaderCodec::new(&INCARNATIONS);
+    let full_header = collect_bytes(|bytes| codec.encode_header(1, bytes));
+    codec.decode_header(1, &mut &full_header[..]).unwrap();
+    let request = CatchUpRequest {
+        incarnations: INCARNATIONS,
+        position: STORE_POSITION,
+        scope: CatchUpScope::Outcomes,
+        followed_slot: 7,
+        retention_watermark: 3,
+    };
+    let reply = CatchUpReply {
+        incarnations: INCARNATIONS,
+        phase: Phase::Recovering,
+        seen_position: LOG_POSITION,
+        followed_slot: 299,
+        retention_watermark: 17,
+        refusal_positions: [STORE_POSITION; 7],
+        revoked_stop_ids: STOP_IDS,
+    };
+    let (request_hash, action_hash) = create_request().compute_hashes();
+    encodings.extend([
+        ("full_header", full_header),
+        ("hash_header", collect_bytes(|bytes| codec.encode_header(1, bytes))),
+        ("catch_up_request", collect_bytes(|bytes| encode_value(&request, bytes))),
+        ("catch_up_reply", collect_bytes(|bytes| encode_value(&reply, bytes))),
+        ("request_hash", request_hash.0.to_le_bytes().to_vec()),
+        ("action_hash", action_hash.0.to_le_bytes().to_vec()),
+    ]);
+    encodings.extend(record_dictionary_exchange().into_iter().map(|packet| ("packet", packet)));
+    let text: String = encodings.iter().map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes))).collect();
+    assert!(text.lines().eq(include_str!("golden_vectors.txt").lines()), "the encodings are now:\n{text}");
+}
+
+#[test]
+fn time_tag_gives_only_a_time_that_is_near() {
+    for now_ms in [0x10_0000, 0x10_7fff, 0x10_ffff, 1_799_366_400_000] {
+        let resolve = |time_ms| TimeTag::from_time_ms(time_ms).resolve_time_ms(now_ms);
+        assert!((now_ms - 500..=now_ms + 500).all(|time_ms| resolve(time_ms) == Some(time_ms)), "now_ms={now_ms}");
+        assert_eq!([now_ms - 40_000, now_ms - 501, now_ms + 501].map(resolve), [None; 3]);
+        let [earlier, later] = [now_ms - 1, now_ms + 1].map(TimeTag::from_time_ms);
+        assert_eq!([earlier.choose_earlier(later), later.choose_earlier(earlier)], [earlier; 2]);
+    }
+}
+
+#[test]
+fn intent_key_is_the_start_of_the_sha_256() {
+    // The "abc" vector of FIPS 180.
+    assert_eq!(IntentKey::from_intent_id("abc").to_string(), "ba7816bf8f01cfea414140de5dae2223");
+}
+
+fn decode_log_records(text: &str) -> Vec<LogRecord> {
+    text.lines().map(|line| LogRecord::decode(&hex::decode(line).unwrap()).unwrap()).collect()
+}
+
+#[test]
+fn log_records_of_format_version_1_decode() {
+    let expected = list_log_records().map(|record| match record {
+        LogRecord::Intent { record, .. } => LogRecord::Intent {
+            terms: IntentTerms { kind: IntentKind::Ordinary, ..TERMS },
+            record,
+            requests: Default::default(),
+        },
+        LogRecord::Outcome(outcome) => LogRecord::Outcome(Outcome { details: OutcomeDetails::default(), ..outcome }),
+        progress => progress,
+    });
+    assert_eq!(decode_log_records(include_str!("version_1_log_records.txt")), expected[..4]);
+}
+
+#[test]
+fn log_records_of_format_version_2_decode() {
+    let mut expected = list_log_records();
+    expected[0] = LogRecord::Intent { terms: TERMS, record: create_record(), requests: Default::default() };
+    assert_eq!(decode_log_records(include_str!("version_2_log_records.txt")), expected[..4]);
+}
+
+#[test]
+fn log_records_of_format_version_3_decode() {
+    assert_eq!(decode_log_records(include_str!("version_3_log_records.txt")), list_log_records()[..6]);
+}
+
+#[test]
+fn log_records_of_format_version_4_decode() {
+    let checkpoint = Checkpoint { followed_slot: 24, scanned_slot: 25, copy_positions: [STORE_POSITION; 7] };
+    let progress = LogRecord::PersistentState(Box::new(PersistentState {
+        checkpoint: Some(checkpoint),
+        ..PersistentState::default()
+    }));
+    let expected = Vec::from_iter(list_log_records().into_iter().take(7).chain([progress]));
+    assert_eq!(decode_log_records(include_str!("version_4_log_records.txt")), expected);
+}
+
+#[test]
+fn log_records_of_format_version_5_decode() {
+    assert_eq!(decode_log_records(include_str!("version_5_log_records.txt")), list_log_records()[..10]);
+}
