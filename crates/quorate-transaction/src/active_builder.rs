@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::body::get_first_address;
 use crate::build_failure::BuildFailure;
 use crate::recent_map::RecentMap;
-use crate::{SlotState, SlotWindow, TransactionBuilder};
+use crate::{Rent, SlotState, SlotWindow, TransactionBuilder};
 
 /// The number of requests that one batch builds most cheaply.
 pub const MAX_BATCH_SIZE: usize = 8;
@@ -36,7 +36,14 @@ impl ActiveBuilder {
 
     /// Replaces the keys, limits and strategies as one value. A batch in progress completes with the earlier ones.
     pub fn replace(&self, builder: TransactionBuilder) {
-        self.builder.store(Arc::new(builder));
+        self.builder.rcu(|previous| builder.clone().with_rent(previous.get_rent()));
+    }
+
+    /// Makes validation use `rent`, also after a replacement.
+    pub fn set_rent(&self, rent: Rent) {
+        if self.builder.load().get_rent() != rent {
+            self.builder.rcu(|builder| TransactionBuilder::clone(builder).with_rent(rent));
+        }
     }
 
     /// Builds each of `requests` from its pinned slot in `window`, checks the limits and signs.

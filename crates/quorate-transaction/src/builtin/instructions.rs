@@ -9,8 +9,10 @@ use solana_address::Address;
 use solana_instruction::{AccountMeta, Instruction};
 
 use crate::message::KeySet;
-use crate::message::compute_budget::{FRAME_COMPUTE_UNITS, get_default_compute_units};
-use crate::programs::MEMO_PROGRAM;
+use crate::message::compute_budget::{
+    COMPUTE_UNITS_PER_INSTRUCTION, FRAME_COMPUTE_UNITS, SET_COMPUTE_UNIT_LIMIT_TAG, get_default_compute_units,
+};
+use crate::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM};
 use crate::strategy::create_instruction;
 use crate::wire::{Reader, write_prefixed_bytes, write_varint};
 use crate::{
@@ -135,6 +137,27 @@ fn estimate_memo_units(signer_count: usize, data: &[u8]) -> u32 {
     (data.len() - wide_bytes) as u32 * MEMO_COMPUTE_UNITS_PER_BYTE
         + wide_bytes as u32 * MEMO_COMPUTE_UNITS_PER_WIDE_BYTE
         + signer_count as u32 * MEMO_COMPUTE_UNITS_PER_SIGNER
+}
+
+/// Fails if the upper estimate of the memos exceeds the compute units that a transaction has left for them, unless an
+/// instruction sets the limit. Short memos always pass, because the other instructions' defaults are far above most costs.
+pub(crate) fn check_memo_units(instructions: &[Instruction]) -> Result<(), ValidationError> {
+    let (mut memo_units, mut other_units) = (0, FRAME_COMPUTE_UNITS);
+    for Instruction { program_id, accounts, data } in instructions {
+        match *program_id {
+            COMPUTE_BUDGET_PROGRAM if data.first() == Some(&SET_COMPUTE_UNIT_LIMIT_TAG) => return Ok(()),
+            MEMO_PROGRAM => memo_units += estimate_memo_units(accounts.len(), data),
+            _ => other_units += get_default_compute_units(program_id),
+        }
+    }
+    let available_units = MAX_COMPUTE_UNIT_LIMIT.saturating_sub(other_units).max(COMPUTE_UNITS_PER_INSTRUCTION);
+    if memo_units > available_units {
+        return Err(ValidationError::from_invalid_action(format!(
+            "the memos can need {memo_units} compute units, but the transaction has only {available_units} for them; \
+             shorten the text, encode it in ASCII, or set compute_unit_limit to send it anyway"
+        )));
+    }
+    Ok(())
 }
 
 impl Strategy for InstructionsStrategy {

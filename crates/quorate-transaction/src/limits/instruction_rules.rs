@@ -1,5 +1,4 @@
-//! What the instructions of the System, Token and Token-2022 programs do to the control of accounts, to lamports
-//! and to tokens.
+//! What the instructions of the System, Token and Token-2022 programs do to the control of accounts.
 //!
 //! The rules list what is known to keep control. Any other instruction counts as a handover, so a later addition to
 //! one of these programs is forbidden until an operator names it.
@@ -7,21 +6,8 @@
 use solana_address::Address;
 use solana_instruction::Instruction;
 
-use crate::programs::{ASSOCIATED_TOKEN_PROGRAM, SYSTEM_PROGRAM, TOKEN_2022_PROGRAM, TOKEN_PROGRAM};
+use crate::programs::{SYSTEM_PROGRAM, TOKEN_PROGRAMS};
 use crate::wire::Reader;
-
-const TOKEN_PROGRAMS: [Address; 2] = [TOKEN_PROGRAM, TOKEN_2022_PROGRAM];
-/// The size of an account of the Token program.
-const TOKEN_ACCOUNT_BYTES: u64 = 165;
-/// The largest associated account of Token-2022. It has a type byte and each extension that a mint can require, with a
-/// header of four bytes: ImmutableOwner, TransferFeeAmount (8), NonTransferableAccount, TransferHookAccount (1) and
-/// PausableAccount.
-const MAX_TOKEN_2022_ACCOUNT_BYTES: u64 = TOKEN_ACCOUNT_BYTES + 1 + 5 * 4 + 8 + 1;
-/// The ledger's rent-exempt balance covers an account's data and this many bytes more.
-const ACCOUNT_OVERHEAD_BYTES: u64 = 128;
-const RENT_LAMPORTS_PER_BYTE: u64 = 6_960;
-/// The one instruction of the Associated Token Account program that creates no account.
-const RECOVER_NESTED_TAG: u8 = 2;
 
 mod system_tag {
     pub const CREATE_ACCOUNT: u32 = 0;
@@ -32,7 +18,7 @@ mod system_tag {
     pub const CREATE_ACCOUNT_ALLOW_PREFUND: u32 = 13;
 }
 
-mod token_tag {
+pub(super) mod token_tag {
     pub const INITIALIZE_ACCOUNT: u8 = 1;
     pub const TRANSFER: u8 = 3;
     pub const APPROVE: u8 = 4;
@@ -45,23 +31,32 @@ mod token_tag {
     pub const BURN_CHECKED: u8 = 15;
     pub const INITIALIZE_ACCOUNT_2: u8 = 16;
     pub const INITIALIZE_ACCOUNT_3: u8 = 18;
+    pub const REALLOCATE: u8 = 29;
+    pub const CREATE_NATIVE_MINT: u8 = 31;
+    pub const WITHDRAW_EXCESS_LAMPORTS: u8 = 38;
+    pub const UNWRAP_LAMPORTS: u8 = 45;
+    // Extensions of Token-2022. A second tag names the instruction.
+    pub const TRANSFER_FEE: u8 = 26;
+    pub const CONFIDENTIAL_TRANSFER: u8 = 27;
+    pub const CONFIDENTIAL_TRANSFER_FEE: u8 = 37;
+    pub const CONFIDENTIAL_MINT_BURN: u8 = 42;
+    pub const PERMISSIONED_BURN: u8 = 46;
     /// Transfer, Revoke, MintTo, Burn, FreezeAccount, ThawAccount, TransferChecked, MintToChecked, BurnChecked,
     /// SyncNative, GetAccountDataSize, InitializeImmutableOwner, AmountToUiAmount and UiAmountToAmount.
     pub const KEEPING_CONTROL: [u8; 14] = [3, 5, 7, 8, 10, 11, 12, 14, 15, 17, 21, 22, 23, 24];
-    /// The transfer fee extension of Token-2022, and its instruction.
-    pub const TRANSFER_CHECKED_WITH_FEE: [u8; 2] = [26, 1];
+    pub const TRANSFER_CHECKED_WITH_FEE: [u8; 2] = [TRANSFER_FEE, 1];
 }
 
 /// A System instruction that moves lamports.
-struct LamportMove {
+pub(super) struct LamportMove {
     tag: u32,
-    lamports: u64,
+    pub lamports: u64,
     /// The program that owns the new account, if the instruction creates one.
     new_owner: Option<Address>,
 }
 
 /// Like the System program, it ignores bytes after the last field.
-fn parse_lamport_move(data: &[u8]) -> Option<LamportMove> {
+pub(super) fn parse_lamport_move(data: &[u8]) -> Option<LamportMove> {
     use system_tag::*;
     let mut reader = Reader(data);
     let tag = u32::from_le_bytes(*reader.read_array()?);
@@ -81,41 +76,8 @@ fn parse_lamport_move(data: &[u8]) -> Option<LamportMove> {
     Some(LamportMove { tag, lamports, new_owner })
 }
 
-fn get_account(instruction: &Instruction, index: usize) -> Option<Address> {
+pub(super) fn get_account(instruction: &Instruction, index: usize) -> Option<Address> {
     instruction.accounts.get(index).map(|account| account.pubkey)
-}
-
-/// Returns the lamports that `instruction` counts as a transfer.
-pub(super) fn count_lamports(instruction: &Instruction) -> u64 {
-    if instruction.program_id == SYSTEM_PROGRAM {
-        parse_lamport_move(&instruction.data).map_or(0, |lamport_move| lamport_move.lamports)
-    } else if instruction.program_id == ASSOCIATED_TOKEN_PROGRAM && instruction.data != [RECOVER_NESTED_TAG] {
-        // The mint determines the size of a Token-2022 account, and is not among the pinned accounts.
-        let is_plain = get_account(instruction, 5) == Some(TOKEN_PROGRAM);
-        let data_bytes = if is_plain { TOKEN_ACCOUNT_BYTES } else { MAX_TOKEN_2022_ACCOUNT_BYTES };
-        (ACCOUNT_OVERHEAD_BYTES + data_bytes) * RENT_LAMPORTS_PER_BYTE
-    } else {
-        0
-    }
-}
-
-/// Returns the mint and the amount if `instruction` transfers, approves, burns or mints tokens, and an error if it does
-/// so without naming both. The token programs fail an instruction whose token account belongs to another mint.
-pub(super) fn find_token_amount(instruction: &Instruction) -> Result<Option<(Address, u64)>, &'static str> {
-    use token_tag::*;
-    if !TOKEN_PROGRAMS.contains(&instruction.program_id) {
-        return Ok(None);
-    }
-    let (mint_index, arguments) = match &instruction.data[..] {
-        [TRANSFER, ..] => return Err("Transfer does not name its mint; use TransferChecked"),
-        [APPROVE, ..] => return Err("Approve does not name its mint; use ApproveChecked"),
-        [MINT_TO | MINT_TO_CHECKED, arguments @ ..] => (0, arguments),
-        [TRANSFER_CHECKED | APPROVE_CHECKED | BURN | BURN_CHECKED, arguments @ ..] => (1, arguments),
-        data if data.starts_with(&TRANSFER_CHECKED_WITH_FEE) => (1, &data[TRANSFER_CHECKED_WITH_FEE.len()..]),
-        _ => return Ok(None),
-    };
-    let token_amount = get_account(instruction, mint_index).zip(Reader(arguments).read_u64());
-    token_amount.map(Some).ok_or("its mint or its amount is missing")
 }
 
 /// Returns how `instruction` can give the control of an account to a key or program other than the cluster's own.
@@ -174,6 +136,9 @@ fn find_token_handover(instruction: &Instruction, is_own_key: &dyn Fn(&Address) 
     match (&instruction.data[..], find_initial_authority(instruction), get_account(instruction, 1)) {
         (_, Some(authority), _) => check_key("the new account's authority", authority),
         ([CLOSE_ACCOUNT, ..], _, Some(recipient)) => check_key("the recipient of the closed account", recipient),
+        ([UNWRAP_LAMPORTS | WITHDRAW_EXCESS_LAMPORTS, ..], _, Some(recipient)) => {
+            check_key("the recipient of the lamports", recipient)
+        }
         ([tag, ..], ..) if KEEPING_CONTROL.contains(tag) => None,
         (data, ..) if data.starts_with(&TRANSFER_CHECKED_WITH_FEE) => None,
         (data, ..) => Some(describe_instruction(data, 1)),

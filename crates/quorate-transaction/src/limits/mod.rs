@@ -1,7 +1,9 @@
 //! What an executor refuses to sign, whatever a bot or a strategy asks for. A limit never changes the bytes.
 
+mod amounts;
 mod instruction_rules;
 mod settings;
+mod token_batch;
 
 use std::collections::BTreeMap;
 
@@ -10,9 +12,14 @@ pub use settings::{DataPrefix, InstructionPrefixes, Limits, MintLimits, TokenLim
 use solana_address::Address;
 use solana_instruction::Instruction;
 
-use self::instruction_rules::{count_lamports, find_handover, find_token_amount};
+use self::amounts::{TokenAmount, count_amounts};
+use self::instruction_rules::find_handover;
+use self::token_batch::FlatInstructions;
 use crate::programs::COMPUTE_BUDGET_PROGRAM;
-use crate::{ComputeBudget, SettingsError, ValidationError};
+use crate::{ComputeBudget, Rent, SettingsError, ValidationError};
+
+/// The largest integer of TOML. A `max_transfer_lamports` this high stands for no limit.
+const UNLIMITED_LAMPORTS: u64 = i64::MAX as u64;
 
 /// The limits that apply to the requests of one token.
 #[derive(Clone, Debug)]
@@ -123,18 +130,35 @@ impl Policy {
     pub fn check_transaction(
         &self,
         instructions: &[Instruction],
-        budget: &ComputeBudget,
-        signer_count: usize,
+        (budget, signer_count): (&ComputeBudget, usize),
+        rent: Rent,
         is_own_key: &dyn Fn(&Address) -> bool,
     ) -> Result<Spending, ValidationError> {
         let Limits { max_fee_lamports, max_transfer_lamports, .. } = self.limits;
-        let mut transfer_lamports = 0u128;
-        for (index, instruction) in instructions.iter().enumerate() {
-            self.check_instruction(instruction, &instructions[index + 1..], is_own_key).map_err(|cause| {
-                let message = format!("instructions[{index}].program_id is {}: {cause}", instruction.program_id);
+        let flat = FlatInstructions::new(instructions).map_err(|index| {
+            let message = format!("instructions[{index}] is a Token batch that is malformed or holds a batch");
+            ValidationError::new(RefusalReason::ProgramNotAllowed, message)
+        })?;
+        for (index, instruction) in flat.instructions.iter().enumerate() {
+            self.check_instruction(instruction, &flat.instructions[index + 1..], is_own_key).map_err(|cause| {
+                let message =
+                    format!("{}.program_id is {}: {cause}", flat.describe_index(index), instruction.program_id);
                 ValidationError::new(RefusalReason::ProgramNotAllowed, message)
             })?;
-            transfer_lamports += u128::from(count_lamports(instruction));
+        }
+        let (mut transfer_lamports, mut mint_amounts) = (0u128, BTreeMap::new());
+        for (index, instruction) in flat.instructions.iter().enumerate() {
+            let amounts = count_amounts(instruction, rent, is_own_key);
+            transfer_lamports += u128::from(amounts.lamports);
+            let lamports_result = if amounts.has_unstated_lamports { self.check_unstated_lamports() } else { Ok(()) };
+            lamports_result.and_then(|()| self.add_token_amount(amounts.tokens, &mut mint_amounts)).map_err(
+                |cause| {
+                    ValidationError::new(
+                        RefusalReason::TransferLimitExceeded,
+                        format!("{} {cause}", flat.describe_index(index)),
+                    )
+                },
+            )?;
         }
         if transfer_lamports > u128::from(max_transfer_lamports) {
             let message = format!(
@@ -153,8 +177,6 @@ impl Policy {
             );
             return Err(ValidationError::new(RefusalReason::FeeLimitExceeded, message));
         }
-        let needs_mints = self.has_caps || !self.limits.mints.is_empty();
-        let mint_amounts = if needs_mints { self.check_mints(instructions)? } else { BTreeMap::new() };
         let mut charge = Charge::new();
         if self.has_caps {
             charge.extend([(Resource::Fee, fee_lamports), (Resource::Transfer, transfer_lamports as u64)]);
@@ -163,34 +185,41 @@ impl Policy {
         Ok(Spending { fee_lamports, charge })
     }
 
-    /// Returns the sum of `instructions` for each mint, unless one exceeds its `max_amount`. A mint without limits is
-    /// counted too, because it may get a cap within the period.
-    fn check_mints(&self, instructions: &[Instruction]) -> Result<BTreeMap<Address, u64>, ValidationError> {
-        let create_error = |message| ValidationError::new(RefusalReason::TransferLimitExceeded, message);
-        let mut sums = BTreeMap::<Address, u64>::new();
-        for (index, instruction) in instructions.iter().enumerate() {
-            let (mint, amount) = match find_token_amount(instruction) {
-                Ok(Some(token_amount)) => token_amount,
-                Err(cause) if !self.limits.mints.is_empty() => {
-                    let message = format!("instructions[{index}] cannot be checked against limits.mint: {cause}");
-                    return Err(create_error(message));
-                }
-                _ => continue,
-            };
-            let sum = sums.entry(mint).or_default();
-            let Some(MintLimits { max_amount, .. }) = self.limits.mints.get(&mint) else {
-                *sum = sum.saturating_add(amount);
-                continue;
-            };
-            let max_amount = max_amount.unwrap_or(u64::MAX);
-            *sum = sum.checked_add(amount).filter(|sum| *sum <= max_amount).ok_or_else(|| {
-                let sum = u128::from(*sum) + u128::from(amount);
-                create_error(format!(
-                    "the amounts of the mint {mint} sum to {sum} at instructions[{index}]; max_amount is {max_amount}"
-                ))
-            })?;
+    fn check_unstated_lamports(&self) -> Result<(), String> {
+        let Limits { max_transfer_lamports, max_transfer_lamports_per_period, .. } = self.limits;
+        if max_transfer_lamports < UNLIMITED_LAMPORTS || max_transfer_lamports_per_period.is_some() {
+            return Err(format!(
+                "can pay an unstated amount of lamports to a key that is no configured fee payer or authority; that needs \
+                 max_transfer_lamports = {UNLIMITED_LAMPORTS} and no max_transfer_lamports_per_period"
+            ));
         }
-        Ok(sums)
+        Ok(())
+    }
+
+    /// Adds `tokens` to the `sums` of each mint, unless that could exceed a limit. With caps, a mint without limits is
+    /// counted too, because it may get a cap within the period.
+    fn add_token_amount(&self, tokens: TokenAmount, sums: &mut BTreeMap<Address, u64>) -> Result<(), String> {
+        let mints = &self.limits.mints;
+        match tokens {
+            TokenAmount::UnknownMint(cause) if !mints.is_empty() => {
+                Err(format!("cannot be checked against limits.mint: {cause}"))
+            }
+            TokenAmount::Unstated(mint) if mints.contains_key(&mint) => {
+                Err(format!("cannot be checked against limits.mint.{mint}: it does not state its amount"))
+            }
+            TokenAmount::Stated(mint, amount) if self.has_caps || mints.contains_key(&mint) => {
+                let sum = sums.entry(mint).or_default();
+                let new_sum = u128::from(*sum) + u128::from(amount);
+                *sum = sum.saturating_add(amount);
+                match mints.get(&mint).map(|limits| limits.max_amount.unwrap_or(u64::MAX)) {
+                    Some(max_amount) if new_sum > u128::from(max_amount) => {
+                        Err(format!("brings the amounts of the mint {mint} to {new_sum}; max_amount is {max_amount}"))
+                    }
+                    _ => Ok(()),
+                }
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_instruction(

@@ -9,7 +9,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::compiler::MessageCompiler;
 use super::compute_budget::{SET_COMPUTE_UNIT_LIMIT_TAG, SET_COMPUTE_UNIT_PRICE_TAG, cover_frame_cost};
 use super::intent_address::reject_reserved_addresses;
-use super::memo_cost::check_memo_cost;
 use super::signers::Signers;
 use super::{ComputeBudget, UnsignedTransaction};
 use crate::body::BodyView;
@@ -19,7 +18,7 @@ use crate::ingress_pins::{PinnedTable, find_pinned_tables};
 use crate::limits::{Policy, PolicyTable, Spending};
 use crate::strategy::{call_strategy, release_instructions};
 use crate::{
-    Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, SettingsError,
+    Action, BLOCKHASH_HISTORY_SLOTS, Instruction, Limits, MAX_COMPUTE_UNIT_LIMIT, PinnedState, Rent, SettingsError,
     SlotState, Strategy, StrategyRegistry, TransactionOptions, ValidationError, encode_body,
 };
 
@@ -35,6 +34,8 @@ pub struct MessageBuilder {
     registry: StrategyRegistry,
     /// The ledger runs the Memo program, which the simulated one does not.
     pub(crate) has_memo_cost: bool,
+    /// The newest known rent, for validation. A build takes that of its pinned slot.
+    pub(crate) rent: Rent,
 }
 
 /// The choices that a request makes without ledger state.
@@ -70,7 +71,15 @@ impl MessageBuilder {
             return Err(SettingsError(message));
         }
         let policies = PolicyTable::new(limits)?;
-        Ok(Self { signers, lifetime_slots, max_blockhash_age, policies, registry, has_memo_cost: false })
+        Ok(Self {
+            signers,
+            lifetime_slots,
+            max_blockhash_age,
+            policies,
+            registry,
+            has_memo_cost: false,
+            rent: Rent::default(),
+        })
     }
 
     /// Makes each entry's address the default fee payer from its pinned slot on. The earliest entry also covers the
@@ -130,16 +139,15 @@ impl MessageBuilder {
         if let Action::Instructions { instructions, lookup_tables } = action {
             let (compiler, budget) = self.prepare_message(&resolved, instructions, || 0)?;
             compiler.check_minimum_size(!lookup_tables.is_empty())?;
-            self.check_limits(&resolved, instructions, &budget, compiler.count_signers())?;
-            // A build lacks this check, so it matches that of an earlier release whose ingress has taken the request.
-            if self.has_memo_cost {
-                check_memo_cost(instructions, budget.compute_unit_limit)?;
+            self.check_limits(&resolved, instructions, (&budget, compiler.count_signers()), self.rent)?;
+            if self.has_memo_cost && options.compute_unit_limit.is_none() {
+                instructions::check_memo_units(instructions)?;
             }
         } else {
             let (compute_unit_limit, compute_unit_price) =
                 (resolved.compute_unit_limit, options.compute_unit_price.unwrap_or(0));
             let budget = ComputeBudget { compute_unit_limit, compute_unit_price, precompile_signature_count: 0 };
-            self.check_limits(&resolved, &[], &budget, 1)?;
+            self.check_limits(&resolved, &[], (&budget, 1), self.rent)?;
             match action {
                 Action::Liquidation { .. } => resolved.policy.check_program(&LENDING_PROGRAM)?,
                 Action::Rebalance { .. } => resolved.policy.check_program(&EXCHANGE_PROGRAM)?,
@@ -184,7 +192,8 @@ impl MessageBuilder {
         check_inputs()?;
         let plan = plan?.map_err(explain_refusal)?;
         let (compiler, budget) = self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
-        let spending = self.check_limits(&resolved, &plan.instructions, &budget, compiler.count_signers())?;
+        let spending =
+            self.check_limits(&resolved, &plan.instructions, (&budget, compiler.count_signers()), state.get_rent())?;
         let compiled = if body.pins.table_lengths.is_empty() {
             let tables = plan.lookup_tables.iter().map(|address| pinned.read_lookup_table(address));
             let tables: Result<SmallVec<[_; 2]>, _> = tables.collect();
@@ -293,8 +302,8 @@ impl MessageBuilder {
         &self,
         resolved: &ResolvedBody<'_>,
         instructions: &[Instruction],
-        budget: &ComputeBudget,
-        signer_count: usize,
+        fee_inputs: (&ComputeBudget, usize),
+        rent: Rent,
     ) -> Result<Spending, ValidationError> {
         if let Some(limit) = resolved.options.compute_unit_limit {
             resolved.policy.check_option("compute_unit_limit", SET_COMPUTE_UNIT_LIMIT_TAG, &limit.to_le_bytes())?;
@@ -302,7 +311,7 @@ impl MessageBuilder {
         if let Some(price) = resolved.options.compute_unit_price {
             resolved.policy.check_option("compute_unit_price", SET_COMPUTE_UNIT_PRICE_TAG, &price.to_le_bytes())?;
         }
-        resolved.policy.check_transaction(instructions, budget, signer_count, &|key| self.signers.is_own_key(key))
+        resolved.policy.check_transaction(instructions, fee_inputs, rent, &|key| self.signers.is_own_key(key))
     }
 }
 

@@ -14,7 +14,7 @@ const COMPUTE_UNITS_PER_BUILTIN_INSTRUCTION: u32 = 3_000;
 pub(crate) const FRAME_COMPUTE_UNITS: u32 = 300;
 
 const REQUEST_HEAP_FRAME_TAG: u8 = 1;
-pub(super) const SET_COMPUTE_UNIT_LIMIT_TAG: u8 = 2;
+pub(crate) const SET_COMPUTE_UNIT_LIMIT_TAG: u8 = 2;
 pub(super) const SET_COMPUTE_UNIT_PRICE_TAG: u8 = 3;
 pub(super) const SET_LOADED_DATA_SIZE_TAG: u8 = 4;
 

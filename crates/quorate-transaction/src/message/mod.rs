@@ -7,7 +7,6 @@ pub(crate) mod compute_budget;
 mod epoch_record;
 mod intent_address;
 mod key_set;
-mod memo_cost;
 mod parser;
 mod signers;
 mod unsigned_transaction;

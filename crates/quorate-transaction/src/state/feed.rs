@@ -5,6 +5,8 @@ use quorate_types::Slot;
 use solana_address::Address;
 use solana_hash::Hash;
 
+use super::Rent;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Account {
     /// As on Solana, an account with zero lamports does not exist.
@@ -16,7 +18,7 @@ pub struct Account {
 impl Account {
     /// Returns an account with the balance that exempts `data` from rent.
     pub fn from_data(owner: Address, data: Vec<u8>) -> Self {
-        Self { lamports: (128 + data.len() as u64) * 6_960, owner, data: data.into() }
+        Self { lamports: Rent::default().compute_exempt_lamports(data.len() as u64), owner, data: data.into() }
     }
 }
 

@@ -8,7 +8,7 @@ use solana_address::Address;
 use solana_hash::Hash;
 
 use super::account_map::{AccountEntry, AccountMap};
-use super::{Account, SlotUpdate, Snapshot, TableSource};
+use super::{Account, Rent, SlotUpdate, Snapshot, TableSource};
 
 /// The number of blockhashes that a state retains, its own included.
 pub const BLOCKHASH_HISTORY_SLOTS: usize = 1024;
@@ -33,6 +33,7 @@ pub struct WatchedState {
     /// `None` if the executor missed the block, and so knows only its blockhashes.
     pub solana_slot: Option<Slot>,
     pub tables: Arc<dyn TableSource>,
+    pub rent: Rent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,6 +63,10 @@ impl SlotState {
 
     pub fn get_watched_state(&self) -> Option<&WatchedState> {
         self.watched.as_ref()
+    }
+
+    pub fn get_rent(&self) -> Rent {
+        self.watched.as_ref().map_or_else(Rent::default, |watched| watched.rent)
     }
 
     pub(crate) fn get_max_pin_age_slots(&self) -> Slot {

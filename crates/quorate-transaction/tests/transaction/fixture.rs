@@ -114,7 +114,12 @@ impl TableSource for FixedTables {
 /// Returns `snapshot` as an executor on Solana holds it, which has read `table_entries` for every table.
 pub fn create_watched_window(snapshot: &Snapshot, solana_slot: Option<Slot>, table_entries: &[Address]) -> SlotWindow {
     let addresses = snapshot.accounts.iter().map(|account| account.0).collect();
-    let watched = WatchedState { addresses, solana_slot, tables: Arc::new(FixedTables(table_entries.into())) };
+    let watched = WatchedState {
+        addresses,
+        solana_slot,
+        tables: Arc::new(FixedTables(table_entries.into())),
+        rent: Default::default(),
+    };
     SlotWindow::from_state(SlotState::from_watched_snapshot(snapshot, watched), None)
 }
 

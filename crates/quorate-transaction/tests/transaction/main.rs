@@ -18,4 +18,5 @@ mod rebalance;
 mod refusals;
 mod signing;
 mod spending;
+mod token_amounts;
 mod validation;

@@ -2,7 +2,7 @@
 
 use quorate_transaction::ErrorClass::{Invalid, TooLarge};
 use quorate_transaction::builtin::{EXCHANGE_PROGRAM, LiquidationStrategy};
-use quorate_transaction::programs::{MEMO_PROGRAM, build_transfer_instruction};
+use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, MEMO_PROGRAM, TOKEN_PROGRAM, build_transfer_instruction};
 use quorate_transaction::{
     AccountMeta, Action, Address, Instruction, Limits, MAX_TRANSACTION_BYTES, StrategyRegistry, TransactionBuilder,
     TransactionOptions,
@@ -117,26 +117,29 @@ fn find_memo_error(has_memo_cost: bool, texts: &[String], compute_unit_limit: Op
     Some(error.message)
 }
 
-/// Each first count is the highest that succeeds on a validator.
 #[test]
-fn memo_that_is_certain_to_exceed_the_compute_unit_limit_is_rejected_on_solana_only() {
-    for (character, valid_count, invalid_count) in
-        [("한", 105, 107), ("漢", 126, 128), ("あ", 131, 134), ("😀", 80, 82)]
-    {
-        assert_eq!(find_memo_error(true, &[character.repeat(valid_count)], None), None);
-        let texts = [character.repeat(invalid_count)];
-        assert!(find_memo_error(true, &texts, None).unwrap().contains("limit is 1400000"), "character={character}");
+fn memo_that_can_exceed_the_compute_units_is_rejected_on_solana_unless_the_request_sets_a_limit() {
+    for (character, max_count) in [("한", 77), ("ก", 77), ("😀", 58)] {
+        assert_eq!(find_memo_error(true, &[character.repeat(max_count)], None), None);
+        let texts = [character.repeat(max_count + 1)];
+        assert!(find_memo_error(true, &texts, None).unwrap().contains("only 1399700"), "character={character}");
+        assert_eq!(find_memo_error(true, &texts, Some(1_400_000)), None);
         assert_eq!(find_memo_error(false, &texts, None), None);
     }
-    assert!(find_memo_error(true, &["한".repeat(60), "한".repeat(60)], None).unwrap().contains("instructions[1]"));
-    assert!(find_memo_error(true, &["한".repeat(20)], Some(200_000)).unwrap().contains("limit is 200000"));
-    // Combining marks and ideographs beyond U+1FFFF are cheap.
-    assert_eq!(find_memo_error(true, &["\u{3099}".repeat(150), "\u{20000}".repeat(100)], None), None);
+    assert!(find_memo_error(true, &["한".repeat(39), "한".repeat(39)], None).is_some());
 }
 
-/// See `bug-short-memo-runs-out-of-compute.md`.
 #[test]
-#[should_panic(expected = "a memo that fails is accepted")]
-fn known_issue_memo_just_above_the_compute_unit_limit_is_rejected() {
-    assert!(find_memo_error(true, &["한".repeat(106)], None).is_some(), "a memo that fails is accepted");
+fn other_instructions_reduce_the_units_for_a_long_memo_only() {
+    let builder = create_builder(create_token_limits()).with_memo_cost(true);
+    let set_limit = create_instruction(COMPUTE_BUDGET_PROGRAM, &[2, 0xc0, 0x5c, 0x15, 0]);
+    for (other_count, character_count, has_limit, is_valid) in
+        [(1, 66, false, true), (1, 67, false, false), (1, 100, true, true), (8, 11, false, true), (8, 12, false, false)]
+    {
+        let mut instructions = vec![create_instruction(TOKEN_PROGRAM, &[17]); other_count];
+        instructions.push(create_instruction(MEMO_PROGRAM, "한".repeat(character_count).as_bytes()));
+        instructions.extend(has_limit.then(|| set_limit.clone()));
+        let result = builder.validate(&wrap_instructions(instructions), &TransactionOptions::default());
+        assert_eq!(result.is_ok(), is_valid, "other_count={other_count}, character_count={character_count}");
+    }
 }
