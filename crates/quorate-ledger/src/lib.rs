@@ -16,4 +16,4 @@ pub use simulated::{
     DatagramSocket, DelayEstimator, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection,
     StateMessage, get_unix_time_ns,
 };
-pub use solana::{EndpointSettings, SolanaConnection, SolanaSettings, TableCache, TableEntries};
+pub use solana::{EndpointSettings, SolanaConnection, SolanaSettings, TableCache, TableEntries, TipReading};

@@ -1,7 +1,7 @@
 //! The result of `getBlock`. A stranger's transaction may have any form, so each is parsed by itself.
 
-use quorate_transaction::{Address, Hash, decode_intent_address};
-use quorate_types::{Execution, ExecutionError, Signature, Slot};
+use quorate_transaction::{Address, Hash, decode_intent_address, decode_record_address, decode_record_memo};
+use quorate_types::{Execution, ExecutionError, RecordEntry, Signature, Slot};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -15,8 +15,10 @@ pub(super) struct ParsedBlock {
     pub blockhash: Hash,
     pub parent_slot: Slot,
     pub previous_blockhash: Hash,
+    pub time_ms: u64,
     pub transactions: Vec<BlockEntry>,
     pub cosigners: Vec<(usize, Address)>,
+    pub records: Vec<RecordEntry>,
     /// The fee payers of the `transactions` of which only the signers could be parsed.
     pub unparsed_fee_payers: Vec<Address>,
 }
@@ -60,6 +62,8 @@ pub(super) fn create_block_call(slot: Slot, details: &str, is_final: bool) -> Ca
 #[serde(rename_all = "camelCase")]
 pub(super) struct BlockJson<'a> {
     block_height: Slot,
+    /// The Clock sysvar's Unix time after the block, so all nodes agree. It is null at a node that has not stored it.
+    block_time: Option<u64>,
     parent_slot: Slot,
     blockhash: Base58<Hash>,
     previous_blockhash: Base58<Hash>,
@@ -128,10 +132,17 @@ impl BlockJson<'_> {
         if has_transactions && self.transactions.is_none() {
             return Err(create_error("has no list of transactions"));
         }
+        // A search needs only the heights.
+        let time_s =
+            self.block_time.or((!has_transactions).then_some(0)).ok_or_else(|| create_error("has no blockTime"))?;
+        let mut records = Vec::new();
         let (mut transactions, mut cosigners, mut unparsed_fee_payers) = (Vec::new(), Vec::new(), Vec::new());
         for text in self.transactions.into_iter().flatten().map(RawValue::get) {
             let (entry, signers) = match parse_entry(text, solana_slot) {
-                Some(parsed) => parsed,
+                Some((entry, signers, record)) => {
+                    records.extend(record);
+                    (entry, signers)
+                }
                 None => {
                     let json: Value = serde_json::from_str(text).unwrap_or_default();
                     match parse_signers(&json["transaction"]) {
@@ -153,26 +164,35 @@ impl BlockJson<'_> {
             blockhash: self.blockhash.0,
             parent_slot: self.parent_slot,
             previous_blockhash: self.previous_blockhash.0,
+            time_ms: time_s.saturating_mul(1000),
             transactions,
             cosigners,
+            records,
             unparsed_fee_payers,
         })
     }
 }
 
-/// Also returns the signers after the fee payer.
-fn parse_entry(text: &str, solana_slot: Slot) -> Option<(BlockEntry, Vec<Address>)> {
+/// Also returns the signers after the fee payer, and the transaction's epoch record.
+fn parse_entry(text: &str, solana_slot: Slot) -> Option<(BlockEntry, Vec<Address>, Option<RecordEntry>)> {
     let EntryJson { transaction, meta } = serde_json::from_str(text).ok()?;
-    let last_static_key = transaction.account_keys.iter().rfind(|key| key.source == KeySource::Transaction)?;
+    let static_keys = transaction.account_keys.iter().filter(|key| key.source == KeySource::Transaction);
+    let last_static_key: Address = static_keys.clone().next_back()?.pubkey.parse().ok()?;
     let error = (!meta.err.is_null()).then(|| ExecutionError::from_json(&meta.err));
     let cosigners = transaction.account_keys.iter().take(transaction.signatures.len()).skip(1);
     let entry = BlockEntry {
         signature: parse_signature(transaction.signatures.first()?)?,
         fee_payer: transaction.account_keys.first()?.pubkey.parse().ok()?,
-        intent_key: decode_intent_address(&last_static_key.pubkey.parse().ok()?),
+        intent_key: decode_intent_address(&last_static_key),
         execution: Execution { error, fee_lamports: Some(meta.fee), solana_slot: Some(solana_slot) },
     };
-    Some((entry, cosigners.filter_map(|key| key.pubkey.parse().ok()).collect()))
+    let record = match decode_record_address(&last_static_key) {
+        Some(_) => decode_record_memo(&static_keys.map(|key| key.pubkey.parse().ok()).collect::<Option<Vec<_>>>()?),
+        None => None,
+    };
+    let BlockEntry { fee_payer, signature, .. } = entry;
+    let record = record.map(|memo| RecordEntry { group: memo.group, fee_payer, signature, memo: memo.bytes });
+    Some((entry, cosigners.filter_map(|key| key.pubkey.parse().ok()).collect(), record))
 }
 
 /// Like [`parse_entry`] for an entry of an unknown form, whose signers can still raise an alarm. It has no intent key.

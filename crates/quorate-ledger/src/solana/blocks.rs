@@ -42,6 +42,9 @@ const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
 const BLOCK_PENDING_CODE: i64 = -32014;
 /// A fetch fails if its nodes confirm the slot this much later than another node.
 const MAX_TRAIL_DURATION: Duration = Duration::from_secs(5);
+/// A node that denies a block which its own bank has shown is asked again at this interval, for at most the second value.
+const LATE_BLOCK_RETRY_DELAY: Duration = Duration::from_millis(150);
+const MAX_BLOCK_DELAY: Duration = Duration::from_secs(2);
 /// An own node that does not call a block final yet is asked again after this long.
 const FINALITY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The bytes that were in flight when the cluster stopped have expired after this many blocks, so those are always read.
@@ -160,7 +163,8 @@ impl BlockReader {
                 "the block of height {height} has an invalid transaction of {fee_payer}"
             )));
         }
-        Ok(Block { cosigners: block.cosigners, ..Block::new(height, block.transactions) })
+        let ParsedBlock { time_ms, transactions, cosigners, records, .. } = block;
+        Ok(Block { slot: height, time_ms, transactions, cosigners, records })
     }
 }
 
@@ -234,7 +238,8 @@ impl BlockSource {
                 self.check_parent(&fetched, parent, parent_hash)?;
                 (parent, parent_hash) = (fetched.block.position, fetched.block.blockhash);
                 let entries = fetched.block.transactions.iter().filter(|entry| entry.intent_key.is_some());
-                let block = Block::new(parent.height, entries.copied().collect());
+                let (time_ms, records) = (fetched.block.time_ms, fetched.block.records.clone());
+                let block = Block { time_ms, records, ..Block::new(parent.height, entries.copied().collect()) };
                 self.sender.record_confirmed_block(&block);
                 let _ = self.confirmed_blocks.send(block);
                 if output.send(fetched).await.is_err() {
@@ -384,7 +389,7 @@ impl BlockSource {
     /// Waits until `slot` is not after the confirmed block. Returns `None` if a node says that it has no block, and no
     /// other has one.
     async fn fetch_block(&self, slot: Slot, purpose: Purpose) -> Result<Option<FetchedBlock>, LedgerError> {
-        self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
+        let bank = self.tips.wait_for_bank(|position| position.solana_slot >= slot).await;
         if let Some(limiter) = &self.limiter {
             // This limiter is never paused.
             let _ = limiter.acquire(1, Priority::Live).await;
@@ -397,9 +402,11 @@ impl BlockSource {
         };
         let mut last_error = create_error(format!("no usable node has stored the block of slot {slot}"));
         let started_at = Instant::now();
-        for round in 0..ROUND_COUNT {
+        let is_awaited = || bank.has_recent_block(slot) && started_at.elapsed() < MAX_BLOCK_DELAY;
+        let mut round = 0;
+        while round < ROUND_COUNT {
             self.pool.check_cluster()?;
-            let (mut is_absent, mut trailing_nodes) = (false, Vec::new());
+            let (mut is_absent, mut is_late, mut trailing_nodes) = (false, false, Vec::new());
             for node_index in self.list_nodes() {
                 // A node that hangs must not delay every skipped slot.
                 if is_absent && purpose == Purpose::NextSlot && self.pool.is_demoted(node_index) {
@@ -418,6 +425,8 @@ impl BlockSource {
                     }
                     Ok(BlockReply::Pending) => {}
                     Ok(BlockReply::NoBlock) if node_slots.confirmed < slot => trailing_nodes.push(node_index),
+                    // The backend that serves blocks may trail the one that has answered the polls.
+                    Ok(BlockReply::NoBlock) if is_awaited() => is_late = true,
                     Ok(BlockReply::NoBlock) => is_absent = true,
                     // The next call to a load balancer can reach a backend with a longer history.
                     Ok(BlockReply::NoHistory) => {
@@ -428,6 +437,10 @@ impl BlockSource {
             }
             if is_absent {
                 return Ok(None);
+            }
+            if is_late {
+                tokio::time::sleep(LATE_BLOCK_RETRY_DELAY).await;
+                continue;
             }
             // Further timeouts of nodes that hang would only delay the gap fill.
             if started_at.elapsed() >= BULK_TIMEOUT && *self.supplied_at.lock() < Some(started_at) {
@@ -441,6 +454,7 @@ impl BlockSource {
             {
                 return Err(create_error(format!("the node has not reached slot {slot}")));
             }
+            round += 1;
         }
         Err(last_error)
     }

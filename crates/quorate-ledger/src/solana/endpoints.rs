@@ -69,6 +69,11 @@ pub(super) struct EndpointSender {
 
 type Response = Result<(StatusCode, String), CallError>;
 
+/// Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
+pub(super) fn create_send_parameters(bytes: &[u8]) -> Value {
+    json!([BASE64_STANDARD.encode(bytes), {"encoding": "base64", "skipPreflight": true, "maxRetries": 0}])
+}
+
 /// A server that breaks on a call without parameters must not stay down because of that probe.
 fn needs_send_probe(failure: &Response, is_transaction: bool) -> bool {
     match failure {
@@ -138,9 +143,7 @@ impl EndpointSender {
     ) -> Result<(), SendFailure> {
         let permit = Arc::clone(&self.permits).try_acquire_owned().ok().filter(|_| self.try_acquire(priority));
         let permit = permit.ok_or(SendFailure::NoCapacity)?;
-        // Preflight rejects an old blockhash that leaders accept, and a retry would go out after the deadline.
-        let options = json!({"encoding": "base64", "skipPreflight": true, "maxRetries": 0});
-        let parameters = json!([BASE64_STANDARD.encode(bytes), options]);
+        let parameters = create_send_parameters(bytes);
         let (sender, started_at) = (Arc::clone(self), Instant::now());
         tokio::spawn(async move {
             let response = send_permit.run_transmission(sender.post_transaction(parameters)).await;

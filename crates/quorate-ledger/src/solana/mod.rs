@@ -54,6 +54,7 @@ use self::sender::TransactionSender;
 use self::simulation::simulate_transaction;
 use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
+pub use self::tip::TipReading;
 use self::tip::{PollIntervals, TipPoller};
 use crate::{
     Balance, Block, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
@@ -84,7 +85,7 @@ pub struct SolanaSettings {
     pub genesis_hash: Hash,
     /// No block below this height holds a transaction of the cluster.
     pub first_block_height: Slot,
-    /// At most 99. One call reads them and the blockhashes from one bank.
+    /// One call reads 97 of them and three sysvars from one bank. More take two calls, which halves the rate of the polls.
     pub watched_accounts: Vec<Address>,
     /// The lowest price of a request that names none, in micro-lamports.
     pub compute_unit_price: u64,
@@ -179,8 +180,13 @@ impl SolanaConnection {
             .map(|each| EndpointSender::start(each, Arc::clone(&tips), Arc::clone(&lost_count)));
         let (endpoints, market_price) =
             (endpoints.collect::<io::Result<_>>()?, MarketPrice::start(Arc::clone(&pool), &settings));
-        let sender =
-            Arc::new(TransactionSender::new(leaders, endpoints, Arc::clone(&tables), Arc::clone(&market_price)));
+        let sender = Arc::new(TransactionSender::new(
+            Arc::clone(&pool),
+            leaders,
+            endpoints,
+            Arc::clone(&tables),
+            Arc::clone(&market_price),
+        ));
         let blocks = BlockSource {
             nodes: pool.list_indexes(NodeRole::Own),
             pool: Arc::clone(&pool),

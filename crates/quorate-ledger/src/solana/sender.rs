@@ -12,9 +12,10 @@ use quinn::Connection;
 use quorate_transaction::{Address, ParsedTransaction, RecentMap, TableSource, parse_transaction};
 use quorate_types::{IntentKey, Signature};
 
-use super::endpoints::{EndpointSender, SendError};
+use super::endpoints::{EndpointSender, SendError, create_send_parameters};
 use super::leaders::LeaderSender;
 use super::market_price::MarketPrice;
+use super::pool::NodePool;
 use super::rate_limiter::Priority;
 use super::send_gate::{SendDeadline, SendGate};
 use super::tables::TableCache;
@@ -41,6 +42,8 @@ enum Target {
     Leader(usize),
     /// An index.
     Endpoint(usize),
+    /// The executor's node, which gets only epoch records.
+    Node,
 }
 
 /// What has become of one transaction.
@@ -58,6 +61,9 @@ type SharedDelivery = Arc<Mutex<Delivery>>;
 
 pub(super) struct TransactionSender {
     pub gate: SendGate,
+    /// It is never stopped, because a stop waits for epoch records.
+    record_gate: SendGate,
+    pool: Arc<NodePool>,
     leaders: Option<LeaderSender>,
     endpoints: Vec<Arc<EndpointSender>>,
     tables: Arc<TableCache>,
@@ -71,6 +77,7 @@ pub(super) struct TransactionSender {
 
 impl TransactionSender {
     pub fn new(
+        pool: Arc<NodePool>,
         leaders: Option<LeaderSender>,
         endpoints: Vec<Arc<EndpointSender>>,
         tables: Arc<TableCache>,
@@ -78,6 +85,8 @@ impl TransactionSender {
     ) -> Self {
         Self {
             gate: SendGate::new(),
+            record_gate: SendGate::new(),
+            pool,
             tips_saturated_until: Mutex::new(vec![Instant::now(); endpoints.len()]),
             leaders,
             endpoints,
@@ -217,7 +226,9 @@ impl TransactionSender {
         let priority = if delivery.copies.is_empty() { Priority::Live } else { Priority::Bulk };
         let is_late = now > delivery.first_offered_at + WIDENING_DELAY;
         let connections = if is_late { connections } else { &connections[..near_count] };
-        let issue_permit = || self.gate.issue_permit(submission, &deadline, clock);
+        let is_record = transaction.get_record().is_some();
+        let gate = if is_record { &self.record_gate } else { &self.gate };
+        let issue_permit = || gate.issue_permit(submission, &deadline, clock);
         let mut result = Err(SendFailure::NoConnection);
         let mut offer_copy = |target, interval, send_copy: &dyn Fn() -> Result<(), SendFailure>| {
             let has_copy =
@@ -247,6 +258,19 @@ impl TransactionSender {
                 };
                 offer_copy(Target::Endpoint(index), ENDPOINT_REPEAT_INTERVAL, &send_copy);
             }
+        }
+        // A record has no tip, which every configured target may require.
+        if is_record {
+            offer_copy(Target::Node, ENDPOINT_REPEAT_INTERVAL, &|| {
+                let (pool, mut permit) = (Arc::clone(&self.pool), issue_permit()?);
+                let call = ("sendTransaction", create_send_parameters(submission.bytes));
+                tokio::spawn(async move {
+                    if let Some(Err(error)) = permit.run_transmission(pool.call_optional_method::<String>(call)).await {
+                        tracing::debug!("the node has not taken an epoch record: {error}");
+                    }
+                });
+                Ok(())
+            });
         }
         if result == Err(SendFailure::NoCapacity) && delivery.copies.is_empty() {
             let delay = match deadline.get_remaining_time() < SHORT_WINDOW {

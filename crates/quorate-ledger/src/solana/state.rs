@@ -36,8 +36,13 @@ impl StateReader {
     fn add_bank(&mut self, bank: &Bank) {
         self.window.take_if(|window| {
             let height = window.get_newest_slot();
-            window.get_newest_state().get_blockhash(height) != bank.find_blockhash(height).as_ref()
+            let state = window.get_newest_state();
+            // A missed block could have either rent.
+            let has_unknown_rent = state.get_rent() != bank.rent && bank.position.height > height + 1;
+            has_unknown_rent || state.get_blockhash(height) != bank.find_blockhash(height).as_ref()
         });
+        let previous_time_ms =
+            self.window.as_ref().map_or(bank.time_ms, |window| window.get_newest_state().get_time_ms());
         let new_count = self.window.as_ref().map_or(1, |window| bank.position.height - window.get_newest_slot());
         // Without watched accounts a block lacks only its slot, which is known unless one was skipped.
         let previous_slot = std::mem::replace(&mut self.solana_slot, bank.position.solana_slot);
@@ -46,7 +51,7 @@ impl StateReader {
             let accounts = if age == 0 { &bank.accounts[..] } else { &[] };
             let snapshot = Snapshot {
                 slot: bank.position.height - age,
-                time_ms: 0,
+                time_ms: bank.time_ms,
                 blockhashes: bank.blockhashes[..bank.blockhashes.len() - age as usize].to_vec(),
                 fee_estimate: self.compute_unit_price,
                 accounts: self.watched_addresses.iter().copied().zip(accounts.iter().cloned()).collect(),
@@ -55,6 +60,8 @@ impl StateReader {
                 addresses: Arc::clone(&self.watched_addresses),
                 solana_slot: (age == 0 || is_complete).then(|| self.solana_slot - age),
                 tables: self.tables.clone(),
+                rent: bank.rent,
+                min_time_ms: if age == 0 { bank.time_ms } else { previous_time_ms },
             };
             let state = SlotState::from_watched_snapshot(&snapshot, watched);
             self.window = Some(SlotWindow::from_state(state, self.window.as_ref()));

@@ -1,22 +1,25 @@
 //! Polls for the newest confirmed and finalized blocks. Everything else in the connection waits for these polls.
 //!
-//! One call reads the watched accounts and the recent blockhashes from one bank. The index of the last known blockhash
+//! A poll reads the watched accounts, the clock, the rent and the recent blockhashes from one bank. The index of the last known blockhash
 //! among those gives the bank's height, and shows that it continues the same chain.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use quorate_transaction::{Account, Address, Hash};
+use quorate_transaction::programs::CLOCK_SYSVAR;
+use quorate_transaction::{Account, Address, Hash, RENT_SYSVAR, Rent};
 use quorate_types::{SOLANA_MAX_PIN_AGE_SLOTS, Slot};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::MAX_BLOCKHASH_AGE;
 use super::heights::{PeerAnchors, find_verified_height};
-use super::pool::{NodePool, NodeRole, ROUND_COUNT};
+use super::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole, ROUND_COUNT};
 use super::rate_limiter::{Priority, compute_backoff};
 use super::rpc::{
     Base58, Call, CallError, ClusterCheck, Contextual, Reply, create_accounts_call, create_error, parse_accounts,
@@ -30,6 +33,9 @@ const RECENT_BLOCKHASH_COUNT: usize = 150;
 /// The sysvar is a count (8 bytes), then per entry a blockhash and a fee (8).
 const SYSVAR_HEADER_BYTES: usize = 8;
 const SYSVAR_ENTRY_BYTES: usize = 40;
+/// The Clock sysvar has four other values of 8 bytes before its Unix time.
+const CLOCK_TIME_OFFSET: usize = 32;
+const RETAINED_BLOCK_SLOT_COUNT: usize = 32;
 const RETAINED_BLOCKHASH_COUNT: usize = (MAX_BLOCKHASH_AGE + SOLANA_MAX_PIN_AGE_SLOTS) as usize;
 /// A recovering executor needs no bank's accounts, and the polls must still show that the node answers.
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(600);
@@ -55,10 +61,31 @@ pub(super) struct Bank {
     pub blockhashes: Vec<Hash>,
     /// In the order of the watched addresses.
     pub accounts: Vec<Account>,
+    pub time_ms: u64,
+    pub rent: Rent,
+    /// Recent slots that are known to have a block, oldest first.
+    pub block_slots: Vec<Slot>,
     pub received_at: Instant,
 }
 
 impl Bank {
+    /// Returns the starting point of a chain, of which only one block's position and hash are known.
+    fn from_block(position: Position, blockhash: Hash) -> Self {
+        Self {
+            position,
+            blockhashes: vec![blockhash],
+            accounts: Vec::new(),
+            time_ms: 0,
+            rent: Rent::default(),
+            block_slots: Vec::new(),
+            received_at: Instant::now(),
+        }
+    }
+
+    pub fn has_recent_block(&self, solana_slot: Slot) -> bool {
+        self.block_slots.contains(&solana_slot)
+    }
+
     pub fn find_blockhash(&self, height: Slot) -> Option<Hash> {
         self.blockhashes.iter().nth_back(self.position.height.checked_sub(height)? as usize).copied()
     }
@@ -98,10 +125,28 @@ pub(super) struct PollIntervals {
     pub backlogged: Duration,
 }
 
+struct AccountsReply {
+    /// `None` if the node has no bank of the requested slot yet.
+    accounts: Option<Contextual<Vec<Account>>>,
+    round_trip: Duration,
+    node_index: usize,
+}
+
+/// What one successful poll has shown.
+#[derive(Clone, Copy, Debug)]
+pub struct TipReading {
+    pub sent_at: Instant,
+    /// The node had confirmed no later block at `sent_at`.
+    pub height: Slot,
+}
+
 pub(super) struct TipPoller {
     pool: Arc<NodePool>,
     tip: watch::Sender<Tip>,
     last_poll: Mutex<LastPoll>,
+    pub tip_reading: Mutex<Option<TipReading>>,
+    /// Moves the next poll forward.
+    pub poll_request: Notify,
     /// The finalized block of the last read of lookup tables, and the index of its node.
     table_block: Mutex<Option<((Position, Hash), usize)>>,
     pub peer_anchors: Mutex<PeerAnchors>,
@@ -123,11 +168,13 @@ impl TipPoller {
             pool,
             tip: watch::Sender::default(),
             last_poll: Mutex::default(),
+            tip_reading: Mutex::default(),
+            poll_request: Notify::new(),
             table_block: Mutex::default(),
             peer_anchors: Mutex::default(),
             is_unverified: false.into(),
         });
-        let addresses = [watched_addresses, &[RECENT_BLOCKHASHES_SYSVAR]].concat();
+        let addresses = [watched_addresses, &[CLOCK_SYSVAR, RENT_SYSVAR, RECENT_BLOCKHASHES_SYSVAR]].concat();
         tokio::spawn(Arc::clone(&poller).poll_confirmed(addresses, intervals));
         tokio::spawn(Arc::clone(&poller).poll_finalized());
         poller
@@ -157,17 +204,23 @@ impl TipPoller {
     }
 
     async fn poll_confirmed(self: Arc<Self>, addresses: Vec<Address>, intervals: PollIntervals) {
-        let mut known = None;
+        let (mut known, mut next_poll_at) = (None, tokio::time::Instant::now());
+        let call_count = addresses.len().div_ceil(MAX_ACCOUNTS_PER_CALL) as u32;
         loop {
             let polled_at = tokio::time::Instant::now();
             let is_yielding = self.pool.is_backlogged() || self.pool.have_tables_precedence();
-            let mut next_poll_at = polled_at + if is_yielding { intervals.backlogged } else { intervals.idle };
+            let interval = call_count * if is_yielding { intervals.backlogged } else { intervals.idle };
+            // A requested poll takes the turn of the next one, so requests do not raise the rate.
+            let earliest_poll_at = next_poll_at.max(polled_at);
+            next_poll_at = earliest_poll_at + interval;
             let result = self.poll_bank(&addresses, &mut known).await;
-            if result.is_err() {
-                next_poll_at = tokio::time::Instant::now() + compute_backoff(ROUND_COUNT - 1);
+            self.last_poll.lock().error = result.as_ref().err().map(ToString::to_string);
+            if result.is_ok() {
+                tokio::time::sleep_until(earliest_poll_at).await;
+                let _ = tokio::time::timeout_at(next_poll_at, self.poll_request.notified()).await;
+            } else {
+                tokio::time::sleep(compute_backoff(ROUND_COUNT - 1)).await;
             }
-            self.last_poll.lock().error = result.err().map(|error| error.to_string());
-            tokio::time::sleep_until(next_poll_at).await;
             while self.pool.is_replaying() && polled_at.elapsed() < REPLAY_POLL_INTERVAL {
                 tokio::time::sleep(intervals.idle).await;
             }
@@ -186,21 +239,27 @@ impl TipPoller {
                 has_shared_height =
                     [first_index, index].iter().any(|&index| self.pool.get_role(index) == NodeRole::Shared);
                 earlier_block = Some(block).filter(|_| !has_shared_height);
-                let received_at = Instant::now();
-                Arc::new(Bank { position, blockhashes: vec![blockhash], accounts: Vec::new(), received_at })
+                Arc::new(Bank::from_block(position, blockhash))
             }
         };
         // A node answers with a short error until it has a later bank, so a node that trails changes nothing.
         let min_slot = previous.position.solana_slot + u64::from(known.is_some());
-        let parse_replies = |[reply]: [Reply; 1], round_trip| match parse_accounts(&reply, addresses.len()) {
-            Err(error) if error.get_code() == Some(MIN_CONTEXT_SLOT_CODE) => Ok((None, round_trip)),
-            result => Ok((Some(result?), round_trip)),
-        };
         // No hash covers a slot, so a wrong one could stay above every node's.
         let is_stalled = known.is_some() && previous.received_at.elapsed() > STALL_TIMEOUT;
-        let call = create_accounts_call(addresses, "confirmed", if is_stalled { 0 } else { min_slot });
-        let ((accounts, round_trip), node_index) =
-            self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
+        let sent_at = Instant::now();
+        let chunks = addresses.chunks(MAX_ACCOUNTS_PER_CALL);
+        let replies =
+            try_join_all(chunks.map(|chunk| self.read_accounts(chunk, if is_stalled { 0 } else { min_slot }))).await?;
+        let AccountsReply { round_trip, node_index, .. } = replies[0];
+        let get_slot = |reply: &AccountsReply| reply.accounts.as_ref().map(|accounts| accounts.context.slot);
+        if !replies.iter().map(get_slot).all_equal() {
+            // A block was confirmed between two calls.
+            return Ok(());
+        }
+        let accounts = replies.into_iter().filter_map(|reply| reply.accounts).reduce(|mut all, next| {
+            all.value.extend(next.value);
+            all
+        });
         let is_later = |accounts: &Contextual<Vec<Account>>| {
             let blockhashes = accounts.value.last().map(|sysvar| parse_blockhashes(&sysvar.data)).unwrap_or_default();
             let is_descendant = blockhashes.iter().rev().skip(1).any(|hash| Some(hash) == previous.blockhashes.last());
@@ -220,7 +279,21 @@ impl TipPoller {
             self.tip.send_modify(|tip| tip.confirmed = known.clone().or(tip.confirmed.take()));
         }
         self.last_poll.lock().reply = Some((Instant::now(), round_trip));
+        if let Some(bank) = known {
+            *self.tip_reading.lock() = Some(TipReading { sent_at, height: bank.position.height });
+        }
         Ok(())
+    }
+
+    async fn read_accounts(&self, addresses: &[Address], min_slot: Slot) -> Result<AccountsReply, LedgerError> {
+        let parse_replies = |[reply]: [Reply; 1], round_trip| match parse_accounts(&reply, addresses.len()) {
+            Err(error) if error.get_code() == Some(MIN_CONTEXT_SLOT_CODE) => Ok((None, round_trip)),
+            result => Ok((Some(result?), round_trip)),
+        };
+        let call = create_accounts_call(addresses, "confirmed", min_slot);
+        let ((accounts, round_trip), node_index) =
+            self.pool.call_batch([call], (Priority::Live, ClusterCheck::Blockhash), parse_replies).await?;
+        Ok(AccountsReply { accounts, round_trip, node_index })
     }
 
     /// Replaces the height that a shared node has given `bank`.
@@ -339,10 +412,15 @@ pub(super) fn parse_latest_block(reply: &Reply) -> Result<(Position, Hash), Call
     Ok((Position { solana_slot: context.slot, height }, value.blockhash.0))
 }
 
-/// Returns the bank of `accounts`, whose last is the sysvar, or `None` if `previous` is not among its recent ancestors.
+/// Returns the bank of `accounts`, whose last three are the sysvars, or `None` if `previous` is not among its recent ancestors.
 fn derive_bank(previous: &Bank, accounts: Contextual<Vec<Account>>) -> Result<Option<Bank>, LedgerError> {
     let Contextual { context, value: mut accounts } = accounts;
-    let recent = parse_blockhashes(&accounts.pop().expect("the sysvar is the last address").data);
+    let sysvars = accounts.split_off(accounts.len() - 3);
+    let (time_s, rent) =
+        (sysvars[0].data.get(CLOCK_TIME_OFFSET..).and_then(<[u8]>::first_chunk), Rent::from_sysvar(&sysvars[1].data));
+    let (time_s, rent) =
+        time_s.zip(rent).ok_or_else(|| create_error("the Clock sysvar or the Rent sysvar is too short"))?;
+    let (time_ms, recent) = (u64::from_le_bytes(*time_s).saturating_mul(1000), parse_blockhashes(&sysvars[2].data));
     if recent.len() < RECENT_BLOCKHASH_COUNT {
         let count = recent.len();
         return Err(create_error(format!(
@@ -356,7 +434,12 @@ fn derive_bank(previous: &Bank, accounts: Contextual<Vec<Account>>) -> Result<Op
     let mut blockhashes = [&previous.blockhashes[..older_count], &recent].concat();
     blockhashes.drain(..blockhashes.len().saturating_sub(RETAINED_BLOCKHASH_COUNT));
     let position = Position { solana_slot: context.slot, height: previous.position.height + new_count as Slot };
-    Ok(Some(Bank { position, blockhashes, accounts, received_at: Instant::now() }))
+    // Each slot since the previous bank has a block if there are as many new blocks.
+    let is_dense = previous.position.solana_slot + new_count as Slot == context.slot;
+    let first_slot = if is_dense { previous.position.solana_slot + 1 } else { context.slot };
+    let mut block_slots = Vec::from_iter(previous.block_slots.iter().copied().chain(first_slot..=context.slot));
+    block_slots.drain(..block_slots.len().saturating_sub(RETAINED_BLOCK_SLOT_COUNT));
+    Ok(Some(Bank { position, blockhashes, accounts, time_ms, rent, block_slots, received_at: Instant::now() }))
 }
 
 /// Returns the sysvar's blockhashes, oldest first.

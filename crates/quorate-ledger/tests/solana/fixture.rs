@@ -13,7 +13,8 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
 use quorate_ledger::{LedgerConnection, LedgerError, LinkStatus, SolanaConnection, SolanaSettings};
-use quorate_transaction::{Account, Address, Hash, encode_intent_address};
+use quorate_transaction::programs::CLOCK_SYSVAR;
+use quorate_transaction::{Account, Address, Hash, RENT_SYSVAR, encode_intent_address};
 use quorate_types::{IntentKey, Slot};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -27,6 +28,10 @@ pub const LONG_SKIP_HEIGHT: Slot = 10_000;
 /// Every third slot is skipped.
 pub fn convert_to_slot(height: Slot) -> Slot {
     1000 + height * 3 / 2 + if height > LONG_SKIP_HEIGHT { 5_000 } else { 0 }
+}
+
+pub fn convert_to_time_s(height: Slot) -> u64 {
+    1_800_000_000 + height / 5
 }
 
 pub fn wait_until(mut is_reached: impl FnMut() -> bool) {
@@ -56,6 +61,10 @@ pub struct Chain {
     pub reported_final_height: Option<Slot>,
     /// The node calls these blocks skipped, as after a restart from a snapshot.
     pub missing_heights: Vec<Slot>,
+    /// The node has not stored the times of these blocks.
+    pub undated_heights: Vec<Slot>,
+    /// The rent is a tenth from this block on.
+    pub low_rent_height: Option<Slot>,
     /// Changes every blockhash.
     pub fork: u8,
     /// The address index lacks the transactions of these blocks.
@@ -112,7 +121,12 @@ impl Chain {
     }
 
     fn describe_account(&self, address: &str, height: Slot, options: &Value) -> Value {
-        let account = if address.starts_with("Sysvar") {
+        let account = if address == CLOCK_SYSVAR.to_string() {
+            Account::from_data(WATCHED, [&[0; 32][..], &convert_to_time_s(height).to_le_bytes()].concat())
+        } else if address == RENT_SYSVAR.to_string() {
+            let rate: u64 = if self.low_rent_height.is_some_and(|first| height >= first) { 696 } else { 6_960 };
+            Account::from_data(WATCHED, [rate.to_le_bytes(), 1_f64.to_le_bytes()].concat())
+        } else if address.starts_with("Sysvar") {
             let entries = (0..150).flat_map(|age| [self.get_hash(height - age).as_ref(), &[0; 8]].concat());
             Account::from_data(WATCHED, 150_u64.to_le_bytes().into_iter().chain(entries).collect())
         } else {
@@ -144,6 +158,7 @@ impl Chain {
             "getClusterNodes" => json!([{"pubkey": WATCHED.to_string(), "tpuQuic": self.leader_address}]),
             "getSlotLeaders" => vec![WATCHED.to_string(); 512].into(),
             "simulateTransaction" => add_context(json!({"err": null, "unitsConsumed": 150})),
+            "sendTransaction" => "signature".into(),
             "getMaxShredInsertSlot" => 0.into(),
             "getEpochInfo" => {
                 json!({"absoluteSlot": convert_to_slot(tip) + self.slot_error, "blockHeight": reported_height})
@@ -154,6 +169,7 @@ impl Chain {
             "getRecentPrioritizationFees" => self.fees.iter().map(|fee| json!({"prioritizationFee": fee})).collect(),
             "getMultipleAccounts" => {
                 let addresses = parameters[0].as_array().unwrap().iter();
+                assert!(addresses.len() <= 100, "a node reads at most 100 accounts in a call");
                 add_context(
                     addresses.map(|address| self.describe_account(address.as_str().unwrap(), tip, options)).collect(),
                 )
@@ -183,6 +199,7 @@ impl Chain {
                 let height = height.ok_or(json!({"code": -32007, "message": "skipped or missing"}))?;
                 json!({
                     "blockHeight": height,
+                    "blockTime": (!self.undated_heights.contains(&height)).then(|| convert_to_time_s(height)),
                     "parentSlot": convert_to_slot(height - 1),
                     "blockhash": self.get_hash(height).to_string(),
                     "previousBlockhash": self.get_hash(height - 1).to_string(),

@@ -5,5 +5,6 @@ mod fallbacks;
 mod fixture;
 mod inputs;
 mod reading;
+mod records;
 mod sending;
 mod stopping;

@@ -335,3 +335,21 @@ fn polls_go_on_after_a_reply_with_a_distant_slot() {
         wait_until(|| fixture.poll_link().unwrap().newest_slot == Some(height));
     }
 }
+
+#[test]
+fn block_that_the_node_denies_after_confirming_it_is_requested_again() {
+    let fixture = Fixture::start();
+    let mut heights = fixture.connection.subscribe_blocks(332).unwrap().messages.map(|block| block.unwrap().slot);
+    fixture.chain.lock().finalized_height = 332;
+    assert_eq!(heights.next(), Some(332));
+    let mut chain = fixture.chain.lock();
+    (chain.confirmed_height, chain.finalized_height, chain.missing_heights) = (333, 333, vec![333]);
+    drop(chain);
+    // No later block exists that could name it as its parent.
+    wait_until(|| fixture.chain.lock().list_fetched_slots().contains(&convert_to_slot(333)));
+    fixture.chain.lock().missing_heights.clear();
+    wait_until(|| {
+        fixture.chain.lock().list_fetched_slots().iter().filter(|&&slot| slot == convert_to_slot(333)).count() > 1
+    });
+    assert_eq!(heights.next(), Some(333));
+}

@@ -1,6 +1,7 @@
 //! The immutable state of one slot.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quorate_types::{MAX_PIN_AGE_SLOTS, SOLANA_MAX_PIN_AGE_SLOTS, Slot};
@@ -34,6 +35,8 @@ pub struct WatchedState {
     pub solana_slot: Option<Slot>,
     pub tables: Arc<dyn TableSource>,
     pub rent: Rent,
+    /// The start of [`SlotState::get_time_range_ms`].
+    pub min_time_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,9 +98,14 @@ impl SlotState {
         self.slot
     }
 
-    /// Returns the timestamp of the slot's block, in Unix milliseconds.
+    /// Returns the timestamp of the slot's block, in Unix milliseconds, or for a missed block that of the next known one.
     pub fn get_time_ms(&self) -> u64 {
         self.time_ms
+    }
+
+    /// Returns the possible timestamps of the slot's block. There are several only if the executor has missed the block.
+    pub fn get_time_range_ms(&self) -> RangeInclusive<u64> {
+        self.watched.as_ref().map_or(self.time_ms, |watched| watched.min_time_ms)..=self.time_ms
     }
 
     /// Returns the estimate in micro-lamports per compute unit.

@@ -119,6 +119,7 @@ pub fn create_watched_window(snapshot: &Snapshot, solana_slot: Option<Slot>, tab
         solana_slot,
         tables: Arc::new(FixedTables(table_entries.into())),
         rent: Default::default(),
+        min_time_ms: snapshot.time_ms,
     };
     SlotWindow::from_state(SlotState::from_watched_snapshot(snapshot, watched), None)
 }
