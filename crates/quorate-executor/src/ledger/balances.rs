@@ -4,15 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_ledger::LedgerError;
-use quorate_transaction::Address;
+use quorate_transaction::{Address, compute_fee_lamports};
 
 use super::{IdleBalances, LedgerReport, LedgerState};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// One wrong reply must not stop the sends, so a balance that has become too low is read again after this long.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(200);
-/// The rent-exempt minimum of an account without data, and the fee for one signature.
-const MIN_BALANCE_LAMPORTS: u64 = 890_880 + 5_000;
 
 impl LedgerState {
     /// Keeps [`LedgerReport::fee_payer_balances`] current. Returns at once on a ledger without balances.
@@ -30,10 +28,12 @@ impl LedgerState {
                 Ok(Some(balances)) => {
                     idle_balances.record_balances(&balances);
                     let balances = balances.iter().map(|balance| (balance.address, balance.lamports)).collect();
-                    if has_new_shortfall(&previous_balances, &balances) {
+                    let min_lamports = self.get_rent().compute_exempt_lamports(0) + compute_fee_lamports(1, 0, 0);
+                    if has_new_shortfall(&previous_balances, &balances, min_lamports) {
                         interval = CONFIRMATION_DELAY;
                     } else {
-                        self.report.lock().fee_payer_balances = balances.clone();
+                        let mut report = self.report.lock();
+                        (report.fee_payer_balances, report.min_balance_lamports) = (balances.clone(), min_lamports);
                     }
                     previous_balances = balances;
                 }
@@ -46,15 +46,15 @@ impl LedgerState {
     }
 }
 
-fn has_new_shortfall(previous: &BTreeMap<Address, u64>, current: &BTreeMap<Address, u64>) -> bool {
-    let is_short = |lamports: &u64| *lamports < MIN_BALANCE_LAMPORTS;
+fn has_new_shortfall(previous: &BTreeMap<Address, u64>, current: &BTreeMap<Address, u64>, min_lamports: u64) -> bool {
+    let is_short = |lamports: &u64| *lamports < min_lamports;
     current.iter().any(|(address, lamports)| is_short(lamports) && !previous.get(address).is_some_and(is_short))
 }
 
 impl LedgerReport {
     /// Returns `None` until the balance is read, and on a ledger without balances.
     pub fn is_funded(&self, fee_payer: &Address) -> Option<bool> {
-        self.fee_payer_balances.get(fee_payer).map(|&lamports| lamports >= MIN_BALANCE_LAMPORTS)
+        self.fee_payer_balances.get(fee_payer).map(|&lamports| lamports >= self.min_balance_lamports)
     }
 }
 
@@ -64,9 +64,8 @@ mod tests {
 
     #[test]
     fn low_balance_counts_only_in_its_second_reply() {
-        let [funded, empty] =
-            [MIN_BALANCE_LAMPORTS, 0].map(|lamports| BTreeMap::from([(Address::default(), lamports)]));
-        assert!(has_new_shortfall(&funded, &empty) && has_new_shortfall(&BTreeMap::new(), &empty));
-        assert!(!has_new_shortfall(&empty, &empty) && !has_new_shortfall(&empty, &funded));
+        let [funded, empty] = [100, 99].map(|lamports| BTreeMap::from([(Address::default(), lamports)]));
+        assert!(has_new_shortfall(&funded, &empty, 100) && has_new_shortfall(&BTreeMap::new(), &empty, 100));
+        assert!(!has_new_shortfall(&empty, &empty, 100) && !has_new_shortfall(&empty, &funded, 100));
     }
 }

@@ -29,6 +29,8 @@ pub struct LedgerReport {
     pub errors: BTreeMap<&'static str, String>,
     /// In lamports. Empty on a ledger without balances.
     pub fee_payer_balances: BTreeMap<Address, u64>,
+    /// The rent-exempt minimum of an account without data, and the fee for one signature.
+    pub min_balance_lamports: u64,
 }
 
 impl LedgerState {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use quorate_ledger::{LedgerConnection, LedgerError, Subscription};
-use quorate_transaction::SlotWindow;
+use quorate_transaction::{Rent, SlotWindow};
 use quorate_types::Slot;
 
 use super::LedgerState;
@@ -44,6 +44,11 @@ impl LedgerState {
     pub fn get_newest_slot(&self) -> Option<Slot> {
         let start_slot = self.start_slot_number.load(Ordering::Relaxed).checked_sub(1)?;
         Some(self.feed.load().as_ref()?.window.get_newest_slot()).filter(|&slot| slot >= start_slot)
+    }
+
+    /// Returns the rent of the feed's newest slot, or the default before the first.
+    pub fn get_rent(&self) -> Rent {
+        self.feed.load().as_ref().map_or_else(Rent::default, |feed| feed.window.get_newest_state().get_rent())
     }
 
     /// Publishes each new slot in [`LedgerState::feed`], and calls `handle_input` after any new input of builds. Returns

@@ -56,7 +56,10 @@ impl Tasks {
         tasks.spawn("state-feed", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.verify_history(&driver.disk.store)?;
-            driver.ledger.run_state_feed(|| tasks.node.broadcast_input(|| ShardInput::NewSlot))
+            driver.ledger.run_state_feed(|| {
+                driver.builder.set_rent(driver.ledger.get_rent());
+                tasks.node.broadcast_input(|| ShardInput::NewSlot)
+            })
         });
         tasks.spawn("reload", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
