@@ -5,10 +5,9 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use quorate_cluster::{ClusterOptions, LocalCluster};
+use quorate_cluster::{ClusterOptions, ClusterPermit, LocalCluster};
 use quorate_config::Topology;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -32,19 +31,18 @@ const WORKLOAD: &str = r#"
     redundant_skew_fraction = 0.2
 "#;
 
-/// A directory with a workload file. Only one exists at a time, because one cluster fills a small machine.
+/// A directory with a workload file.
 struct Fixture {
     directory: TempDir,
-    _lock: MutexGuard<'static, ()>,
+    _permit: ClusterPermit,
 }
 
 impl Fixture {
     fn new(extra_keys: &str) -> Self {
-        static LOCK: Mutex<()> = Mutex::new(());
-        let lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        let permit = ClusterPermit::acquire_blocking();
         let directory = tempfile::tempdir_in("/var/tmp").unwrap();
         std::fs::write(directory.path().join("workload.toml"), format!("{WORKLOAD}{extra_keys}")).unwrap();
-        Self { directory, _lock: lock }
+        Self { directory, _permit: permit }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

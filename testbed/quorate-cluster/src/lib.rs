@@ -7,6 +7,7 @@ pub mod emulator;
 mod fault;
 mod network;
 mod node_proxy;
+mod permit;
 mod process;
 mod timeline;
 
@@ -19,5 +20,6 @@ pub use cluster::{
 pub use fault::{Fault, FaultKind, ScheduledFault};
 pub use network::NetworkCounters;
 pub use node_proxy::NodeFault;
+pub use permit::ClusterPermit;
 pub use process::{launch_program, raise_open_file_limit};
 pub use timeline::{TimelineEvent, TimelineEventKind};

@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
 use quorate_client::{Client, ClientOptions};
-use quorate_cluster::{ClusterDescription, ClusterOptions, Fault, FaultId, FaultKind, LocalCluster};
+use quorate_cluster::{ClusterDescription, ClusterOptions, ClusterPermit, Fault, FaultId, FaultKind, LocalCluster};
 use quorate_config::{ClientConfig, ClusterDirectory, ClusterLayout, Topology};
 use quorate_simulated_ledger::LedgerRecords;
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_types::IntentKey;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::sync::{Mutex, MutexGuard};
 
 pub const EXECUTOR_COUNT: usize = 5;
 /// These tests check answers, not latency, and must pass on a slow machine.
@@ -21,15 +20,12 @@ pub const WINDOW_MS: u32 = 1_500;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const ACCOUNT_COUNT: u32 = 100;
 
-/// A cluster is seven processes, so only one runs at a time.
-static CLUSTER_LOCK: Mutex<()> = Mutex::const_new(());
-
 pub struct TestCluster {
     pub cluster: LocalCluster,
     pub description: ClusterDescription,
     http_client: reqwest::Client,
     directory: TempDir,
-    _guard: MutexGuard<'static, ()>,
+    _permit: ClusterPermit,
 }
 
 pub fn create_intent(intent_id: &str, account_index: usize) -> Intent {
@@ -51,8 +47,8 @@ impl TestCluster {
     }
 
     pub async fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
-        let (guard, directory) =
-            (CLUSTER_LOCK.lock().await, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let (permit, directory) =
+            (ClusterPermit::acquire().await, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
         let mut options = ClusterOptions::new(directory.path(), Topology::find_built_in("global").unwrap());
         (options.program, options.account_count) = (Some(env!("CARGO_BIN_EXE_quorate").into()), ACCOUNT_COUNT);
         options.settings.shard_count = Some(1);
@@ -61,7 +57,7 @@ impl TestCluster {
         cluster.wait_until_ready(TIMEOUT).unwrap();
         cluster.publish_description().unwrap();
         let http_client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap();
-        Self { description: cluster.get_description(), cluster, http_client, directory, _guard: guard }
+        Self { description: cluster.get_description(), cluster, http_client, directory, _permit: permit }
     }
 
     pub fn apply_fault(&self, kind: FaultKind, target: &str) -> FaultId {

@@ -9,17 +9,14 @@ use std::time::{Duration, Instant};
 use quorate::reports::ClusterStatus;
 use quorate_client::proto::ExecutorStatus;
 use quorate_client::{ClientOptions, ExecutorClient};
+use quorate_cluster::ClusterPermit;
 use quorate_cluster::emulator::PortAllocator;
 use tempfile::TempDir;
-use tokio::sync::{Mutex, MutexGuard};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
 pub const EXECUTOR_NAMES: [&str; 5] = ["us-1", "us-2", "eu-1", "eu-2", "ap-1"];
 pub const ACCOUNT_COUNT: usize = 100;
 const TIMEOUT: Duration = Duration::from_secs(60);
-
-/// One deployment runs at a time, so that two cores suffice.
-static DEPLOYMENT_LOCK: Mutex<()> = Mutex::const_new(());
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
@@ -47,7 +44,7 @@ pub struct Deployment {
     pub installed_binary: PathBuf,
     /// Keeps other tests off the ports while an executor restarts.
     ports: PortAllocator,
-    _lock: MutexGuard<'static, ()>,
+    _permit: ClusterPermit,
 }
 
 /// Copies like `rsync --archive --delete`: each file is replaced by a rename.
@@ -75,9 +72,9 @@ impl Deployment {
 
     /// `last_address` moves the last executor from 127.0.0.1. `localhost` does not resolve to it, so its API has no TLS.
     pub async fn start_with(installed_binary: PathBuf, last_address: Option<&str>) -> Self {
-        let (_lock, directory) = (DEPLOYMENT_LOCK.lock().await, tempfile::tempdir().unwrap());
+        let (_permit, directory) = (ClusterPermit::acquire().await, tempfile::tempdir().unwrap());
         let (ports, executors) = (PortAllocator::new(directory.path()), Default::default());
-        let mut deployment = Self { executors, ledger: None, directory, installed_binary, ports, _lock };
+        let mut deployment = Self { executors, ledger: None, directory, installed_binary, ports, _permit };
         let data_root = deployment.get_path("var");
         let mut take_port = || deployment.ports.allocate_address().unwrap().port();
         let [submission, feed] = [(); 2].map(|()| format!("127.0.0.1:{}", take_port()));
