@@ -1,8 +1,12 @@
 //! A fault whose names are resolved against a topology.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use quorate_config::Topology;
 use quorate_types::ExecutorSet;
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::fault::{Fault, FaultKind};
@@ -17,8 +21,11 @@ pub struct ActiveFault {
     pub fault: Fault,
     /// The targets that are not healed yet. A fault of the ledger has all executors.
     pub executors: ExecutorSet,
-    /// The other ends of a `link_partition`.
+    /// The other ends of a `link_partition`, the executors that reach a `clone`, or those that a `rotating_partition`
+    /// presently cuts off.
     pub peers: ExecutorSet,
+    /// When a `rotating_partition` changes next.
+    pub rotates_at: Option<Instant>,
 }
 
 impl ActiveFault {
@@ -29,10 +36,24 @@ impl ActiveFault {
             topology.get_all_executors()
         };
         let peers = match &fault.kind {
-            FaultKind::LinkPartition { peers } => resolve_names(topology, "peers", peers)?,
+            FaultKind::LinkPartition { peers } | FaultKind::Clone { peers } => resolve_names(topology, "peers", peers)?,
             _ => ExecutorSet::EMPTY,
         };
-        Ok(Self { id, fault: fault.clone(), executors, peers })
+        let rotates_at = matches!(fault.kind, FaultKind::RotatingPartition { .. }).then(Instant::now);
+        Ok(Self { id, fault: fault.clone(), executors, peers, rotates_at })
+    }
+
+    /// Draws the next side of a `rotating_partition` if its period has ended. Returns whether it did.
+    pub fn rotate_if_due(&mut self, topology: &Topology, random: &mut impl Rng) -> bool {
+        let FaultKind::RotatingPartition { period_ms } = self.fault.kind else { return false };
+        let now = Instant::now();
+        if self.rotates_at > Some(now) {
+            return false;
+        }
+        let count = topology.get_executor_count() - topology.get_quorum_size();
+        self.peers = self.executors.iter().choose_multiple(random, count).into_iter().collect();
+        self.rotates_at = Some(now + Duration::from_secs_f64(period_ms / 1e3));
+        true
     }
 }
 

@@ -10,6 +10,7 @@ use serde_json::{Map, Value};
 const DELAY_RANGE_MS: RangeInclusive<f64> = 0.0..=600_000.0;
 const PERCENT_RANGE: RangeInclusive<f64> = 0.0..=100.0;
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=1e9;
+const PERIOD_RANGE_MS: RangeInclusive<f64> = 10.0..=600_000.0;
 const BANDWIDTH_RANGE_MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 /// About 31 years either way, which keeps the wall clock after 1970.
 const CLOCK_OFFSET_RANGE_MS: RangeInclusive<f64> = -1e12..=1e12;
@@ -54,11 +55,16 @@ pub enum FaultKind {
     LedgerLoss { submission_loss_percent: f64, receipt_loss_percent: f64 },
     /// Holds the submissions of all executors on the way to the ledger.
     LedgerDelay { delay_ms: f64 },
+    /// Starts a second process of each target from a copy of its data directory. `peers` exchange packets with that
+    /// process, and the other executors with the original.
+    Clone { peers: Vec<String> },
+    /// Cuts a new random set of the targets from the other executors every `period_ms`. Just a quorum stays connected.
+    RotatingPartition { period_ms: f64 },
 }
 
 impl FaultKind {
     /// The values of the key `kind`.
-    pub const NAMES: [&'static str; 18] = [
+    pub const NAMES: [&'static str; 20] = [
         "kill",
         "power_loss",
         "wipe",
@@ -77,7 +83,14 @@ impl FaultKind {
         "clock_skew",
         "ledger_loss",
         "ledger_delay",
+        "clone",
+        "rotating_partition",
     ];
+
+    /// Whether a workload may have the fault. The history checker cannot judge a run with the others.
+    pub fn is_checkable(&self) -> bool {
+        !matches!(self, Self::Clone { .. } | Self::RotatingPartition { .. })
+    }
 
     /// Whether the targets are down while the fault is active.
     pub fn kills_targets(&self) -> bool {
@@ -125,6 +138,10 @@ impl FaultKind {
                 Self::LedgerLoss { submission_loss_percent, receipt_loss_percent }
             }
             "ledger_delay" => Self::LedgerDelay { delay_ms: fields.take_number("delay_ms", DELAY_RANGE_MS)? },
+            "clone" => Self::Clone { peers: fields.take_names("peers")? },
+            "rotating_partition" => {
+                Self::RotatingPartition { period_ms: fields.take_number("period_ms", PERIOD_RANGE_MS)? }
+            }
             _ => bail!("unknown fault: kind={name:?}, expected one of {}", Self::NAMES.join(", ")),
         })
     }
@@ -259,7 +276,8 @@ mod tests {
             let keys = match name {
                 "rollback" => "snapshot_at_s = 1.5",
                 "partition" => "one_way = true",
-                "link_partition" => "peers = ['b']",
+                "link_partition" | "clone" => "peers = ['b']",
+                "rotating_partition" => "period_ms = 50",
                 "feed_lag" | "slow_disk" | "ledger_delay" => "delay_ms = 600",
                 "packet_loss" => "loss_percent = 0.1",
                 "delay" => "delay_ms = 5; jitter_ms = 2",

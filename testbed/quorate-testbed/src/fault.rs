@@ -45,7 +45,10 @@ pub struct Arguments {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     one_way: bool,
-    /// For link_partition: the executors or regions at the other end.
+    /// For rotating_partition.
+    #[arg(long)]
+    period_ms: Option<f64>,
+    /// For link_partition: the executors or regions at the other end. For clone: those that reach the clone.
     #[arg(long, num_args = 1.., value_delimiter = ',')]
     peers: Option<Vec<String>>,
     /// For ledger_loss.

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 
 use quorate_api::{Intent, format_intent_json, format_signature};
 use quorate_client::{Client, ClientOptions};
-use quorate_cluster::{ClusterDescription, ClusterOptions, ClusterPermit, Fault, FaultId, FaultKind, LocalCluster};
+use quorate_cluster::{
+    CloneDescription, ClusterDescription, ClusterOptions, ClusterPermit, ExecutorDescription, Fault, FaultId,
+    FaultKind, LocalCluster,
+};
 use quorate_config::{ClientConfig, ClusterDirectory, ClusterLayout, Topology};
 use quorate_simulated_ledger::LedgerRecords;
 use quorate_simulated_ledger::market::{ActionKind, Market};
@@ -62,6 +65,31 @@ impl TestCluster {
 
     pub fn apply_fault(&self, kind: FaultKind, target: &str) -> FaultId {
         self.cluster.apply_fault(&Fault { kind, targets: vec![target.to_owned()] }).unwrap()
+    }
+
+    /// Copies the data directory of `target` now, and returns the fault that restores the copy. It needs `load_shim`.
+    pub fn take_snapshot(&self, target: &str) -> Fault {
+        let fault =
+            Fault::new(FaultKind::Rollback { snapshot_at_s: self.cluster.get_timeline().len() as f64 }, &[target]);
+        self.cluster.take_snapshot(&fault).unwrap();
+        fault
+    }
+
+    /// Starts a clone of the executor, which only `peers` reach. Returns its index for the HTTP calls.
+    pub fn start_clone(&mut self, executor: usize, peers: &[&str]) -> usize {
+        let peers = peers.iter().map(ToString::to_string).collect();
+        self.apply_fault(FaultKind::Clone { peers }, &self.description.executors[executor].name);
+        let original = self.cluster.get_description().executors.swap_remove(executor);
+        let CloneDescription { pid, http_url, data_dir, log, .. } = original.clone.clone().unwrap();
+        self.description.executors.push(ExecutorDescription {
+            pid,
+            grpc_url: http_url.clone(),
+            http_url,
+            data_dir,
+            log,
+            ..original
+        });
+        self.description.executors.len() - 1
     }
 
     pub async fn connect(&self, region_index: usize) -> Client {

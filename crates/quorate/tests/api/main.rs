@@ -5,6 +5,7 @@ mod commands;
 mod damage;
 mod exports;
 mod failover;
+mod faults;
 mod fee_payers;
 mod health;
 mod intents;

@@ -6,7 +6,7 @@ use quorate_config::ExecutorConfig;
 use quorate_ledger::{RejectionCause, Verdict as LedgerVerdict};
 use quorate_simulated_ledger::market::Market;
 use quorate_simulated_ledger::{LedgerRecords, RPC_SENDER_INDEX};
-use quorate_transaction::{MessageBuilder, StrategyRegistry};
+use quorate_transaction::{Address, MessageBuilder, StrategyRegistry};
 use quorate_types::IntentKey;
 
 use crate::checker::evidence::{Arrival, Verdict};
@@ -36,13 +36,16 @@ pub fn check_ledger(
     let slot_end_times_us =
         records.read_slot_end_times_ns()?.into_iter().map(|time_ns| (time_ns / 1000) as i64).collect();
     let expected = ExpectedTransactions::new(market, builder, settings.max_blockhash_age as usize, slot_end_times_us);
-    let arrivals = records.read_arrivals()?.filter_map(|arrival| arrival.map(convert_arrival).transpose());
+    let record_payer = config.record_payer.address.0.into();
+    let convert = |arrival| convert_arrival(arrival, &record_payer);
+    let arrivals = records.read_arrivals()?.filter_map(|arrival| arrival.map(convert).transpose());
     check_arrivals(options, &expected, arrivals)
 }
 
-/// Returns `None` for a transaction that came through JSON-RPC, which executors do not use.
-fn convert_arrival(arrival: quorate_simulated_ledger::Arrival) -> Option<Arrival> {
-    (arrival.sender_index != RPC_SENDER_INDEX).then(|| Arrival {
+/// Returns `None` for a transaction that came through JSON-RPC, which executors do not use, and for an epoch record.
+fn convert_arrival(arrival: quorate_simulated_ledger::Arrival, record_payer: &Address) -> Option<Arrival> {
+    let is_record = arrival.record.is_some() && arrival.fee_payer == *record_payer;
+    (arrival.sender_index != RPC_SENDER_INDEX && !is_record).then(|| Arrival {
         // Bytes without an intent address belong to no intent, which makes them an unrequested submission.
         key: arrival.intent_key.unwrap_or(IntentKey(arrival.digest.0)),
         time_us: (arrival.arrived_at_ns / 1000) as i64,

@@ -51,6 +51,19 @@ pub struct ExecutorDescription {
     pub data_dir: PathBuf,
     pub config: PathBuf,
     pub log: PathBuf,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clone: Option<CloneDescription>,
+}
+
+/// The second process of an executor during a `clone` fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CloneDescription {
+    pub pid: u32,
+    pub is_running: bool,
+    /// Reaches the clone directly, by HTTP or gRPC.
+    pub http_url: String,
+    pub data_dir: PathBuf,
+    pub log: PathBuf,
 }
 
 impl ClusterDescription {

@@ -13,6 +13,7 @@ use quorate_types::{ExecutorIndex, ExecutorSet};
 
 use super::supervisor::Supervisor;
 use crate::active_fault::{ActiveFault, FaultId};
+use crate::emulator::Conditions;
 use crate::fault::{Fault, FaultKind};
 use crate::network::compute_conditions;
 use crate::timeline::TimelineEventKind;
@@ -33,6 +34,11 @@ impl Supervisor {
             let has_snapshots = executors.iter().all(|index| self.get_snapshot_path(index, snapshot_at_s).exists());
             ensure!(has_snapshots, "fault {fault} has no snapshot to restore");
         }
+        let is_clone = matches!(fault.kind, FaultKind::Clone { .. });
+        ensure!(
+            !is_clone || executors.iter().all(|index| self.executors[index].clone.is_none()),
+            "fault {fault} names an executor that has a clone already"
+        );
         let started_at_ns = get_unix_time_ns();
         self.applied_fault_count += 1;
         self.faults.push(active);
@@ -41,6 +47,7 @@ impl Supervisor {
             executors.iter().try_for_each(|index| self.executors[index].process.wait_for_exit(&mut self.timeline))?;
         }
         self.update_effects()?;
+        self.rotate_partitions()?;
         let event = TimelineEventKind::Applied { id, fault: fault.clone(), executors: executors.iter().collect() };
         self.timeline.record_event(started_at_ns, event);
         if fault.kind.kills_targets() {
@@ -48,8 +55,25 @@ impl Supervisor {
                 self.change_disk(index, &fault.kind).with_context(|| format!("cannot apply fault {fault}"))?;
             }
             self.update_description()?;
+        } else if is_clone {
+            for index in executors.iter() {
+                self.start_clone(index).with_context(|| format!("cannot apply fault {fault}"))?;
+            }
+            self.update_description()?;
         }
         Ok(id)
+    }
+
+    /// Changes the rotating partitions that are due. Returns the time of the next change.
+    pub fn rotate_partitions(&mut self) -> Result<Option<Instant>> {
+        let mut has_changed = false;
+        for active in &mut self.faults {
+            has_changed |= active.rotate_if_due(&self.options.topology, &mut self.random);
+        }
+        if has_changed {
+            self.update_conditions()?;
+        }
+        Ok(self.faults.iter().filter_map(|active| active.rotates_at).min())
     }
 
     /// Does to the data directory of an executor that is down what `kind` says.
@@ -82,7 +106,7 @@ impl Supervisor {
         let undone: Vec<_> = self.faults.extract_if(.., |active| active.id == id).collect();
         let mut downed = ExecutorSet::EMPTY;
         for active in &undone {
-            if active.fault.kind.kills_targets() {
+            if active.fault.kind.kills_targets() || matches!(active.fault.kind, FaultKind::Clone { .. }) {
                 downed |= active.executors;
             }
         }
@@ -119,6 +143,7 @@ impl Supervisor {
 
     /// Ends the effects of `undone`, which are no longer in the list. Returns the executors that hit a full disk.
     fn finish_undo(&mut self, started_at_ns: u64, undone: Vec<ActiveFault>) -> Result<ExecutorSet> {
+        self.remove_healed_clones()?;
         self.update_effects()?;
         let mut had_full_disk = ExecutorSet::EMPTY;
         for ActiveFault { id, fault, executors, .. } in undone {
@@ -160,7 +185,10 @@ impl Supervisor {
 
     pub fn update_conditions(&mut self) -> Result<()> {
         let input_skew_ms = self.options.input_skew_fraction * self.executors[0].config.settings.slot_ms as f64;
-        let compute = |role: &_| compute_conditions(&self.options.topology, *role, &self.faults, input_skew_ms);
+        let compute = |&role: &_| Conditions {
+            destination: self.network.find_clone_address(role, &self.faults),
+            ..compute_conditions(&self.options.topology, role, &self.faults, input_skew_ms)
+        };
         let conditions = self.network.roles.iter().map(compute).collect();
         self.get_emulator_control()?.set_conditions(conditions)
     }

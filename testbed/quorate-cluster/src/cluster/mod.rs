@@ -1,5 +1,6 @@
 //! A cluster of processes on this machine: the ledger, the network emulator and the executors.
 
+mod clones;
 mod cpu_plan;
 mod description;
 mod directory;
@@ -17,11 +18,11 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 pub use cpu_plan::{CpuPlan, PlannedLoad};
-pub use description::{ClusterDescription, ExecutorDescription, LedgerDescription};
+pub use description::{CloneDescription, ClusterDescription, ExecutorDescription, LedgerDescription};
 pub(crate) use directory::ClusterDirectory;
 pub use options::ClusterOptions;
 use parking_lot::{Mutex, MutexGuard};
@@ -198,15 +199,21 @@ impl Drop for LocalCluster {
     }
 }
 
-/// Runs until the cluster is dropped.
+/// Reaps processes and rotates partitions until the cluster is dropped.
 fn run_reaper(supervisor: &Weak<Mutex<Supervisor>>) {
+    let mut interval = REAPING_INTERVAL;
     for iteration in 0_u64.. {
-        std::thread::sleep(REAPING_INTERVAL);
+        std::thread::sleep(interval);
         let Some(supervisor) = supervisor.upgrade() else { return };
         let mut supervisor = supervisor.lock();
         if let Err(error) = supervisor.reap_processes() {
             tracing::error!("cannot reap processes: {error:#}");
         }
+        let rotates_at = supervisor.rotate_partitions().unwrap_or_else(|error| {
+            tracing::error!("cannot rotate a partition: {error:#}");
+            None
+        });
+        interval = rotates_at.map_or(REAPING_INTERVAL, |time| REAPING_INTERVAL.min(time - Instant::now()));
         if iteration.is_multiple_of(REAPINGS_PER_MEMORY_SAMPLE) {
             supervisor.sample_processes();
         }

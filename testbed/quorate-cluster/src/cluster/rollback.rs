@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use quorate_ledger::get_unix_time_ns;
@@ -22,22 +22,25 @@ impl Supervisor {
 
     /// Copies the snapshot to the data directory, which does not exist. The snapshot can be restored again.
     pub fn restore_snapshot(&self, index: ExecutorIndex, snapshot_at_s: f64) -> Result<()> {
-        let (snapshot_path, data_dir) =
-            (self.get_snapshot_path(index, snapshot_at_s), &self.executors[index].config.data_dir);
-        fs::create_dir_all(data_dir)?;
-        for (path, metadata) in list_tree(&snapshot_path)? {
-            let destination = data_dir.join(path.strip_prefix(&snapshot_path)?);
-            if metadata.is_dir() {
-                fs::create_dir(destination)?;
-            } else if metadata.nlink() > 1 {
-                // It is shared between data directories, and therefore immutable.
-                fs::hard_link(path, destination)?;
-            } else {
-                fs::copy(path, destination)?;
-            }
-        }
-        Ok(())
+        copy_directory(&self.get_snapshot_path(index, snapshot_at_s), &self.executors[index].config.data_dir, true)
     }
+}
+
+/// Copies the data directory `source`, which nothing may write meanwhile. In a snapshot, a file with several links is
+/// shared between data directories and therefore immutable; in a live directory, the shim's journal may hold the link.
+pub(super) fn copy_directory(source: &Path, destination: &Path, shares_linked_files: bool) -> Result<()> {
+    fs::create_dir_all(destination)?;
+    for (path, metadata) in list_tree(source)? {
+        let copy_path = destination.join(path.strip_prefix(source)?);
+        if metadata.is_dir() {
+            fs::create_dir(copy_path)?;
+        } else if shares_linked_files && metadata.nlink() > 1 {
+            fs::hard_link(path, copy_path)?;
+        } else {
+            fs::copy(path, copy_path)?;
+        }
+    }
+    Ok(())
 }
 
 impl LocalCluster {

@@ -12,7 +12,10 @@ use anyhow::{Context, Result, ensure};
 use quorate_config::{ClientConfig, ExecutorConfig};
 use quorate_shim::{Shim, ignore_missing};
 use quorate_types::{ExecutorIndex, ExecutorSet};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
+use super::clones::ExecutorClone;
 use super::directory::ClusterDirectory;
 use super::readiness::POLLING_INTERVAL;
 use super::{ClusterDescription, ClusterOptions, ExecutorDescription, LedgerDescription};
@@ -37,6 +40,13 @@ pub struct Executor {
     pub is_paused: bool,
     /// Counts the changes to the data directory that the supervisor made, and that the shim therefore did not see.
     pub disk_change_count: u64,
+    pub clone: Option<ExecutorClone>,
+}
+
+impl Executor {
+    fn iter_processes(&mut self) -> impl Iterator<Item = &mut ManagedProcess> {
+        [&mut self.process].into_iter().chain(self.clone.as_mut().map(|clone| &mut clone.process))
+    }
 }
 
 /// The mutable state of a cluster. `injection.rs` adds the faults.
@@ -49,6 +59,7 @@ pub struct Supervisor {
     pub emulator: ManagedProcess,
     pub faults: Vec<ActiveFault>,
     pub applied_fault_count: u64,
+    pub random: SmallRng,
     pub timeline: Timeline,
     /// Whether `cluster.json` exists and follows each change.
     pub is_description_published: bool,
@@ -88,6 +99,7 @@ impl Supervisor {
                 shim: shim.transpose().context("cannot install the fault injection shim")?.map(Arc::new),
                 is_paused: false,
                 disk_change_count: 0,
+                clone: None,
             })
         };
         Ok(Self {
@@ -96,6 +108,7 @@ impl Supervisor {
             emulator: create_process("emulator"),
             faults: Vec::new(),
             applied_fault_count: 0,
+            random: SmallRng::seed_from_u64(options.seed),
             timeline: Timeline::default(),
             is_description_published: false,
             emulator_control: None,
@@ -187,7 +200,7 @@ impl Supervisor {
 
     /// Reaps the processes that have exited, so that none stays a zombie. It restarts nothing.
     pub fn reap_processes(&mut self) -> Result<()> {
-        let processes = self.executors.iter_mut().map(|executor| &mut executor.process);
+        let processes = self.executors.iter_mut().flat_map(Executor::iter_processes);
         let mut has_changed = false;
         for process in processes.chain([&mut self.ledger, &mut self.emulator]) {
             has_changed |= process.poll_exit(&mut self.timeline)?;
@@ -204,8 +217,9 @@ impl Supervisor {
     /// Returns the executors that no fault keeps from serving. It is an error if one of those, the ledger or the
     /// emulator is down.
     pub fn check_processes(&self) -> Result<ExecutorSet> {
-        let faulty =
-            self.find_targets(|kind| kind.kills_targets() || matches!(kind, FaultKind::Pause | FaultKind::DiskFull));
+        let faulty = self.find_targets(|kind| {
+            kind.kills_targets() || matches!(kind, FaultKind::Pause | FaultKind::DiskFull | FaultKind::Clone { .. })
+        });
         let expected = self.options.topology.get_all_executors() - faulty;
         let executors = expected.iter().map(|index| &self.executors[index].process);
         match [&self.emulator, &self.ledger].into_iter().chain(executors).find(|process| !process.is_running()) {
@@ -216,17 +230,19 @@ impl Supervisor {
 
     pub fn describe_cluster(&self) -> ClusterDescription {
         let (config, topology) = (&self.executors[0].config, &self.options.topology);
-        let describe_executor = |(index, Executor { process, config, .. }): (usize, &Executor)| ExecutorDescription {
-            name: config.name.clone(),
-            region: config.get_region_name(index).to_owned(),
-            pid: process.pid,
-            is_running: process.is_running(),
-            http_url: config.executors[index].api_url.clone(),
-            grpc_url: config.executors[index].api_url.clone(),
-            data_dir: config.data_dir.clone(),
-            config: self.directory.get_executor_config_path(&config.name),
-            log: process.log_path.clone(),
-        };
+        let describe_executor =
+            |(index, Executor { process, config, clone, .. }): (usize, &Executor)| ExecutorDescription {
+                name: config.name.clone(),
+                region: config.get_region_name(index).to_owned(),
+                pid: process.pid,
+                is_running: process.is_running(),
+                http_url: config.executors[index].api_url.clone(),
+                grpc_url: config.executors[index].api_url.clone(),
+                data_dir: config.data_dir.clone(),
+                config: self.directory.get_executor_config_path(&config.name),
+                log: process.log_path.clone(),
+                clone: clone.as_ref().map(ExecutorClone::describe_clone),
+            };
         let describe_region =
             |region: &str| (region.to_owned(), self.directory.get_regional_client_config_path(region));
         let default_fee_payer = config.fee_payers.iter().max_by_key(|entry| entry.default_from_slot);
@@ -260,7 +276,8 @@ impl Supervisor {
     pub fn stop_processes(&mut self) -> Result<()> {
         self.is_description_published = false;
         ignore_missing(std::fs::remove_file(self.directory.get_description_path()))?;
-        let executors = self.executors.iter_mut().map(|executor| &mut executor.process).collect();
+        self.faults.retain(|active| active.rotates_at.is_none());
+        let executors = self.executors.iter_mut().flat_map(Executor::iter_processes).collect();
         terminate_processes(executors, EXECUTOR_EXIT_TIMEOUT, &mut self.timeline)?;
         terminate_processes(vec![&mut self.emulator], Duration::ZERO, &mut self.timeline)?;
         self.emulator_control = None;

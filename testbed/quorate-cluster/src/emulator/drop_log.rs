@@ -81,11 +81,14 @@ impl DropLog {
         Ok(Self { drops: Some(Mutex::new(BufWriter::with_capacity(1 << 16, file))) })
     }
 
-    /// Ignores a datagram that is no submission. `arrival_ns` is on the emulator's clock.
+    /// Ignores a datagram that is no submission, or an epoch record. `arrival_ns` is on the emulator's clock.
     pub fn record_drop(&self, datagram: &[u8], arrival_ns: u64) -> io::Result<()> {
         let Some(drops) = &self.drops else { return Ok(()) };
         let Ok(Datagram::Submission { sender_index, tag, bytes }) = Datagram::decode(datagram) else { return Ok(()) };
         let transaction = parse_transaction(bytes).ok();
+        if transaction.is_some_and(|transaction| transaction.get_record().is_some()) {
+            return Ok(());
+        }
         let dropped = DroppedSubmission {
             sent_at_ns: ClockReading::read_clocks().to_unix_ns(arrival_ns),
             sender_index,

@@ -104,4 +104,7 @@ pub struct Conditions {
     pub sender_bits_per_s: Option<f64>,
     /// On a feed: the state frames carry wrong prices.
     pub corrupts_prices: bool,
+    /// On a peer link or toward a stream's server: replaces the receiver's address. The link then ignores the datagrams of
+    /// the former receiver, and resets its connections.
+    pub destination: Option<SocketAddr>,
 }

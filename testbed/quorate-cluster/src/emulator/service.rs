@@ -18,16 +18,24 @@ use crate::emulator::datagram::{DatagramQueue, DatagramRelay, Route};
 use crate::emulator::drop_log::DropLog;
 use crate::emulator::lateness::{Lateness, LatenessRecorder, take_lateness};
 use crate::emulator::path::{Path, PathCounters};
-use crate::emulator::plan::{Conditions, Plan, TrafficClass};
+use crate::emulator::plan::{Conditions, PathIndex, Plan, TrafficClass};
 use crate::emulator::poller::Poller;
 use crate::emulator::socket::bind_datagram_socket;
 use crate::emulator::stream::{Acceptor, StreamRelay, StreamRelayHandle, StreamRoute};
 use crate::emulator::worker::Worker;
 
+/// The socket through which a path's datagrams leave, connected to their receiver.
+struct PeerSocket {
+    socket: Arc<UdpSocket>,
+    path_index: PathIndex,
+    planned_destination: SocketAddr,
+}
+
 /// A running emulator. Dropping it stops its threads and closes its ports.
 #[derive(Default)]
 pub struct Emulator {
     paths: Vec<Arc<Path>>,
+    peer_sockets: Vec<PeerSocket>,
     stream_relays: Vec<StreamRelayHandle>,
     recorders: Vec<LatenessRecorder>,
     drop_log: Arc<DropLog>,
@@ -72,6 +80,12 @@ impl Emulator {
     pub fn set_conditions(&self, conditions: &[Conditions]) -> Result<()> {
         let (count, path_count) = (conditions.len(), self.paths.len());
         ensure!(count == path_count, "invalid conditions: count={count}, expected path_count={path_count}");
+        for PeerSocket { socket, path_index, planned_destination } in &self.peer_sockets {
+            let destination = conditions[*path_index].destination;
+            if destination != self.paths[*path_index].get_conditions().destination {
+                socket.connect(destination.unwrap_or(*planned_destination))?;
+            }
+        }
         self.paths.iter().zip(conditions).for_each(|(path, conditions)| path.set_conditions(*conditions));
         Ok(self.stream_relays.iter().try_for_each(StreamRelayHandle::reload_conditions)?)
     }
@@ -92,7 +106,7 @@ impl Emulator {
     }
 
     /// Distributes the ports over `workers` in turn.
-    fn add_datagram_links(&self, plan: &Plan, workers: &mut [Worker]) -> Result<()> {
+    fn add_datagram_links(&mut self, plan: &Plan, workers: &mut [Worker]) -> Result<()> {
         let mut worker_indexes = (0..workers.len()).cycle();
         let mut select_worker_index = || worker_indexes.next().expect("there is at least one worker");
         for link in &plan.ledger_links {
@@ -106,9 +120,10 @@ impl Emulator {
             let Worker { poller, datagrams, .. } = &mut workers[select_worker_index()];
             for (from, to) in [(0, 1), (1, 0)] {
                 // A connected socket keeps its route, whose look-up is a tenth of a send.
-                sockets[to].connect(link.ends[to].node_address)?;
-                let route =
-                    Route::new(TrafficClass::Peer, sockets[to].clone(), self.paths[link.ends[from].path].clone());
+                let (path_index, planned_destination) = (link.ends[from].path, link.ends[to].node_address);
+                sockets[to].connect(planned_destination)?;
+                self.peer_sockets.push(PeerSocket { socket: sockets[to].clone(), path_index, planned_destination });
+                let route = Route::new(TrafficClass::Peer, sockets[to].clone(), self.paths[path_index].clone());
                 datagrams.add_port(sockets[from].clone(), route, poller)?;
             }
         }

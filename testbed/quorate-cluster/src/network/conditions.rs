@@ -1,7 +1,7 @@
 //! The conditions of a path as a function of the active faults.
 
 use quorate_config::Topology;
-use quorate_types::ExecutorSet;
+use quorate_types::{ExecutorIndex, ExecutorSet};
 
 use super::{LedgerTraffic, Node, PathRole};
 use crate::active_fault::ActiveFault;
@@ -28,6 +28,10 @@ pub fn compute_conditions(
     {
         conditions.extra_delay_us = convert_to_us(input_skew_ms);
     }
+    if let PathRole::CatchUp { from, to, client } = role {
+        let server = if from == client.executor { to } else { from };
+        conditions.is_blocked = client.is_clone != reaches_clone(faults, server, client.executor);
+    }
     for fault in faults {
         match (role, role.get_nodes()) {
             (PathRole::Ledger { executor, traffic }, _) if fault.executors.contains(executor) => {
@@ -40,6 +44,12 @@ pub fn compute_conditions(
         }
     }
     conditions
+}
+
+/// Returns whether `peer` exchanges packets with the clone of `executor`, and so not with the original.
+pub fn reaches_clone(faults: &[ActiveFault], peer: ExecutorIndex, executor: ExecutorIndex) -> bool {
+    let mut clones = faults.iter().filter(|active| matches!(active.fault.kind, FaultKind::Clone { .. }));
+    clones.any(|active| active.executors.contains(executor) && active.peers.contains(peer))
 }
 
 fn add_loss(conditions: &mut Conditions, loss_percent: f64) {
@@ -95,6 +105,9 @@ fn apply_to_node_path(
             let is_cut = |target, peer| fault.executors.contains(target) && fault.peers.contains(peer);
             conditions.is_blocked |= is_cut(from, to) || is_cut(to, from);
         }
+        (FaultKind::RotatingPartition { .. }, [Node::Executor(from), Node::Executor(to)]) => {
+            conditions.is_blocked |= fault.peers.contains(from) != fault.peers.contains(to);
+        }
         (FaultKind::PacketLoss { loss_percent }, _) if is_affected => add_loss(conditions, *loss_percent),
         (FaultKind::Delay { delay_ms, jitter_ms }, _) if is_affected => {
             conditions.extra_delay_us += convert_to_us(*delay_ms);
@@ -109,10 +122,16 @@ fn apply_to_node_path(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+    use std::time::Instant;
+
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
     use serde_json::{Value, json};
 
     use super::*;
     use crate::active_fault::FaultId;
+    use crate::network::CatchUpClient;
 
     // On `global`, executors 0 and 1 are in region 0, executors 2 and 3 in region 1, and executor 4 in region 2.
     fn compute_for(faults: &[Value], role: PathRole) -> Conditions {
@@ -125,6 +144,10 @@ mod tests {
 
     fn create_peer_role(from: usize, to: usize) -> PathRole {
         PathRole::Peer { from, to }
+    }
+
+    fn create_catch_up_role(from: usize, to: usize, is_clone: bool) -> PathRole {
+        PathRole::CatchUp { from, to, client: CatchUpClient { executor: from, is_clone } }
     }
 
     fn create_request_role(region_index: usize, executor: usize) -> PathRole {
@@ -146,9 +169,15 @@ mod tests {
         let one_way = json!({"kind": "partition", "targets": ["us-east"], "one_way": true});
         let link = json!({"kind": "link_partition", "targets": ["us-east-1"], "peers": ["eu-central"]});
         let ledger = json!({"kind": "ledger_partition", "targets": ["us-east-1"]});
+        let clone = json!({"kind": "clone", "targets": ["us-east-1"], "peers": ["eu-central"]});
         let cases = [
             (&single, create_peer_role(0, 1), true),
-            (&single, PathRole::CatchUp { from: 4, to: 0 }, true),
+            (&single, create_catch_up_role(4, 0, false), true),
+            (&clone, create_catch_up_role(0, 2, false), true),
+            (&clone, create_catch_up_role(0, 2, true), false),
+            (&clone, create_catch_up_role(0, 4, false), false),
+            (&clone, create_catch_up_role(0, 4, true), true),
+            (&clone, create_catch_up_role(2, 0, false), false),
             (&single, create_peer_role(1, 2), false),
             (&single, create_request_role(0, 0), false),
             (&single, create_request_role(0, 2), false),
@@ -186,6 +215,27 @@ mod tests {
         for (from, to, expected) in [(0, 2, true), (2, 4, true), (4, 0, true), (0, 1, false), (2, 3, false)] {
             assert_eq!(compute_for(&faults, create_peer_role(from, to)).is_blocked, expected, "from={from}, to={to}");
         }
+    }
+
+    #[test]
+    fn rotating_partition_always_leaves_a_quorum_and_reaches_every_one() {
+        let (topology, mut random) = (Topology::find_built_in("global").unwrap(), SmallRng::seed_from_u64(1));
+        let fault =
+            json!({"kind": "rotating_partition", "targets": topology.get_executor_names(), "period_ms": 600_000});
+        let mut faults =
+            [ActiveFault::resolve(&topology, &serde_json::from_value(fault).unwrap(), FaultId(0)).unwrap()];
+        let mut quorums = HashSet::new();
+        for _ in 0..200 {
+            faults[0].rotates_at = Some(Instant::now());
+            assert!(
+                faults[0].rotate_if_due(&topology, &mut random) && !faults[0].rotate_if_due(&topology, &mut random)
+            );
+            let is_open =
+                |from, to| !compute_conditions(&topology, create_peer_role(from, to), &faults, 0.0).is_blocked;
+            let sides = (0..5).map(|from| Vec::from_iter((0..5).filter(|&to| is_open(from, to))));
+            quorums.insert(sides.max_by_key(Vec::len).unwrap());
+        }
+        assert!(quorums.len() == 10 && quorums.iter().all(|quorum| quorum.len() == 3), "quorums={quorums:?}");
     }
 
     #[test]

@@ -7,7 +7,16 @@ use anyhow::Result;
 use quorate_config::{ExecutorAddresses, ExecutorPlan, LedgerAddresses, Topology};
 use quorate_types::{ExecutorIndex, MAX_EXECUTOR_COUNT};
 
-use super::{LedgerTraffic, Node, PathRole};
+use super::conditions::reaches_clone;
+use super::{CatchUpClient, LedgerTraffic, Node, PathRole};
+use crate::active_fault::ActiveFault;
+
+/// The addresses in which a clone differs from its original. It shares the links to the ledger and the peer links.
+pub struct CloneAddresses {
+    pub listen: ExecutorAddresses,
+    /// By executor index.
+    pub catch_up_routes: Vec<SocketAddr>,
+}
 use crate::emulator::{
     LedgerLink, PathIndex, PathPlan, PeerLink, PeerLinkEnd, Plan, PortAllocator, StreamLink, TrafficClass,
 };
@@ -17,6 +26,7 @@ pub struct NetworkLayout {
     /// Indexed like the plan's paths.
     pub roles: Vec<PathRole>,
     pub executors: Vec<ExecutorPlan>,
+    pub clones: Vec<CloneAddresses>,
     /// Where the ledger itself listens.
     pub ledger: LedgerAddresses,
     pub ledger_rpc_address: SocketAddr,
@@ -37,9 +47,16 @@ impl NetworkLayout {
         // A Solana validator takes the next port for its WebSocket.
         allocate()?;
         let ledger = LedgerAddresses { submission_address: allocate()?, feed_address: allocate()? };
-        let listen_addresses = (0..topology.get_executor_count())
-            .map(|_| Ok(ExecutorAddresses { peer: allocate()?, catch_up: allocate()?, api: allocate()? }))
-            .collect::<Result<Vec<_>>>()?;
+        let mut allocate_executors = || {
+            (0..topology.get_executor_count())
+                .map(|_| Ok(ExecutorAddresses { peer: allocate()?, catch_up: allocate()?, api: allocate()? }))
+                .collect::<Result<Vec<_>>>()
+        };
+        let (listen_addresses, clone_addresses) = (allocate_executors()?, allocate_executors()?);
+        let create_clone = |listen: &ExecutorAddresses| CloneAddresses {
+            listen: *listen,
+            catch_up_routes: vec![listen.catch_up; listen_addresses.len()],
+        };
         let create_executor = |listen: &ExecutorAddresses| ExecutorPlan {
             listen: *listen,
             routes: listen_addresses.clone(),
@@ -51,6 +68,7 @@ impl NetworkLayout {
             plan: Plan { seed, ..Plan::default() },
             roles: Vec::new(),
             executors: listen_addresses.iter().map(create_executor).collect(),
+            clones: clone_addresses.iter().map(create_clone).collect(),
             ledger,
             ledger_rpc_address,
             node_addresses: Vec::new(),
@@ -67,6 +85,17 @@ impl NetworkLayout {
                 .try_for_each(|executor| layout.add_client_link(region_index, executor))?;
         }
         Ok(layout)
+    }
+
+    /// Returns the address of the clone that receives the traffic of `role`, if one does.
+    pub fn find_clone_address(&self, role: PathRole, faults: &[ActiveFault]) -> Option<SocketAddr> {
+        match role {
+            PathRole::Peer { from, to } if reaches_clone(faults, from, to) => Some(self.clones[to].listen.peer),
+            PathRole::CatchUp { from, to, .. } if reaches_clone(faults, from, to) => {
+                Some(self.clones[to].listen.catch_up)
+            }
+            _ => None,
+        }
     }
 
     fn add_path(&mut self, role: PathRole) -> PathIndex {
@@ -134,8 +163,13 @@ impl NetworkLayout {
 
     /// Sets the addresses at which `from` reaches `to`.
     fn add_peer_direction(&mut self, from: ExecutorIndex, to: ExecutorIndex) -> Result<PeerLinkEnd> {
-        let roles = [PathRole::CatchUp { from, to }, PathRole::CatchUp { from: to, to: from }];
-        let catch_up = self.add_stream_link(TrafficClass::CatchUp, self.executors[to].listen.catch_up, roles)?;
+        let mut add_catch_up_link = |is_clone| {
+            let client = CatchUpClient { executor: from, is_clone };
+            let roles = [PathRole::CatchUp { from, to, client }, PathRole::CatchUp { from: to, to: from, client }];
+            self.add_stream_link(TrafficClass::CatchUp, self.executors[to].listen.catch_up, roles)
+        };
+        let catch_up = add_catch_up_link(false)?;
+        self.clones[from].catch_up_routes[to] = add_catch_up_link(true)?;
         let relay_address = self.ports.allocate_address()?;
         let route = &mut self.executors[from].routes[to];
         (route.peer, route.catch_up) = (relay_address, catch_up);

@@ -39,11 +39,18 @@ pub enum LedgerTraffic {
     Feed,
 }
 
+/// The process that opens the connections of a catch-up link.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct CatchUpClient {
+    pub executor: ExecutorIndex,
+    pub is_clone: bool,
+}
+
 /// What an emulated path stands for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum PathRole {
     Peer { from: ExecutorIndex, to: ExecutorIndex },
-    CatchUp { from: ExecutorIndex, to: ExecutorIndex },
+    CatchUp { from: ExecutorIndex, to: ExecutorIndex, client: CatchUpClient },
     Client { from: Node, to: Node },
     Ledger { executor: ExecutorIndex, traffic: LedgerTraffic },
 }
@@ -52,7 +59,7 @@ impl PathRole {
     /// Returns the sender and the receiver, unless one of them is the ledger.
     fn get_nodes(self) -> Option<[Node; 2]> {
         match self {
-            Self::Peer { from, to } | Self::CatchUp { from, to } => Some([from, to].map(Node::Executor)),
+            Self::Peer { from, to } | Self::CatchUp { from, to, .. } => Some([from, to].map(Node::Executor)),
             Self::Client { from, to } => Some([from, to]),
             Self::Ledger { .. } => None,
         }

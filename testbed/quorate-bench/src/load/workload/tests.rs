@@ -99,7 +99,8 @@ fn random_workloads_are_seeded_overlap_and_cover_every_kind() {
         assert!(overlap_count > 50, "seed={seed}, overlap_count={overlap_count}");
         kinds.extend(workload.faults.iter().map(|scheduled| std::mem::discriminant(&scheduled.fault.kind)));
     }
-    assert_eq!(kinds.len(), FaultKind::NAMES.len());
+    // All but clone and rotating_partition, which no workload may have.
+    assert_eq!(kinds.len(), FaultKind::NAMES.len() - 2);
 }
 
 proptest! {

@@ -66,6 +66,11 @@ impl Workload {
     fn validate_faults(&self) -> Result<()> {
         for (index, scheduled) in self.faults.iter().enumerate() {
             check_range(format!("fault[{index}].at_s"), scheduled.at_s, 0.0..=self.duration_s)?;
+            ensure!(
+                scheduled.fault.kind.is_checkable(),
+                "fault[{index}]: {} is only for `quorate fault`",
+                scheduled.fault
+            );
             if let FaultKind::Rollback { snapshot_at_s } = scheduled.fault.kind {
                 check_range(format!("fault[{index}].snapshot_at_s"), snapshot_at_s, -self.warmup_s..=scheduled.at_s)?;
             }

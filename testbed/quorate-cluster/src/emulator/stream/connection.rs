@@ -105,6 +105,15 @@ impl Connection {
         }
     }
 
+    /// Resets the connection if the path no longer leads to its server.
+    pub fn reload_conditions(&mut self) {
+        if let Phase::Established { server } = &self.phase
+            && server.peer_addr().is_ok_and(|address| address != self.route.get_destination())
+        {
+            self.phase = self.reset();
+        }
+    }
+
     fn is_blocked(&self) -> bool {
         self.route.to_server_path.get_conditions().is_blocked || self.route.to_client_path.get_conditions().is_blocked
     }
@@ -158,7 +167,7 @@ impl Connection {
 
     /// The client may send from `established_ns`; the server, once the client's acknowledgement has reached it.
     fn connect_server(&mut self, established_ns: u64, poller: &Poller, index: usize) -> io::Result<Phase> {
-        let server = TcpStream::connect(self.route.server_address)?;
+        let server = TcpStream::connect(self.route.get_destination())?;
         // On loopback a refusal is known at once. It reaches the client one round trip after its SYN, which is now.
         if let Some(error) = server.take_error()? {
             return Err(error);

@@ -25,3 +25,9 @@ pub struct StreamRoute {
     pub to_server_path: Arc<Path>,
     pub to_client_path: Arc<Path>,
 }
+
+impl StreamRoute {
+    fn get_destination(&self) -> SocketAddr {
+        self.to_server_path.get_conditions().destination.unwrap_or(self.server_address)
+    }
+}

@@ -109,7 +109,12 @@ impl StreamRelay {
                         Err(error) => tracing::warn!(%error, "cannot relay a connection"),
                     }
                 }
-                Command::ReloadConditions => self.ready_indexes.extend(self.entries.iter().map(|(index, _)| index)),
+                Command::ReloadConditions => {
+                    for (index, entry) in &mut self.entries {
+                        entry.connection.reload_conditions();
+                        self.ready_indexes.push_back(index);
+                    }
+                }
             }
         }
     }
