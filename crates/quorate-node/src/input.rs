@@ -1,12 +1,11 @@
 //! The content of the shards' and the router's queues.
 
 use futures::channel::oneshot;
-use quorate_rules::Incarnations;
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
 use quorate_voting::{BuildId, BuildResult, Event, ReturnedPeers};
 use quorate_wire::{
-    Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Message, Rejection, Reply, StorePosition,
-    Ticket, UnfinishedIntent, UnvotedLanding,
+    Backup, CatchUpReply, CatchUpRequest, Checkpoint, Delivery, Landing, Membership, Message, Rejection, Reply,
+    StorePosition, Ticket, UnfinishedIntent, UnvotedLanding,
 };
 
 use crate::Driver;
@@ -38,7 +37,7 @@ pub enum ShardInput<W> {
         sender: ExecutorIndex,
         message: Message,
     },
-    Incarnations(Box<Incarnations>),
+    Membership(Box<Membership>),
     /// The log is durable through this ticket.
     Synced(Ticket),
     /// A start would detect the loss of any record through this ticket, even after a restore of the disk's files.
@@ -113,6 +112,11 @@ pub enum RouterInput<W> {
     Followed {
         shard_index: usize,
         slot: Slot,
+    },
+    /// A refusal has lacked the close or the acceptance of `members` for `waited_us`. It is repeated every 250 ms.
+    AwaitedMembers {
+        members: ExecutorSet,
+        waited_us: u64,
     },
     /// The reply is what the store will hold after its next sync.
     CreateCheckpoint(oneshot::Sender<Checkpoint>),

@@ -211,7 +211,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::Reply(waiter, reply) => self.channel.send_reply(now_us, waiter, reply),
             RouterInput::Event(_, Event::UnknownLanding { slot }) => self.tracker.handle_unknown_landing(slot),
             RouterInput::UnvotedLanding(landing) => self.tracker.handle_unvoted_landing(landing),
-            RouterInput::Event(..) => {}
+            RouterInput::Event(..) | RouterInput::AwaitedMembers { .. } => {}
             RouterInput::Followed { shard_index, slot } => self.followed_slots[shard_index] = slot,
             RouterInput::CreateCheckpoint(reply) => {
                 self.reply_to_task(reply, self.tracker.create_checkpoint(self.get_followed_slot()));
@@ -389,10 +389,10 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     fn apply_effects(&mut self) {
         while let Some(effect) = self.tracker.poll_effect().filter(|_| !self.is_superseded) {
             match effect {
-                Effect::MergeIncarnations(incarnations) => {
+                Effect::SetMembership(membership) => {
                     self.node.send_to_shards(&mut self.shard_batches);
-                    self.node.broadcast_input(|| ShardInput::Incarnations(Box::new(incarnations)));
-                    self.channel.set_incarnations(&incarnations);
+                    self.node.broadcast_input(|| ShardInput::Membership(Box::new(membership)));
+                    self.channel.set_incarnations(&membership.incarnations);
                 }
                 Effect::SendHeartbeat { peer, heartbeat } => {
                     let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(Box::new(heartbeat)));

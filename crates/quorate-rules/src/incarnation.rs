@@ -13,8 +13,8 @@ pub struct Incarnation {
     pub nonce: u64,
 }
 
-/// The newest known incarnation of each executor.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The newest known incarnation of each executor. The order is lexicographic, so a merge never lowers a vector.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnations(pub [Incarnation; MAX_EXECUTOR_COUNT]);
 
 impl Incarnations {

@@ -11,25 +11,34 @@
 //! | When a client hears an outcome, or that there is none | [`is_answer_durable`], [`is_intent_unknown`] |
 //! | A fee payer is used only while every executor watches it | [`FeePayerTable`] |
 //! | Which ledger's blocks count | [`ExpectedLedger`] |
+//! | Which epoch record counts, and which may be sent | [`EpochKnowledge`], [`Endorsers`] |
+//! | No vote passes an unread record by more than the fence | [`compute_max_pin_slot`] |
+//! | Which copies complete a start or a join | [`CopyRules`] |
 //!
-//! The rules of a restart are in `incarnation.rs` and `quorate-membership`, which also has those of the emergency stop.
+//! The rules of the emergency stop are in `quorate-membership`.
 
 mod answer;
+mod epoch;
 mod fee_payers;
 mod incarnation;
 mod ledger_identity;
 mod quorums;
 mod record;
 mod send;
+mod start;
 mod tally;
 mod unsynced;
 
 pub use answer::{IntentKind, StoreCoverage, is_answer_durable, is_intent_unknown};
+pub use epoch::{
+    Endorsers, Epoch, EpochKnowledge, EpochNumber, EpochRecord, compute_max_pin_slot, compute_superseded_expiry_slot,
+};
 pub use fee_payers::{FeePayerAddress, FeePayerLists, FeePayerReport, FeePayerTable};
 pub use incarnation::{Incarnation, Incarnations};
 pub use ledger_identity::{ExpectedLedger, GenesisHash, LedgerMismatch};
 pub use quorums::Quorums;
 pub use record::{Close, MAX_ROUND_COUNT, Record, Version, Vote};
 pub use send::{CertifiedTransaction, SendWindow};
+pub use start::{CopyRules, Sources};
 pub use tally::{Certificate, Tally, Viability};
 pub use unsynced::{LogSequence, UnsyncedRecord};

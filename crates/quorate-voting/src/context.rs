@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quorate_rules::{Incarnations, IntentKind, LogSequence, StoreCoverage};
+use quorate_rules::{IntentKind, LogSequence, StoreCoverage};
 use quorate_spending::SpendingMeter;
 use quorate_types::{ExecutorIndex, ExecutorSet, IntentKey, MAX_EXECUTOR_COUNT, Slot};
-use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Message, Priority, View};
+use quorate_wire::{Cluster, Delivery, IntentTerms, LogRecord, Membership, Message, Priority, View};
 
 use crate::build_queue::BuildQueue;
 use crate::confirmed::ConfirmedOutcomes;
@@ -31,7 +31,7 @@ const MISMATCH_HOLD_US: u64 = 2_000_000;
 pub(super) struct SharedState {
     pub cluster: Arc<Cluster>,
     pub view: View,
-    pub incarnations: Incarnations,
+    pub membership: Membership,
     /// False during recovery: the shard then records, but neither sends, votes nor answers.
     pub is_active: bool,
     pub synced_sequence: LogSequence,
@@ -75,7 +75,7 @@ impl SharedState {
             client_watermark: 0,
             cluster,
             view: View::default(),
-            incarnations: Incarnations::default(),
+            membership: Membership::default(),
             is_active: false,
             synced_sequence: 0,
             protected_sequence: LogSequence::MAX,

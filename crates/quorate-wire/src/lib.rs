@@ -15,6 +15,7 @@ mod header;
 mod health;
 mod heartbeat;
 mod log_record;
+mod membership;
 mod message;
 mod packet;
 mod persistent_state;
@@ -40,6 +41,7 @@ pub use header::{HeaderCodec, PROTOCOL_VERSION};
 pub use health::{HealthReport, HealthStatus, MAX_FEED_LAG_SLOTS};
 pub use heartbeat::{ClockSample, Heartbeat, HeartbeatExtension, Phase, UnvotedLanding};
 pub use log_record::{LOG_FORMAT_VERSION, LogRecord};
+pub use membership::Membership;
 pub use message::{IntentTerms, KeyHead, LandingReport, Message, RequestTag, TimeTag, VoteCheck};
 pub use packet::PacketCodec;
 pub use persistent_state::{

@@ -25,7 +25,7 @@ use quorate_rules::{FeePayerLists, FeePayerReport, FeePayerTable, Incarnation, I
 use quorate_types::{ExecutorIndex, ExecutorSet, MAX_EXECUTOR_COUNT, Slot};
 use quorate_wire::{
     CatchUpRequest, CatchUpScope, Checkpoint, ClockSample, Cluster, HealthReport, Heartbeat, HeartbeatExtension,
-    LogPosition, PersistentState, Phase, StorePosition, View,
+    LogPosition, Membership, PersistentState, Phase, StorePosition, View,
 };
 pub use recovery_wait::RecoveryWait;
 pub use send_lease::MAX_LEASE_US;
@@ -47,8 +47,8 @@ const CLOCK_EXPIRY_US: u64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
-    /// Pass these to every shard before any further message, and put them on every further packet.
-    MergeIncarnations(Incarnations),
+    /// Pass this to every shard before any further message, and put its incarnations on every further packet.
+    SetMembership(Membership),
     SendHeartbeat {
         peer: ExecutorIndex,
         heartbeat: Heartbeat,
@@ -163,6 +163,10 @@ pub struct MembershipTracker {
     newest_slot: (Slot, u64),
 }
 
+fn create_membership(cluster: &Cluster, state: &PersistentState) -> Membership {
+    Membership { incarnations: state.incarnations, members: cluster.members, is_synced: true, ..Membership::default() }
+}
+
 impl MembershipTracker {
     /// `progress` is the newest on the disk, and `initial_outcome_count` the store's length before the log's replay.
     pub fn new(cluster: Arc<Cluster>, mut progress: PersistentState, initial_outcome_count: u64, nonce: u64) -> Self {
@@ -171,6 +175,7 @@ impl MembershipTracker {
         if !progress.is_complete && progress.log_position != LogPosition::default() {
             (progress.is_complete, progress.is_possibly_old) = (true, true);
         }
+        let membership = create_membership(&cluster, &progress);
         Self {
             silent: cluster.peers,
             stopped_peers: ExecutorSet::EMPTY,
@@ -182,7 +187,7 @@ impl MembershipTracker {
             cluster,
             phase: Phase::Starting,
             incarnation: None,
-            effects: [Effect::MergeIncarnations(progress.incarnations)].into(),
+            effects: [Effect::SetMembership(membership)].into(),
             newest_slot: (0, 0),
             refusal_copies: RefusalCopies::new(&progress),
             appended_incarnations: progress.incarnations,
@@ -265,7 +270,7 @@ impl MembershipTracker {
         }
         self.peers.iter_mut().for_each(|peer| peer.has_same_incarnations = false);
         (superseded & self.cluster.peers).iter().for_each(|peer| self.peers[peer] = Peer::default());
-        self.effects.push_back(Effect::MergeIncarnations(self.progress.incarnations));
+        self.effects.push_back(Effect::SetMembership(create_membership(&self.cluster, &self.progress)));
     }
 
     /// Handles a heartbeat from a packet that [`MembershipTracker::handle_packet`] accepted.

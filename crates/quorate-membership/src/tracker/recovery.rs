@@ -321,7 +321,7 @@ impl MembershipTracker {
         if self.phase == Phase::Starting {
             self.phase = if self.progress.is_complete { Phase::Recovering } else { Phase::Rebuilding };
             self.progress.incarnations.0[self.cluster.get_own_index()] = incarnation;
-            self.effects.push_back(Effect::MergeIncarnations(self.progress.incarnations));
+            self.effects.push_back(Effect::SetMembership(super::create_membership(&self.cluster, &self.progress)));
         }
         let quorum_size = self.cluster.get_quorum_size();
         let replied = self.cluster.peers.filter(|peer| self.get_reply(peer).is_some());

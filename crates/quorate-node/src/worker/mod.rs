@@ -207,9 +207,9 @@ impl<D: Driver> ShardWorker<D> {
             }
             ShardInput::Message { message, .. } if !self.has_memory_for(&message) => {}
             ShardInput::Message { sender, message } => self.shard.handle_message(sender, message),
-            ShardInput::Incarnations(incarnations) => {
+            ShardInput::Membership(membership) => {
                 self.deferred_inputs.discard_messages();
-                self.shard.merge_incarnations(&incarnations);
+                self.shard.set_membership(&membership);
             }
             ShardInput::Synced(ticket) => {
                 while let Some((_, sequence)) = self.unsynced_batches.pop_front_if(|batch| batch.0 <= ticket) {

@@ -60,9 +60,9 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
                 intent.handle_peer_request(context, sender, request, is_ingress);
             }),
             Message::Record { terms, author, record } => {
-                let (author, incarnation) = author.unwrap_or((sender, self.shared.incarnations.0[sender]));
+                let (author, incarnation) = author.unwrap_or((sender, self.shared.membership.incarnations.0[sender]));
                 if self.shared.cluster.peers.contains(author)
-                    && self.shared.incarnations.is_current(author, incarnation)
+                    && self.shared.membership.incarnations.is_current(author, incarnation)
                 {
                     self.load_and_update(terms.key, |intent, context| {
                         context.header.update_kind(terms.kind);

@@ -10,9 +10,9 @@ mod messages;
 use std::sync::Arc;
 
 pub use builds::BuildId;
-use quorate_rules::{Incarnations, IntentKind, LogSequence};
+use quorate_rules::{IntentKind, LogSequence};
 use quorate_types::{Answer, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
-use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Message, UnfinishedIntent, View};
+use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, UnfinishedIntent, View};
 use smallvec::SmallVec;
 
 use crate::build_result::BuildNumber;
@@ -239,8 +239,10 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
     }
 
     /// Discards what superseded incarnations said. The driver calls it before it passes a message that carried them.
-    pub fn merge_incarnations(&mut self, incarnations: &Incarnations) {
-        let superseded = self.shared.incarnations.merge(incarnations) & self.shared.cluster.peers;
+    pub fn set_membership(&mut self, membership: &Membership) {
+        let incarnations = &mut self.shared.membership.incarnations;
+        let superseded = incarnations.merge(&membership.incarnations) & self.shared.cluster.peers;
+        self.shared.membership = Membership { incarnations: *incarnations, ..*membership };
         if superseded.is_empty() {
             return;
         }

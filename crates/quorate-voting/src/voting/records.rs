@@ -270,7 +270,7 @@ impl Records {
     pub fn send_records(&self, context: &mut Context, receivers: ExecutorSet, authors: ExecutorSet) {
         for index in (authors & self.tally.get_authors()).iter() {
             let is_own = index == context.shared.cluster.get_own_index();
-            let author = (!is_own).then(|| (index, context.shared.incarnations.0[index]));
+            let author = (!is_own).then(|| (index, context.shared.membership.incarnations.0[index]));
             let (terms, record) = (context.header.get_terms(), Box::new(self.tally.get_record(index)));
             context.send_message(receivers - ExecutorSet::from_index(index), Message::Record { terms, author, record });
         }
