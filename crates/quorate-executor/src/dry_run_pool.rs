@@ -89,5 +89,8 @@ fn start_simulation(driver: &ProcessDriver, Job { request, waiter, reply, deadli
         }
         waiter.send_reply(reply);
     };
-    driver.ledger.get_connection().start_simulation(bytes, deadline, Box::new(handle_result));
+    match driver.ledger.get_solana() {
+        Some(solana) => solana.start_simulation(bytes, deadline, Box::new(handle_result)),
+        None => handle_result(None),
+    }
 }

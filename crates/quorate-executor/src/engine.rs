@@ -19,6 +19,7 @@ use crate::driver::ProcessNode;
 use crate::dry_run_pool::DryRunPool;
 use crate::explain::explain_intent;
 use crate::held_calls::HeldCalls;
+use crate::pin_waits::PinWaits;
 use crate::pinning::pin_request;
 use crate::published_health::PublishedHealth;
 
@@ -32,6 +33,7 @@ pub struct ExecutorEngine {
     /// Started by the first dry run that needs it.
     pub dry_run_pool: OnceLock<DryRunPool>,
     pub config: Arc<ExecutorConfig>,
+    pub pin_waits: PinWaits,
     pub state_sender: watch::Sender<NodeState>,
     pub health: Arc<PublishedHealth>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
@@ -75,10 +77,29 @@ impl ExecutorEngine {
 
     fn start_calls(&self, calls: impl IntoIterator<Item = (Request, Waiter)>) {
         if self.node.get_driver().ledger.lacks_receipts() {
-            self.node.submit(calls.into_iter().filter_map(|call| self.prepare_solana_call(call)));
+            let calls = calls.into_iter().filter_map(|call| self.wait_for_default_pin(call));
+            self.node.submit(calls.filter_map(|call| self.prepare_solana_call(call)));
         } else {
             self.node.submit(calls.into_iter().map(add_timeout));
         }
+    }
+
+    /// Returns `None` if [`Self::release_pinned_calls`] takes over the call.
+    fn wait_for_default_pin(&self, call: (Request, Waiter)) -> Option<(Request, Waiter)> {
+        match self.node.get_driver().ledger.get_solana() {
+            Some(solana) if !matches!(self.get_store().probe(call.0.key), Probe::Found(_)) => {
+                self.pin_waits.add_call(solana, call, self.node.get_cluster_time_us())
+            }
+            _ => Some(call),
+        }
+    }
+
+    /// Returns only on another ledger than Solana.
+    pub fn release_pinned_calls(&self) {
+        let Some(solana) = self.node.get_driver().ledger.get_solana() else { return };
+        let start_calls =
+            |calls: Vec<_>| self.node.submit(calls.into_iter().filter_map(|call| self.prepare_solana_call(call)));
+        self.pin_waits.release_continuously(solana, || *self.state_sender.borrow(), start_calls)
     }
 
     fn get_store(&self) -> &OutcomeStore {
@@ -93,7 +114,8 @@ impl ExecutorEngine {
 
     fn find_route(&self, request: &Request) -> Route {
         let driver = self.node.get_driver();
-        let (connection, keys) = (driver.ledger.get_connection(), list_instruction_keys(&request.body));
+        let Some(connection) = driver.ledger.get_solana() else { return Route::Default };
+        let keys = list_instruction_keys(&request.body);
         if !keys.is_empty() {
             return connection.find_route(keys);
         }
@@ -113,14 +135,14 @@ impl ExecutorEngine {
             return Some(add_timeout((request, waiter)));
         }
         let health = self.health.find_status(get_monotonic_us());
-        let connection = self.node.get_driver().ledger.get_connection();
+        let is_saturated = self.node.get_driver().ledger.get_solana().is_some_and(|solana| solana.is_saturated());
         let route = self.find_route(&request);
         let is_unavailable = match route {
             Route::Default => health.is_some_and(|health| health.is_ledger_unavailable),
             Route::Tipped | Route::Saturated => health.is_some_and(|health| health.is_ledger_unreadable),
             Route::Unavailable => true,
         };
-        if is_unavailable || health.is_none() || connection.is_saturated() || route == Route::Saturated {
+        if is_unavailable || health.is_none() || is_saturated || route == Route::Saturated {
             let rejection = if is_unavailable { Rejection::LedgerUnavailable } else { Rejection::Overloaded };
             waiter.send_reply(Reply::Rejected(rejection));
             return None;
@@ -217,7 +239,7 @@ impl Engine for ExecutorEngine {
 
     fn find_refusal_detail(&self, key: IntentKey, reason: RefusalReason) -> Option<String> {
         let driver = self.node.get_driver();
-        driver.builder.find_refusal_detail(key, reason).or_else(|| driver.ledger.get_connection().find_rejection(key))
+        driver.builder.find_refusal_detail(key, reason).or_else(|| driver.ledger.get_solana()?.find_rejection(key))
     }
 
     fn get_outcome_store(&self) -> &OutcomeStore {

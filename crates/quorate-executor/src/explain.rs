@@ -69,7 +69,7 @@ pub fn explain_intent(driver: &ProcessDriver, config: &ExecutorConfig, key: Inte
         };
         explanation.timeline.push(TimelineEvent { time_us, event: event.to_owned(), detail });
     }
-    if let Some(detail) = driver.ledger.get_connection().find_rejection(key) {
+    if let Some(detail) = driver.ledger.get_solana().and_then(|solana| solana.find_rejection(key)) {
         // The connection keeps no time, and a rejection follows the first send within a round trip.
         let index = explanation.timeline.iter().position(|entry| entry.event == "sent").map_or(0, |index| index + 1);
         let time_us = explanation.timeline.get(index.saturating_sub(1)).map_or(0, |entry| entry.time_us);

@@ -68,7 +68,9 @@ impl HealthPublisher {
 
     fn update_ledger(&self, tracker: &MembershipTracker) {
         let ledger = &self.node.get_driver().ledger;
-        ledger.get_connection().set_recovering(!self.node.is_ready());
+        if let Some(solana) = ledger.get_solana() {
+            solana.set_recovering(!self.node.is_ready());
+        }
         let is_independent = |peer, fallback_index: usize| {
             let hashes = tracker.get_peer_status(peer).heartbeat.health.node_hashes;
             hashes[0] != 0 && self.fallback_hashes.get(fallback_index).is_some_and(|hash| !hashes.contains(hash))

@@ -20,7 +20,9 @@ pub fn pin_request(
     create_call: impl FnOnce(Request, Waiter) -> Call + Send + 'static,
 ) -> Option<Call> {
     let (driver, addresses) = (node.get_driver(), list_lookup_tables(&request.body));
-    let Some(cache) = driver.ledger.get_connection().get_table_cache().filter(|_| !addresses.is_empty()) else {
+    let Some(cache) =
+        driver.ledger.get_solana().map(|solana| solana.get_table_cache()).filter(|_| !addresses.is_empty())
+    else {
         return Some(create_call(apply_pins(driver, &request, &Vec::new()), waiter));
     };
     // A table may have grown since it was read.
@@ -53,7 +55,8 @@ fn is_read_too_slow(started_us: u64, ended_us: u64, deadline_us: u64) -> bool {
 /// A body that has no room for the pins stays as it is. No transaction of that size exists, so the build refuses it.
 fn apply_pins(driver: &ProcessDriver, request: &Request, tables: &TableEntries) -> Request {
     let max_fee_lamports = driver.builder.load().get_message_builder().get_max_fee_lamports(request.token);
-    let body = pin_body(&request.body, driver.ledger.get_connection().get_market_price(), max_fee_lamports, tables);
+    let market_price = driver.ledger.get_solana().map_or(0, |solana| solana.get_market_price());
+    let body = pin_body(&request.body, market_price, max_fee_lamports, tables);
     Request { body: body.unwrap_or_else(|_| request.body.clone()), ..*request }
 }
 

@@ -174,7 +174,7 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
         Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
         Rejection::Damaged => ErrorCode::Damaged.with_message("this executor's copy of the outcome is damaged"),
         Rejection::StaleFeed => ErrorCode::StaleFeed
-            .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger")),
+            .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger, or on Solana may lack the newest confirmed block")),
         Rejection::LedgerUnavailable => ErrorCode::LedgerUnavailable
             .with_message("the executors cannot reach the ledger, so the intent would not land"),
         Rejection::TableUnavailable => ErrorCode::LookupTableUnavailable.with_message(

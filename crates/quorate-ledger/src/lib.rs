@@ -7,13 +7,15 @@ mod simulated;
 mod solana;
 
 pub use connection::{
-    Balance, Block, BlockEntry, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity,
-    LinkStatus, OwnPrice, PeerAnchor, Route, SendFailure, SendReport, Simulation, SimulationHandler, Submission,
-    Subscription,
+    Block, BlockEntry, ChainFeed, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, SendFailure, SendReport,
+    Submission, SubmissionLink, Subscription,
 };
 pub use simulated::wire::{self, Receipt, RejectionCause, Verdict};
 pub use simulated::{
     DatagramSocket, DelayEstimator, LedgerAddresses, LedgerReply, ReceiveBuffers, RemoteLedger, SimulatedConnection,
     StateMessage, get_unix_time_ns,
 };
-pub use solana::{EndpointSettings, SolanaConnection, SolanaSettings, TableCache, TableEntries, TipReading};
+pub use solana::{
+    Balance, EndpointSettings, FeePayerFilter, HeightAnchor, KeyLister, OwnPrice, PeerAnchor, Route, Simulation,
+    SimulationHandler, SolanaConnection, SolanaSettings, TableCache, TableEntries, TipReading,
+};

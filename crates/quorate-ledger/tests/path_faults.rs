@@ -5,7 +5,7 @@ use std::os::fd::FromRawFd;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use quorate_ledger::{LedgerAddresses, LedgerConnection, SimulatedConnection};
+use quorate_ledger::{LedgerAddresses, SimulatedConnection, SubmissionLink};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const ISOLATION_VARIABLE: &str = "QUORATE_TEST_IS_ISOLATED";

@@ -30,6 +30,11 @@ pub fn list_instruction_keys(body: &[u8]) -> &[Address] {
     BodyView::parse(body).map_or(&[], |body| split_addresses(&body).1)
 }
 
+/// Returns whether the action of `body` may depend on the accounts of its pinned slot.
+pub fn is_reading_state(body: &[u8]) -> bool {
+    BodyView::parse(body).is_ok_and(|body| body.strategy_name != instructions::NAME)
+}
+
 /// Returns `body` with its pins. `tables` has the finalized entries of each of [`list_lookup_tables`].
 ///
 /// A pin that cannot affect the bytes is left out, so that two ingresses usually make the same request.

@@ -19,13 +19,13 @@ impl LedgerState {
         mut idle_balances: IdleBalances,
         list_fee_payers: impl Fn() -> Vec<Address>,
     ) -> anyhow::Result<()> {
+        let Some(solana) = self.get_solana() else { return Ok(()) };
         let mut previous_balances = BTreeMap::new();
         loop {
             let mut interval = POLL_INTERVAL;
             let addresses = list_fee_payers();
-            match self.connection.read_balances(&addresses) {
-                Ok(None) => return Ok(()),
-                Ok(Some(balances)) => {
+            match solana.read_balances(&addresses) {
+                Ok(balances) => {
                     idle_balances.record_balances(&balances);
                     let balances = balances.iter().map(|balance| (balance.address, balance.lamports)).collect();
                     let min_lamports = self.get_rent().compute_exempt_lamports(0) + compute_fee_lamports(1, 0, 0);

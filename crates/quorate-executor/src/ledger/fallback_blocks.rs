@@ -59,7 +59,7 @@ impl LedgerState {
 
     /// Returns the arguments with which [`Self::follow_fallback_blocks`] must run.
     pub fn list_fallback_readers(&self) -> Vec<Option<usize>> {
-        match self.connection.count_shared_fallbacks() {
+        match self.get_solana().map_or(0, |solana| solana.count_shared_fallbacks()) {
             0 => Vec::new(),
             1 => vec![None],
             count => (0..count).map(Some).chain([None]).collect(),
@@ -69,7 +69,7 @@ impl LedgerState {
     /// Passes final blocks that the scanner has not reached to `handle_block`. They come from the fallback of
     /// `fallback_index`, or from any.
     pub fn follow_fallback_blocks(&self, fallback_index: Option<usize>, mut handle_block: impl FnMut(Block)) -> ! {
-        let mut read_slot = 0;
+        let (solana, mut read_slot) = (self.get_solana().expect("only Solana has fallbacks"), 0);
         loop {
             let final_slot = self.report.lock().link.final_slot;
             std::thread::sleep(MAX_SCANNER_DELAY);
@@ -79,7 +79,7 @@ impl LedgerState {
                 continue;
             }
             // The connection reports failed requests itself.
-            let blocks = self.connection.subscribe_fallback_blocks(fallback_index, read_slot + 1).into_iter();
+            let blocks = solana.subscribe_fallback_blocks(fallback_index, read_slot + 1).into_iter();
             for block in blocks.flat_map(|subscription| subscription.messages).map_while(Result::ok) {
                 if block.slot < self.next_block_slot.load(Ordering::Relaxed) {
                     break;

@@ -67,7 +67,7 @@ impl LedgerState {
     }
 
     fn find_landing_to_verify(&self, store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
-        let landing = if self.connection.has_configured_identity() { None } else { find_newest_landing(store)? };
+        let landing = if self.get_solana().is_some() { None } else { find_newest_landing(store)? };
         // No transaction can be built before the ledger has a history of blockhashes, so an earlier landing is synthetic.
         Ok(landing.filter(|landing| landing.0 >= self.identity.expected.get_max_blockhash_age()))
     }

@@ -54,7 +54,7 @@ impl LedgerState {
         link.round_trip_us.is_some() && link.accepts_submissions && self.identity.is_confirmed()
     }
 
-    /// See [`quorate_ledger::LedgerConnection::send_transactions`]. Returns the submissions that were not sent.
+    /// See [`quorate_ledger::SubmissionLink::send_transactions`]. Returns the submissions that were not sent.
     pub fn send_transactions(
         &self,
         submissions: &[Submission<'_>],
@@ -96,7 +96,7 @@ impl LedgerState {
             }
             landings.clear();
             self.publish_link(&link);
-            let problem = self.connection.find_problem();
+            let problem = self.get_solana().and_then(|solana| solana.find_problem());
             let mut report = self.report.lock();
             match problem {
                 Some(problem) => report.errors.insert("requests", problem),

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
-use quorate_ledger::{Block, LedgerConnection, LedgerError, Subscription};
+use quorate_ledger::{Block, LedgerConnection, LedgerError, SolanaConnection, Subscription};
 use quorate_storage::{DataDirectory, OutcomeStore};
 use quorate_types::Slot;
 use quorate_wire::LedgerDelay;
@@ -60,7 +60,9 @@ impl LedgerState {
             feed: ArcSwapOption::empty(),
             delay: ArcSwap::default(),
             identity: IdentityCheck::open(directory, max_blockhash_age)?,
-            fallbacks: Mutex::new(FallbackReaders::new(connection.count_shared_fallbacks())),
+            fallbacks: Mutex::new(FallbackReaders::new(
+                connection.as_solana().map_or(0, SolanaConnection::count_shared_fallbacks),
+            )),
             connection,
             first_subscription: Mutex::new(Some(first_subscription)),
             report: Mutex::default(),
@@ -103,8 +105,8 @@ impl LedgerState {
     /// Passes each confirmed block to `handle_block`, and may repeat or omit some. Returns at once on a ledger whose
     /// blocks have no such stage.
     pub fn follow_confirmed_blocks(&self, mut handle_block: impl FnMut(Block)) -> anyhow::Result<()> {
-        while let Some(subscription) = self.connection.subscribe_confirmed_blocks() {
-            subscription.messages.flatten().for_each(&mut handle_block);
+        while let Some(solana) = self.get_solana() {
+            solana.subscribe_confirmed_blocks().messages.flatten().for_each(&mut handle_block);
             std::thread::sleep(RESUBSCRIBE_DELAY);
         }
         Ok(())
@@ -112,6 +114,10 @@ impl LedgerState {
 
     pub fn get_connection(&self) -> &dyn LedgerConnection {
         &*self.connection
+    }
+
+    pub fn get_solana(&self) -> Option<&SolanaConnection> {
+        self.connection.as_solana()
     }
 
     /// Returns whether only blocks show a landing.

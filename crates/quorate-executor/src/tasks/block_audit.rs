@@ -157,7 +157,10 @@ impl Tasks {
     pub(super) fn run_block_audit(&self) -> ! {
         let (ledger, alarms) = (&self.node.get_driver().ledger, &self.node.get_driver().alarms);
         let subscribe_blocks = |first_slot| -> Result<BlockSignatures<'_>, LedgerError> {
-            let blocks = ledger.get_connection().subscribe_skipped_blocks(first_slot)?.messages;
+            let blocks = match ledger.get_solana() {
+                Some(solana) => solana.subscribe_skipped_blocks(first_slot)?.messages,
+                None => ledger.get_connection().subscribe_blocks(first_slot)?.messages,
+            };
             Ok(Box::new(blocks.map(|block| block.map(|block| (block.slot, self.list_foreign_signatures(&block))))))
         };
         let audit = BlockAudit { skipped_blocks: &self.skipped_blocks, alarms, subscribe_blocks: &subscribe_blocks };

@@ -3,18 +3,16 @@
 mod annotations;
 mod block_audit;
 mod catch_up;
-mod height_anchors;
 mod landing_audit;
-mod own_prices;
-mod peer_prices;
 mod rescan;
+mod solana;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::executor::block_on;
 use parking_lot::Mutex;
-use quorate_config::{ExecutorConfig, LedgerConfig};
+use quorate_config::ExecutorConfig;
 use quorate_ledger::Block;
 use quorate_node::{BlockEntry, ShardInput, Task};
 use quorate_scheduling::Placement;
@@ -66,24 +64,18 @@ impl Tasks {
             driver.configuration.reload_continuously(&driver.builder, tasks.node.get_spending())
         });
         tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
-        let fallback_readers = tasks.node.get_driver().ledger.list_fallback_readers();
-        if !fallback_readers.is_empty() {
-            tasks.spawn("height-anchors", Placement::Any, |tasks| tasks.copy_height_anchors());
-        }
-        for fallback_index in fallback_readers {
+        for fallback_index in tasks.node.get_driver().ledger.list_fallback_readers() {
             tasks.spawn("fallback-blocks", Placement::Any, move |tasks| {
                 tasks.node.get_driver().ledger.follow_fallback_blocks(fallback_index, |block| {
                     block_on(tasks.node.record_landings(block.slot, iter_entries(&block)));
                 })
             });
         }
-        tasks.spawn("peer-prices", Placement::Any, |tasks| tasks.copy_peer_prices());
-        if matches!(tasks.config.ledger, LedgerConfig::Solana(_)) {
-            tasks.spawn("own-price-copy", Placement::Any, |tasks| tasks.copy_own_prices());
-            tasks.spawn("own-price-store", Placement::Any, |tasks| tasks.store_own_prices());
-        }
+        tasks.start_solana_tasks();
         let idle_balances = IdleBalances::open(tasks.node.get_driver().disk.directory.clone());
-        tasks.node.get_driver().ledger.get_connection().set_earlier_balances(idle_balances.list_stored());
+        if let Some(solana) = tasks.node.get_driver().ledger.get_solana() {
+            solana.set_earlier_balances(idle_balances.list_stored());
+        }
         tasks.spawn("balances", Placement::Any, |tasks| {
             let driver = tasks.node.get_driver();
             driver.ledger.poll_balances(idle_balances, || driver.builder.load().get_fee_payer_addresses().to_vec())
@@ -193,13 +185,16 @@ impl Tasks {
     fn scan_blocks(&self, followed_slot: Slot) -> anyhow::Result<()> {
         let (driver, node) = (self.node.get_driver(), Arc::clone(&self.node));
         let is_watched = move |fee_payer: &Address| node.get_fee_payers().watched.contains(fee_payer.as_array());
-        driver.ledger.get_connection().set_fee_payer_filter(Box::new(is_watched));
         let node = Arc::clone(&self.node);
-        driver.ledger.get_connection().set_key_lister(Box::new(move || {
+        let list_keys = move || {
             let mut addresses: BTreeSet<_> = node.get_fee_payers().watched.iter().map(|&bytes| bytes.into()).collect();
             addresses.extend(node.get_driver().builder.load().iter_key_addresses());
             addresses.into_iter().collect()
-        }));
+        };
+        if let Some(solana) = driver.ledger.get_solana() {
+            solana.set_fee_payer_filter(Box::new(is_watched));
+            solana.set_key_lister(Box::new(list_keys));
+        }
         let skip_blocks = |next_slot| self.skip_blocks(next_slot);
         driver.ledger.follow_blocks(followed_slot, &driver.disk.store, skip_blocks, |next_slot, block| {
             let (slots, signatures) = (next_slot..=block.slot, self.list_foreign_signatures(&block));

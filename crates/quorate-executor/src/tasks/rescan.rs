@@ -30,8 +30,14 @@ impl Tasks {
             block.map(|block| (block.slot, iter_entries(&block).collect())).map_err(convert_error)
         };
         let connection = self.node.get_driver().ledger.get_connection();
-        let subscribe =
-            |slot| Ok(connection.subscribe_old_blocks(slot).map_err(convert_error)?.messages.map(convert_block));
+        let subscribe = |slot| {
+            Ok(connection
+                .as_solana()
+                .map_or_else(|| connection.subscribe_blocks(slot), |solana| solana.subscribe_old_blocks(slot))
+                .map_err(convert_error)?
+                .messages
+                .map(convert_block))
+        };
         if let Some((slot, key)) = block_on(self.node.rescan_blocks(first_slot..=*slots.end(), subscribe)) {
             tracing::error!(slot, %key, "the outcome store lacks a landing, as after a partial restore");
         }

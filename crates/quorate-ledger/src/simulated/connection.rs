@@ -13,7 +13,8 @@ use super::subscription::FeedStream;
 use super::wire::Hello;
 use super::{LedgerAddresses, LedgerReply, RemoteLedger};
 use crate::{
-    Block, LedgerConnection, LedgerError, LinkStatus, Receipt, SendReport, StateMessage, Submission, Subscription,
+    Block, ChainFeed, LedgerConnection, LedgerError, LinkStatus, Receipt, SendReport, SolanaConnection, StateMessage,
+    Submission, SubmissionLink, Subscription,
 };
 
 /// A queue on the link can go unnoticed for this long.
@@ -103,10 +104,12 @@ impl LedgerConnection for SimulatedConnection {
         format!("the simulated ledger (submission_address={submission}, feed_address={feed})")
     }
 
-    fn has_configured_identity(&self) -> bool {
-        false
+    fn as_solana(&self) -> Option<&SolanaConnection> {
+        None
     }
+}
 
+impl SubmissionLink for SimulatedConnection {
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport {
         self.ledger.send_transactions(submissions, clock)
     }
@@ -156,7 +159,9 @@ impl LedgerConnection for SimulatedConnection {
             identity: hello.map(|hello| hello.identity),
         })
     }
+}
 
+impl ChainFeed for SimulatedConnection {
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
         let newest_window = Arc::clone(&self.window);
         let mut window = newest_window.lock().expect("no holder panics").clone();

@@ -20,6 +20,7 @@ mod resolver;
 mod rpc;
 mod send_gate;
 mod sender;
+mod services;
 mod simulation;
 mod state;
 mod tables;
@@ -29,36 +30,35 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quorate_transaction::{Address, Hash, SlotWindow};
-use quorate_types::{IntentKey, Slot};
+use quorate_types::Slot;
 use quorate_wire::LedgerDelay;
 use reqwest::Url;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::broadcast::{self};
+use tokio::sync::broadcast;
 
 use self::blocks::{BlockReader, BlockSource};
 use self::endpoints::EndpointSender;
 pub use self::endpoints::EndpointSettings;
-use self::heights::PeerAnchors;
 use self::leaders::LeaderSender;
 use self::market_price::MarketPrice;
-use self::pool::{MAX_ACCOUNTS_PER_CALL, NodePool, NodeRole};
-use self::rate_limiter::RateLimiter;
+use self::pool::{NodePool, NodeRole};
 use self::redaction::describe_url;
 use self::rpc::{Node, create_error};
 use self::sender::TransactionSender;
-use self::simulation::simulate_transaction;
+pub use self::services::{
+    Balance, FeePayerFilter, HeightAnchor, KeyLister, OwnPrice, PeerAnchor, Route, Simulation, SimulationHandler,
+};
 use self::state::StateReader;
 pub use self::tables::{TableCache, TableEntries};
 pub use self::tip::TipReading;
 use self::tip::{PollIntervals, TipPoller};
 use crate::{
-    Balance, Block, FeePayerFilter, HeightAnchor, KeyLister, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus,
-    OwnPrice, PeerAnchor, Receipt, Route, SendReport, SimulationHandler, Submission, Subscription,
+    Block, ChainFeed, LedgerConnection, LedgerError, LedgerIdentity, LinkStatus, Receipt, SendReport, Submission,
+    SubmissionLink, Subscription,
 };
 
 /// A bank accepts a blockhash that is at most 150 blocks older than its parent. So the hash of height `h` lands up to and
@@ -69,7 +69,6 @@ const MAX_SILENCE: Duration = Duration::from_secs(1);
 const LINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The probes, the balances and the fees take this many requests per second.
 const PERIODIC_REQUESTS_PER_S: f64 = 9.0;
-const MAX_BALANCE_AGE_SLOTS: Slot = 16;
 /// The node runs at most this many simulations at a time for this executor.
 const MAX_SIMULATION_COUNT: usize = 4;
 const CONFIRMED_QUEUE_LENGTH: usize = 64;
@@ -240,47 +239,10 @@ impl SolanaConnection {
     }
 }
 
-impl LedgerConnection for SolanaConnection {
-    fn get_name(&self) -> String {
-        self.name.clone()
-    }
-
-    fn has_configured_identity(&self) -> bool {
-        true
-    }
-
+impl SubmissionLink for SolanaConnection {
     fn send_transactions(&self, submissions: &[Submission<'_>], clock: &dyn Fn() -> u64) -> SendReport {
         let _context = self.runtime.enter();
         self.sender.send_transactions(submissions, clock)
-    }
-
-    fn set_stopped(&self, is_stopped: bool) {
-        self.sender.gate.set_stopped(is_stopped);
-    }
-
-    fn set_recovering(&self, is_recovering: bool) {
-        self.pool.set_recovering(is_recovering);
-    }
-
-    fn find_route(&self, addresses: &[Address]) -> Route {
-        self.sender.find_route(addresses)
-    }
-
-    fn is_tip_route_down(&self) -> bool {
-        self.sender.is_tip_route_down()
-    }
-
-    fn find_transaction_route(&self, bytes: &[u8]) -> Option<Route> {
-        let _context = self.runtime.enter();
-        self.sender.find_transaction_route(bytes)
-    }
-
-    fn is_saturated(&self) -> bool {
-        self.sender.is_saturated()
-    }
-
-    fn find_rejection(&self, key: IntentKey) -> Option<String> {
-        self.sender.find_rejection(key)
     }
 
     fn poll_link(&self, _: &mut dyn FnMut(Receipt)) -> Result<LinkStatus, LedgerError> {
@@ -303,14 +265,9 @@ impl LedgerConnection for SolanaConnection {
             identity: Some(self.identity),
         })
     }
+}
 
-    fn find_problem(&self) -> Option<String> {
-        let pool = self.pool.get_status();
-        let frequent_error = pool.last_error.clone().filter(|_| pool.has_frequent_errors());
-        let health_error = pool.health_error.filter(|_| pool.start_slot.is_none());
-        self.tips.get_last_poll().error.or(health_error).or(frequent_error).or_else(|| self.sender.find_problem())
-    }
-
+impl ChainFeed for SolanaConnection {
     fn subscribe_state(&self) -> Result<Subscription<SlotWindow>, LedgerError> {
         let mut reader = StateReader {
             tips: Arc::clone(&self.tips),
@@ -322,18 +279,6 @@ impl LedgerConnection for SolanaConnection {
             solana_slot: 0,
         };
         Ok(self.create_subscription(move |runtime| Ok(runtime.block_on(reader.read_window()))))
-    }
-
-    fn set_fee_payer_filter(&self, filter: FeePayerFilter) {
-        self.blocks.fee_payer_filter.get_or_init(|| filter);
-    }
-
-    fn set_key_lister(&self, lister: KeyLister) {
-        self.blocks.key_lister.get_or_init(|| lister);
-    }
-
-    fn set_earlier_balances(&self, balances: Vec<Balance>) {
-        self.blocks.earlier_balances.get_or_init(|| balances);
     }
 
     fn subscribe_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
@@ -351,103 +296,14 @@ impl LedgerConnection for SolanaConnection {
         let skipped = Block::new(first_height - 1, Vec::new());
         Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(skipped)).chain(messages)) })
     }
+}
 
-    fn subscribe_skipped_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        let limiter = Some(Arc::new(RateLimiter::new(self.settings.compute_audit_rate())));
-        Ok(self.follow_source(BlockSource { key_lister: Arc::default(), limiter, ..self.blocks.clone() }, from_slot))
+impl LedgerConnection for SolanaConnection {
+    fn get_name(&self) -> String {
+        self.name.clone()
     }
 
-    fn subscribe_old_blocks(&self, from_slot: Slot) -> Result<Subscription<Block>, LedgerError> {
-        // A pass over the address index cannot be interrupted, and would go on after the activation.
-        Ok(self.follow_source(BlockSource { key_lister: Arc::default(), ..self.blocks.clone() }, from_slot))
-    }
-
-    fn count_shared_fallbacks(&self) -> usize {
-        self.settings.shared_rpc_urls.len()
-    }
-
-    fn subscribe_fallback_blocks(
-        &self,
-        fallback_index: Option<usize>,
-        from_slot: Slot,
-    ) -> Result<Subscription<Block>, LedgerError> {
-        let shared = self.pool.list_indexes(NodeRole::Shared);
-        let nodes = fallback_index.map_or(shared.clone(), |index| shared.start + index..shared.start + index + 1);
-        Ok(self.follow_blocks(nodes, from_slot.max(self.settings.first_block_height).max(1)))
-    }
-
-    fn get_height_anchor(&self) -> Option<HeightAnchor> {
-        self.tips.get_tip().confirmed.map(|bank| bank.get_anchor())
-    }
-
-    fn needs_peer_anchors(&self) -> bool {
-        self.tips.is_unverified.load(Ordering::Relaxed)
-    }
-
-    fn set_peer_anchors(&self, anchors: Vec<PeerAnchor>, quorum_size: usize) {
-        *self.tips.peer_anchors.lock() = PeerAnchors { anchors, quorum_size };
-    }
-
-    fn subscribe_confirmed_blocks(&self) -> Option<Subscription<Block>> {
-        let mut receiver = self.blocks.confirmed_blocks.subscribe();
-        let convert_error = |error: RecvError| create_error(error.to_string());
-        Some(self.create_subscription(move |_| receiver.blocking_recv().map_err(convert_error)))
-    }
-
-    fn get_market_price(&self) -> u64 {
-        self.market_price.get_price()
-    }
-
-    fn needs_peer_price(&self) -> bool {
-        self.market_price.is_stale()
-    }
-
-    fn set_peer_price(&self, price: u64) {
-        self.market_price.store_price(price);
-    }
-
-    fn list_own_prices(&self) -> Vec<OwnPrice> {
-        self.market_price.list_own_prices()
-    }
-
-    fn needs_own_prices(&self) -> bool {
-        self.market_price.get_price() > self.settings.compute_unit_price
-    }
-
-    fn add_own_prices(&self, prices: &[OwnPrice]) {
-        self.market_price.add_own_prices(prices);
-    }
-
-    fn get_table_cache(&self) -> Option<&Arc<TableCache>> {
-        Some(&self.tables)
-    }
-
-    fn read_balances(&self, addresses: &[Address]) -> Result<Option<Vec<Balance>>, LedgerError> {
-        // A node that trails, or replays its ledger, shows an account from before its funding.
-        let bank = self.runtime.block_on(self.tips.wait_for_bank(|_| true));
-        let (min_slot, mut balances) = (bank.position.solana_slot.saturating_sub(MAX_BALANCE_AGE_SLOTS), Vec::new());
-        for chunk in addresses.chunks(MAX_ACCOUNTS_PER_CALL) {
-            let accounts = self.runtime.block_on(self.pool.read_accounts(chunk, min_slot))?;
-            let solana_slot = accounts.context.slot;
-            let entries = chunk.iter().zip(accounts.value);
-            balances.extend(entries.map(|(&address, account)| Balance {
-                address,
-                lamports: account.lamports,
-                solana_slot,
-            }));
-        }
-        Ok(Some(balances))
-    }
-
-    fn start_simulation(&self, unsigned_bytes: Vec<u8>, deadline: Instant, handle_result: SimulationHandler) {
-        let (pool, permits) = (Arc::clone(&self.pool), Arc::clone(&self.simulation_permits));
-        self.runtime.spawn(async move {
-            let simulation = async {
-                let _permit = permits.acquire().await;
-                let result = simulate_transaction(&pool, &unsigned_bytes).await;
-                result.inspect_err(|error| tracing::debug!("a simulation failed: {error}")).ok()
-            };
-            handle_result(tokio::time::timeout_at(deadline.into(), simulation).await.ok().flatten());
-        });
+    fn as_solana(&self) -> Option<&SolanaConnection> {
+        Some(self)
     }
 }

@@ -1,6 +1,6 @@
 //! Which blocks of a long downtime a recovery reads.
 
-use quorate_ledger::{Balance, LedgerConnection, LedgerError};
+use quorate_ledger::{Balance, ChainFeed, LedgerError};
 use quorate_transaction::{Account, Address};
 use quorate_types::{IntentKey, Slot};
 use serde_json::json;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use quorate_ledger::{HeightAnchor, LedgerConnection, LedgerError, PeerAnchor};
+use quorate_ledger::{ChainFeed, HeightAnchor, LedgerError, PeerAnchor};
 use quorate_types::{IntentKey, Slot};
 use serde_json::{Value, json};
 
@@ -241,7 +241,7 @@ fn node_that_has_throttled_once_precedes_a_fallback_that_is_dead_or_frozen() {
 fn confirmed_block_that_only_a_shared_fallback_calls_final_is_not_followed() {
     let fixture = Fixture::start_with_shared_fallback();
     wait_for_probes(&fixture);
-    let mut confirmed = fixture.connection.subscribe_confirmed_blocks().unwrap().messages;
+    let mut confirmed = fixture.connection.subscribe_confirmed_blocks().messages;
     let mut blocks = fixture.connection.subscribe_blocks(301).unwrap().messages;
     assert_eq!(confirmed.next().unwrap().unwrap().slot, 301);
     // The claim is too close to the own node's to be contradicted.

@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
-use quorate_ledger::{LedgerConnection, LedgerError, LinkStatus, SolanaConnection, SolanaSettings};
+use quorate_ledger::{ChainFeed, LedgerError, LinkStatus, SolanaConnection, SolanaSettings, SubmissionLink};
 use quorate_transaction::programs::CLOCK_SYSVAR;
 use quorate_transaction::{Account, Address, Hash, RENT_SYSVAR, encode_intent_address};
 use quorate_types::{IntentKey, Slot};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use quorate_ledger::{Balance, LedgerConnection, OwnPrice, TableCache};
+use quorate_ledger::{Balance, ChainFeed, OwnPrice, TableCache};
 use quorate_transaction::programs::{COMPUTE_BUDGET_PROGRAM, LOOKUP_TABLE_PROGRAM};
 use quorate_transaction::{Account, Address, TableSource, encode_lookup_table};
 use quorate_types::{IntentKey, Slot};
@@ -25,7 +25,7 @@ pub fn store_table(fixture: &Fixture, entries: &[Address], previous_length: u8, 
 /// Returns the number of entries, unless it stays below `min_length`.
 fn load_table(fixture: &Fixture, min_length: usize) -> Option<usize> {
     let (sender, receiver) = std::sync::mpsc::channel();
-    let cache = fixture.connection.get_table_cache().unwrap();
+    let cache = fixture.connection.get_table_cache();
     cache.load_tables(
         vec![TABLE],
         move |tables| tables[0].len() >= min_length,
@@ -47,7 +47,7 @@ fn entries_count_from_the_finalized_block_after_their_own() {
 #[test]
 fn deactivated_table_is_not_pinned_but_serves_earlier_pins() {
     let fixture = Fixture::start();
-    let cache = fixture.connection.get_table_cache().unwrap();
+    let cache = fixture.connection.get_table_cache();
     store_table(&fixture, &[WATCHED; 3], 0, 100);
     wait_until(|| load_table(&fixture, 0) == Some(3));
     fixture.chain.lock().accounts.clear();
@@ -64,7 +64,7 @@ fn table_that_is_first_read_after_its_deactivation_serves_earlier_pins() {
     account.data = [&account.data[..4], &convert_to_slot(290).to_le_bytes(), &account.data[12..]].concat().into();
     drop(chain);
     wait_until(|| load_table(&fixture, 0) == Some(0));
-    assert_eq!(fixture.connection.get_table_cache().unwrap().find_entries(&TABLE, 3).unwrap().len(), 3);
+    assert_eq!(fixture.connection.get_table_cache().find_entries(&TABLE, 3).unwrap().len(), 3);
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn new_tables_are_read_ahead_of_waiting_blocks_with_one_request_each() {
 fn balance_of_a_node_that_trails_is_not_used() {
     let fixture = Fixture::start();
     let expected = Balance { address: WATCHED, lamports: 332, solana_slot: convert_to_slot(332) };
-    assert_eq!(fixture.connection.read_balances(&[WATCHED]).unwrap(), Some(vec![expected]));
+    assert_eq!(fixture.connection.read_balances(&[WATCHED]).unwrap(), [expected]);
     fixture.chain.lock().confirmed_height = 300;
     assert!(fixture.connection.read_balances(&[WATCHED]).is_err());
 }
@@ -169,7 +169,7 @@ fn tables_take_the_requests_of_the_polls_at_the_lowest_rate_limit() {
     store_table(&fixture, &[WATCHED], 0, 100);
     wait_until(|| load_table(&fixture, 1).is_some());
     fixture.chain.lock().advances_with_polls = true;
-    load_table_continuously(Arc::clone(fixture.connection.get_table_cache().unwrap()));
+    load_table_continuously(Arc::clone(fixture.connection.get_table_cache()));
     // Fifty reads come with about 30 other calls, and without the precedence with about 80.
     let table_address = TABLE.to_string();
     wait_until(|| {

@@ -1,6 +1,6 @@
 //! Blocks and state.
 
-use quorate_ledger::{LedgerConnection, LedgerError};
+use quorate_ledger::{ChainFeed, LedgerConnection, LedgerError};
 use quorate_transaction::{Address, Hash, PinnedState, RefusalReason, encode_intent_address};
 use quorate_types::IntentKey;
 use serde_json::{Value, json};
@@ -117,7 +117,7 @@ fn failed_requests_end_no_subscription_and_are_reported() {
 #[test]
 fn block_is_fetched_once_and_is_final_only_after_it_is_confirmed() {
     let fixture = Fixture::start();
-    let confirmed = fixture.connection.subscribe_confirmed_blocks().unwrap().messages;
+    let confirmed = fixture.connection.subscribe_confirmed_blocks().messages;
     let blocks = fixture.connection.subscribe_blocks(301).unwrap().messages;
     assert!(confirmed.take(32).map(|block| block.unwrap().slot).eq(301..=332));
     fixture.chain.lock().finalized_height = 332;
@@ -130,7 +130,7 @@ fn block_is_fetched_once_and_is_final_only_after_it_is_confirmed() {
 #[test]
 fn confirmed_block_of_another_fork_never_becomes_final() {
     let fixture = Fixture::start();
-    let mut confirmed = fixture.connection.subscribe_confirmed_blocks().unwrap().messages;
+    let mut confirmed = fixture.connection.subscribe_confirmed_blocks().messages;
     let mut blocks = fixture.connection.subscribe_blocks(332).unwrap().messages;
     assert_eq!(confirmed.next().unwrap().unwrap().slot, 332);
     let mut chain = fixture.chain.lock();

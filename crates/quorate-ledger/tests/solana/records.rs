@@ -1,6 +1,6 @@
 //! The timestamps and epoch records of blocks, and the sending of a record.
 
-use quorate_ledger::{Block, LedgerConnection};
+use quorate_ledger::{Block, ChainFeed};
 use quorate_transaction::{Account, Address, Hash, SigningKey, build_record_transaction, parse_transaction};
 use quorate_types::{IntentKey, RecordEntry, Slot};
 use serde_json::{Value, json};

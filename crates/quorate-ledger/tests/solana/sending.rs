@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, Router};
 use parking_lot::Mutex;
-use quorate_ledger::{EndpointSettings, LedgerConnection, Route, SendFailure, Submission};
+use quorate_ledger::{ChainFeed, EndpointSettings, Route, SendFailure, Submission, SubmissionLink};
 use quorate_transaction::Address;
 use quorate_types::IntentKey;
 use serde_json::{Value, json};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use quinn::crypto::rustls::QuicServerConfig;
-use quorate_ledger::{EndpointSettings, LedgerConnection, SendFailure};
+use quorate_ledger::{EndpointSettings, SendFailure};
 use quorate_types::IntentKey;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio::net::UdpSocket;

@@ -8,13 +8,13 @@ use quorate_recovery::CatchUpStream;
 use quorate_types::ExecutorIndex;
 use quorate_wire::CatchUpFrame;
 
-use super::Tasks;
+use crate::tasks::Tasks;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Tasks {
     pub(super) fn copy_peer_prices(&self) -> ! {
-        let (connection, cluster) = (self.node.get_driver().ledger.get_connection(), self.node.get_cluster());
+        let (connection, cluster) = (self.get_solana(), self.node.get_cluster());
         loop {
             std::thread::sleep(ROUND_INTERVAL);
             // A copy from a silent peer would take the whole timeout.
@@ -36,8 +36,8 @@ impl Tasks {
         }
     }
 
-    pub(super) fn serve_market_price(&self, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let connection = self.node.get_driver().ledger.get_connection();
+    pub(in crate::tasks) fn serve_market_price(&self, stream: &mut impl CatchUpStream) -> io::Result<()> {
+        let connection = self.find_solana()?;
         let price = (!connection.needs_peer_price()).then(|| connection.get_market_price());
         block_on(stream.send_frame(CatchUpFrame::MarketPrice(price)))
     }

@@ -13,7 +13,7 @@ use quorate_recovery::CatchUpStream;
 use quorate_types::ExecutorIndex;
 use quorate_wire::CatchUpFrame;
 
-use super::Tasks;
+use crate::tasks::Tasks;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// An unknown price needs over 7 s to reach the default percentile of 150 blocks.
@@ -23,7 +23,7 @@ const STORE_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Tasks {
     pub(super) fn copy_own_prices(&self) -> ! {
-        let (connection, cluster) = (self.node.get_driver().ledger.get_connection(), self.node.get_cluster());
+        let (connection, cluster) = (self.get_solana(), self.node.get_cluster());
         let mut next_copy_times = HashMap::new();
         loop {
             std::thread::sleep(CHECK_INTERVAL);
@@ -43,7 +43,7 @@ impl Tasks {
     /// The file has no times, so its prices count as paid at the start.
     pub(super) fn store_own_prices(&self) -> ! {
         let driver = self.node.get_driver();
-        let (connection, directory) = (driver.ledger.get_connection(), &driver.disk.directory);
+        let (connection, directory) = (self.get_solana(), &driver.disk.directory);
         let mut stored = directory.read_own_prices().unwrap_or_default();
         connection.add_own_prices(&Vec::from_iter(stored.iter().map(|&price| OwnPrice { price, age_ms: 0 })));
         loop {
@@ -70,8 +70,8 @@ impl Tasks {
         }
     }
 
-    pub(super) fn serve_own_prices(&self, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let prices = self.node.get_driver().ledger.get_connection().list_own_prices();
+    pub(in crate::tasks) fn serve_own_prices(&self, stream: &mut impl CatchUpStream) -> io::Result<()> {
+        let prices = self.find_solana()?.list_own_prices();
         block_on(stream.send_frame(CatchUpFrame::OwnPrices(prices.iter().map(|own| (own.price, own.age_ms)).collect())))
     }
 }

@@ -9,7 +9,7 @@ use quorate_recovery::CatchUpStream;
 use quorate_types::ExecutorIndex;
 use quorate_wire::CatchUpFrame;
 
-use super::Tasks;
+use crate::tasks::Tasks;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -21,11 +21,11 @@ impl Tasks {
             let (view, mut anchors) = (self.node.get_view(), Vec::new());
             // A copy from a silent peer would take the whole timeout.
             for peer in cluster.iter_nearest_peers(cluster.peers - view.overdue) {
-                if ledger.get_connection().needs_peer_anchors()
+                if self.get_solana().needs_peer_anchors()
                     && let Ok(Some(anchor)) = self.fetch_height_anchor(peer)
                 {
                     anchors.push(PeerAnchor { anchor, independent_fallbacks: ledger.list_independent_fallbacks(peer) });
-                    ledger.get_connection().set_peer_anchors(anchors.clone(), cluster.get_quorum_size());
+                    self.get_solana().set_peer_anchors(anchors.clone(), cluster.get_quorum_size());
                 }
             }
         }
@@ -40,8 +40,8 @@ impl Tasks {
         Ok(anchor.map(|(height, blockhash)| HeightAnchor { height, blockhash: blockhash.into() }))
     }
 
-    pub(super) fn serve_height_anchor(&self, stream: &mut impl CatchUpStream) -> io::Result<()> {
-        let anchor = self.node.get_driver().ledger.get_connection().get_height_anchor();
+    pub(in crate::tasks) fn serve_height_anchor(&self, stream: &mut impl CatchUpStream) -> io::Result<()> {
+        let anchor = self.find_solana()?.get_height_anchor();
         let anchor = anchor.map(|anchor| (anchor.height, anchor.blockhash.to_bytes()));
         block_on(stream.send_frame(CatchUpFrame::HeightAnchor(anchor)))
     }
