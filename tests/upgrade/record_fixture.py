@@ -1,12 +1,13 @@
-"""Records the directory of a `quorate dev` cluster of a released binary, for crates/quorate/tests/dev.rs.
+"""Records the directory of a `quorate dev` cluster of a released binary, for crates/quorate/tests/migration.
 
-    python tests/upgrade/record_fixture.py BINARY tests/upgrade/COMMIT.tar.gz
+    python tests/upgrade/record_fixture.py BINARY tests/upgrade/VERSION.tar.gz
 
-The cluster answers some intents, and is then killed with others in flight. The archive holds the directory `cluster`,
-with keys that protect nothing, and `expected.json`. This script, as of commit b289f67, recorded fdfd5ff.
+The cluster has a cap, answers some intents, and is then killed under load. The archive holds the directory `cluster`,
+with keys that protect nothing, and `expected.json`. The archives before 0.4.0 have three executors and no cap.
 """
 
 import hashlib
+import itertools
 import json
 import os
 import signal
@@ -16,6 +17,7 @@ import tarfile
 import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -24,11 +26,14 @@ from solders.pubkey import Pubkey
 TOPOLOGY = """
 name = 'pair'
 local_rtt_ms = 0.5
-regions = { east = { executor_count = 2, ledger_rtt_ms = 2 }, west = { executor_count = 1, ledger_rtt_ms = 2 } }
+regions = { east = { executor_count = 3, ledger_rtt_ms = 2 }, west = { executor_count = 2, ledger_rtt_ms = 2 } }
 link = [{ regions = ['east', 'west'], rtt_ms = 10 }]
 """
 RECIPIENT = "4vJ9JU1bJJE96FWSJKvHsmmFADCg4gpZQff4P3bkLKi"
 SLOT_S = 0.4
+# The period lasts until 2128.
+CAP = "period_s = 5_000_000_000\nmax_transfer_lamports_per_period = 1_000_000\n"
+LOAD_THREAD_COUNT = 6
 
 
 def post_json(url: str, body: object, token: str = "") -> Any:
@@ -50,7 +55,18 @@ def fire_transfer(cluster: Any, intent_id: str, wait_ms: int = 20_000, **fields:
     transfer = {"program_id": "1" * 32, "accounts": accounts, "data": "AgAAAOgDAAAAAAAA"}
     intent = {"intent_id": intent_id, "action": {"kind": "instructions", "instructions": [transfer]}, **fields}
     url = f"{cluster['executors'][0]['http_url']}/v1/intents?wait_ms={wait_ms}"
-    return {"request": intent, "answer": post_json(url, intent, cluster["api_token"])}
+    try:
+        return {"request": intent, "answer": post_json(url, intent, cluster["api_token"])}
+    except OSError:
+        return {"request": intent, "answer": None}
+
+
+def fire_until_killed(cluster: Any, prefix: str) -> list[Any]:
+    def fire_next(index: int) -> Any:
+        time.sleep(0.03)
+        return fire_transfer(cluster, f"{prefix}/{index}", 50, triggered_at_ms=int(time.time() * 1000))
+
+    return list(itertools.takewhile(lambda entry: entry["answer"], map(fire_next, itertools.count())))
 
 
 def read_cursor(cluster: Any) -> str:
@@ -68,11 +84,18 @@ def run_scenario(binary: str, directory: Path) -> dict[str, object]:
     def run_command(name: str, *arguments: str) -> None:
         subprocess.run([binary, name, "--data-dir", directory, *arguments], check=True)
 
+    for executor in cluster["executors"]:
+        path = Path(executor["config"])
+        path.write_text(path.read_text().replace("[limits]\n", f"[limits]\n{CAP}"))
+    time.sleep(3)
     answered = [fire_transfer(cluster, f"landed/{index}", window_ms=2_000) for index in range(5)]
     answered.append(fire_transfer(cluster, f"@{call_ledger(cluster, 'getSlot')}:bound", window_ms=2_000))
     answered.append(fire_transfer(cluster, "late", triggered_at_ms=int(time.time() * 1000) - 10_000))
     time.sleep(3)
     cursor = read_cursor(cluster)
+    pool = ThreadPoolExecutor(LOAD_THREAD_COUNT)
+    loads = [pool.submit(fire_until_killed, cluster, f"load/{index}") for index in range(LOAD_THREAD_COUNT)]
+    time.sleep(2)
     # The store syncs once a second, so these outcomes may be in the log alone.
     answered += [fire_transfer(cluster, f"logged/{index}", window_ms=2_000) for index in range(3)]
     run_command("fault", "ledger_loss", "--submission-loss-percent", "100")
@@ -88,12 +111,15 @@ def run_scenario(binary: str, directory: Path) -> dict[str, object]:
     for executor in cluster["executors"]:
         os.kill(executor["pid"], signal.SIGKILL)
     time.sleep(2 * SLOT_S)
+    for entry in (entry for load in loads for entry in load.result()):
+        (in_flight if entry["answer"]["status"] == "pending" else answered).append(entry)
     for entry in in_flight:
         key = hashlib.sha256(entry.pop("answer")["intent_id"].encode()).digest()[:16]
         landings = call_ledger(cluster, "getSignaturesForAddress", str(Pubkey(key + b"quorate.intent.1")))
         entry["signature"] = landings[0]["signature"] if landings else None
+    landings = call_ledger(cluster, "getSignaturesForAddress", cluster["fee_payer"])
     os.kill(cluster["ledger"]["pid"], signal.SIGKILL)
-    return {"directory": str(directory), "cursor": cursor, "answered": answered, "in_flight": in_flight}
+    return {"cursor": cursor, "answered": answered, "in_flight": in_flight, "landing_count": len(landings)}
 
 
 def filter_member(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
