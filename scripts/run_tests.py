@@ -51,16 +51,20 @@ class Suite:
     # The arguments that select one of up to `max_shard_count` parts.
     shard_arguments: str = ""
     max_shard_count: int = 1
-    core_count: int = CLUSTER_CORE_COUNT
+    # It installs a package, so it runs outside a network namespace.
+    needs_registry: bool = False
 
-    def list_jobs(self, prefix: str) -> list[Job]:
-        count = self.max_shard_count if 2 * self.core_count <= CORE_COUNT else 1
-        cores = min(self.core_count, CORE_COUNT)
+    def get_command(self, can_isolate: bool) -> str:
+        return f"scripts/run-isolated {self.command}" if can_isolate and not self.needs_registry else self.command
+
+    def list_jobs(self, can_isolate: bool) -> list[Job]:
+        count = self.max_shard_count if CORE_COUNT >= 2 * CLUSTER_CORE_COUNT else 1
+        command, cores = self.get_command(can_isolate), min(CLUSTER_CORE_COUNT, CORE_COUNT)
         return [
             Job(
                 self.name if count == 1 else f"{self.name}-{index}",
-                f"{prefix} {self.command} {self.shard_arguments.format(index=index, count=count, cores=cores)}",
-                self.core_count,
+                f"{command} {self.shard_arguments.format(index=index, count=count, cores=cores)}",
+                CLUSTER_CORE_COUNT,
             )
             for index in range(1, count + 1)
         ]
@@ -70,11 +74,17 @@ class Suite:
 SUITES = [
     Suite("solana", "scripts/test-solana -p no:cacheprovider", [BUILD, PACKAGES, VALIDATOR], PYTEST_SHARD, 4),
     Suite("audit", ".venv/bin/python tests/audit/run_audit.py", [BUILD, PACKAGES]),
-    Suite("simulator", f"{NEXTEST} -E '{SIMULATOR_TESTS}'", [BUILD], NEXTEST_SHARD, 2),
+    Suite(
+        "simulator",
+        f"env RAYON_NUM_THREADS={CLUSTER_CORE_COUNT} nice {NEXTEST} -E '{SIMULATOR_TESTS}'",
+        [BUILD],
+        NEXTEST_SHARD,
+        2,
+    ),
     Suite("cluster", f"{NEXTEST} -E '{CLUSTER_TESTS}'", [BUILD], NEXTEST_SHARD, 16),
-    Suite("python", f"{PYTEST} sdk/python", [BUILD, PACKAGES]),
+    Suite("python", f"{PYTEST} sdk/python", [BUILD, PACKAGES], needs_registry=True),
     Suite("interop", f"{PYTEST} tests/interop", [BUILD, PACKAGES], PYTEST_SHARD, 2),
-    Suite("typescript", "npm --prefix sdk/typescript test", [BUILD, PACKAGES]),
+    Suite("typescript", "npm --prefix sdk/typescript test", [BUILD, PACKAGES], needs_registry=True),
     Suite("unit", f"{NEXTEST} -E 'not ({CLUSTER_TESTS} | {SIMULATOR_TESTS})'", [BUILD], NEXTEST_SHARD, 2),
     Suite("interface", f"{PYTEST} tests/audit", [BUILD, PACKAGES]),
     Suite("web3js", "npm --prefix tests/interop/web3js test", [BUILD, PACKAGES]),
@@ -112,11 +122,10 @@ def main() -> int:
     failed_names += [f"{suite.name} (not run)" for suite in suites if suite not in runnable]
     # Only the validator requires a network namespace, which a container may not permit.
     can_isolate = subprocess.run([REPOSITORY / "scripts/run-isolated", "true"], capture_output=True).returncode == 0
-    prefix = "scripts/run-isolated" if can_isolate else ""
     if runner_arguments is not None and runnable:
-        command = f"{prefix} {runnable[0].command} {shlex.join(runner_arguments)}"
+        command = f"{runnable[0].get_command(can_isolate)} {shlex.join(runner_arguments)}"
         return subprocess.run(["bash", "-c", command], cwd=REPOSITORY).returncode
-    failed_names += run_jobs([job for suite in runnable for job in suite.list_jobs(prefix)], log_directory)
+    failed_names += run_jobs([job for suite in runnable for job in suite.list_jobs(can_isolate)], log_directory)
     if failed_names:
         print(f"\nFailed after {time.monotonic() - started_at:.0f} s: {', '.join(failed_names)}")
         return 1
