@@ -155,6 +155,26 @@ fn bench_checks_a_run_with_a_restart_and_removes_its_directory() {
 }
 
 #[test]
+fn fees_of_bots_with_their_own_tokens_stay_within_a_cap_that_refuses_intents() {
+    let fixture = Fixture::new("has_caps = true");
+    let arguments = "bench --workload workload.toml --report report.json --work-dir runs --rate 300 --token-per-bot";
+    assert_success(fixture.create_command(arguments).arg("--cap-factor=0.1").output().unwrap());
+
+    let report = fixture.read_report();
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+    assert!(
+        report["refusal_counts"]["period_limit_exceeded"].as_u64().is_some_and(|count| count > 0),
+        "{}",
+        report["refusal_counts"]
+    );
+    let fees = &report["period_fees"][0];
+    assert!(
+        (1..=fees["max_lamports"].as_u64().unwrap()).contains(&fees["landed_lamports"].as_u64().unwrap()),
+        "{fees}"
+    );
+}
+
+#[test]
 fn histories_of_three_generators_merge_into_one_report() {
     let fixture = Fixture::new("");
     let mut options = ClusterOptions::new(fixture.get_path("cluster"), Topology::find_built_in("global").unwrap());

@@ -84,6 +84,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
     let generator = Generator::connect(GeneratorSettings {
         workload: &workload,
         client_configs,
+        bot_tokens: Vec::new(),
         direct_addresses: None,
         protocol: arguments.protocol,
         clock,
@@ -109,7 +110,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
         is_finished.store(true, Ordering::Relaxed);
         result.and(sampler.join().expect("the clock sampler does not panic"))
     })?;
-    let progress = run.get_persistent_state();
+    let progress = run.get_progress();
     run.finish()?;
     println!("calls: {progress}\nhistory: {}", arguments.history.display());
     ensure!(!is_cancelled.load(Ordering::Relaxed), "interrupted; the history holds the calls so far");
@@ -119,7 +120,7 @@ pub fn run_load(arguments: &LoadArguments) -> anyhow::Result<()> {
 fn print_progress(run: &Run, clock: Clock, origin_us: i64, is_finished: &AtomicBool) {
     let mut time_us = origin_us;
     while sleep_until(clock, time_us, is_finished) {
-        eprintln!("{:7.1} s  {}", (time_us - origin_us) as f64 / 1e6, run.get_persistent_state());
+        eprintln!("{:7.1} s  {}", (time_us - origin_us) as f64 / 1e6, run.get_progress());
         time_us += PROGRESS_INTERVAL_US;
     }
 }

@@ -12,9 +12,12 @@ use crate::load::clock::convert_ms_to_us;
 use crate::load::schedule::compute_burst_rate_between;
 use crate::load::workload::Workload;
 
-/// The time that a restarted executor has to become ready, once it can reach enough peers. Both are the product's targets.
+/// The time that a restarted executor has to become ready, once it can reach enough peers. All are the product's targets.
 const MAX_RECOVERY_US: i64 = 2_000_000;
 const MAX_COLD_START_US: i64 = 5_000_000;
+/// If a fault still keeps a peer away then, a start also waits for an epoch record, and a cold start for old transactions to expire.
+const MAX_PARTIAL_RECOVERY_US: i64 = 2_500_000;
+const MAX_PARTIAL_COLD_START_US: i64 = 7_000_000;
 /// The most bytes between regions that an intent may cost. A cap that leaves an executor its even share excuses nothing.
 const INTER_REGION_BYTES_PER_INTENT: f64 = 1000.0;
 /// The last slot with wrong prices is the bots' pin until the next one has been published and has reached them.
@@ -102,7 +105,13 @@ impl<'a> Availability<'a> {
             let recovery = Interval { start_us, end_us: start_us + MAX_RECOVERY_US };
             let restarts = index.restarts.iter().filter(|(_, other)| other.overlaps(recovery));
             let running = restarts.fold(topology.get_all_executors() - executor, |running, (peer, _)| running - *peer);
-            start_us + if running.len() < topology.get_quorum_size() { MAX_COLD_START_US } else { MAX_RECOVERY_US }
+            let [limit_us, partial_limit_us] = match running.len() < topology.get_quorum_size() {
+                true => [MAX_COLD_START_US, MAX_PARTIAL_COLD_START_US],
+                false => [MAX_RECOVERY_US, MAX_PARTIAL_RECOVERY_US],
+            };
+            let mut faults = self.find_effects(Interval { start_us: start_us + limit_us, end_us: start_us + limit_us });
+            let lacks_peer = faults.any(|fault| self.is_disabling(fault) && !(fault.targets - executor).is_empty());
+            start_us + if lacks_peer { partial_limit_us } else { limit_us }
         };
         let mut end_us = compute_end_us(restart.start_us);
         loop {

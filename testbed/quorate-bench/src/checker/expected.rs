@@ -7,12 +7,13 @@ use std::collections::HashSet;
 use std::sync::OnceLock;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use bytes::Bytes;
 use quorate_simulated_ledger::market::{AccountClass, Market, SAMPLE_POSITION_COUNT, corrupt_prices};
 use quorate_simulated_ledger::store::matches_stored_digest;
 use quorate_transaction::{
     Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body, parse_transaction,
 };
-use quorate_types::{Request, RequestFlags, Slot};
+use quorate_types::{IntentKey, Request, RequestFlags, Slot};
 
 use crate::checker::evidence::Arrival;
 use crate::load::history::RequestContent;
@@ -35,6 +36,11 @@ fn has_valid_signature(bytes: &[u8]) -> bool {
     let transaction = parse_transaction(bytes).expect("the builder's output is well-formed");
     let key = UnparsedPublicKey::new(&ED25519, transaction.fee_payer.to_bytes());
     key.verify(transaction.message, &transaction.signature.0).is_ok()
+}
+
+/// Returns a request whose fields other than the arguments do not change the bytes.
+pub(crate) fn create_request(key: IntentKey, pinned_slot: Slot, body: Bytes) -> Request {
+    Request { key, pinned_slot, deadline_ms: 0, flags: RequestFlags::default(), token: None, body }
 }
 
 impl ExpectedTransactions {
@@ -97,14 +103,7 @@ impl ExpectedTransactions {
         };
         let state = base_state.derive_next(&update).expect("a base state precedes its slot");
         let body = encode_body(&action, &TransactionOptions::default()).expect("generated actions are valid");
-        let request = Request {
-            key: arrival.key,
-            pinned_slot: slot,
-            deadline_ms: 0,
-            flags: RequestFlags::default(),
-            token: None,
-            body,
-        };
+        let request = create_request(arrival.key, slot, body);
         let Ok(message) = self.builder.build_message(&request, &state) else { return false };
         let built = message.attach_signature(arrival.signature);
         matches_stored_digest(&built.bytes, arrival.digest) && has_valid_signature(&built.bytes)

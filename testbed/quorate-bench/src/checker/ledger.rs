@@ -9,6 +9,7 @@ use quorate_simulated_ledger::{LedgerRecords, RPC_SENDER_INDEX};
 use quorate_transaction::{Address, MessageBuilder, StrategyRegistry};
 use quorate_types::IntentKey;
 
+use crate::checker::caps::FeeCounter;
 use crate::checker::evidence::{Arrival, Verdict};
 use crate::checker::expected::ExpectedTransactions;
 use crate::checker::report::CheckReport;
@@ -33,13 +34,20 @@ pub fn check_ledger(
         config.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
     let builder = builder.with_default_schedule(schedule.collect())?;
     let market = Market::new(records.genesis.seed, records.genesis.account_count as usize);
-    let slot_end_times_us =
-        records.read_slot_end_times_ns()?.into_iter().map(|time_ns| (time_ns / 1000) as i64).collect();
+    let slot_end_times_ns = records.read_slot_end_times_ns()?;
+    let slot_end_times_us = slot_end_times_ns.iter().map(|time_ns| (time_ns / 1000) as i64).collect();
     let expected = ExpectedTransactions::new(market, builder, settings.max_blockhash_age as usize, slot_end_times_us);
     let record_payer = config.record_payer.address.0.into();
-    let convert = |arrival| convert_arrival(arrival, &record_payer);
-    let arrivals = records.read_arrivals()?.filter_map(|arrival| arrival.map(convert).transpose());
-    check_arrivals(options, &expected, arrivals)
+    let mut fees =
+        FeeCounter::new(&config.limits, settings.max_blockhash_age - settings.lifetime_slots, &slot_end_times_ns);
+    let mut convert = |arrival| {
+        fees.add_arrival(&arrival);
+        convert_arrival(arrival, &record_payer)
+    };
+    let arrivals = records.read_arrivals()?.filter_map(|arrival| arrival.map(&mut convert).transpose());
+    let mut report = check_arrivals(options, &expected, arrivals)?;
+    report.set_period_fees(fees.list_periods());
+    Ok(report)
 }
 
 /// Returns `None` for a transaction that came through JSON-RPC, which executors do not use, and for an epoch record.

@@ -4,6 +4,7 @@
 //! executor says about itself.
 
 mod availability;
+mod caps;
 mod certificate;
 mod clock_offset;
 mod deadline;
@@ -20,9 +21,11 @@ mod summary;
 mod timeline;
 mod violation;
 
+pub use caps::PeriodFees;
 pub use clock_offset::ClockSummary;
 pub use evidence::{Arrival, Verdict};
 pub use expected::ExpectedTransactions;
+pub(crate) use expected::create_request;
 pub use latency::Percentiles;
 pub use ledger::check_ledger;
 pub use report::{CheckReport, KindReport, RegionReport, SecondReport, compute_mean};

@@ -6,6 +6,7 @@ use crate::load::workload::KindShares;
 use indexmap::IndexMap;
 use serde::Serialize;
 
+use crate::checker::caps::PeriodFees;
 use crate::checker::clock_offset::ClockSummary;
 use crate::checker::intent::RunContext;
 use crate::checker::latency::{LatencyDistribution, Percentiles};
@@ -64,6 +65,8 @@ pub struct CheckReport {
     pub clocks: BTreeMap<String, ClockSummary>,
     /// Histories whose generator did not finish, and which therefore lack its last requests.
     pub incomplete_history_count: usize,
+    /// Empty without a cap on the cluster's fees.
+    pub period_fees: Vec<PeriodFees>,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -199,7 +202,17 @@ impl CheckReport {
             pin_age_slots: compute_mean(figures.pin_age_sum_slots as f64, intent_count),
             clocks: BTreeMap::new(),
             incomplete_history_count: 0,
+            period_fees: Vec::new(),
             seconds,
         }
+    }
+
+    pub(crate) fn set_period_fees(&mut self, periods: Vec<PeriodFees>) {
+        for violation in periods.iter().filter_map(PeriodFees::find_violation) {
+            self.violation_count += 1;
+            *self.violation_counts.entry(violation.kind).or_default() += 1;
+            self.violations.push(violation);
+        }
+        self.period_fees = periods;
     }
 }

@@ -114,6 +114,10 @@ impl Summary<'_> {
         ];
         let counts = refusals.chain(others.map(|(label, count)| (label.to_owned(), count)));
         counts.filter(|(_, count)| *count > 0).try_for_each(|(label, count)| writeln!(output, "{label}: {count}"))?;
+        for fees in &report.period_fees {
+            let percent = 100.0 * fees.landed_lamports as f64 / fees.max_lamports as f64;
+            writeln!(output, "fees: {} lamports in one period, {percent:.1}% of the cap", fees.landed_lamports)?;
+        }
         report.clocks.iter().try_for_each(|(region, clock)| {
             writeln!(
                 output,

@@ -29,6 +29,8 @@ pub enum ViolationKind {
     SubmittedButNotLanded,
     /// A `submitted` answer has a wrong slot or conflict flag.
     WrongAnswerField,
+    /// The fees of one period's landings exceed the cluster's cap.
+    CapExceeded,
 }
 
 impl ViolationKind {
@@ -45,6 +47,7 @@ impl ViolationKind {
             | Self::SubmittedButNotLanded
             | Self::WrongAnswerField => 4,
             Self::PartitionedSubmission => 5,
+            Self::CapExceeded => 6,
         }
     }
 }
@@ -53,7 +56,7 @@ impl ViolationKind {
 pub struct Violation {
     pub promise: u8,
     pub kind: ViolationKind,
-    /// The id, or `key:HEX` if no history has the intent.
+    /// The id, or `key:HEX` if no history has the intent, or `period:START` for a cap.
     pub intent_id: String,
     pub detail: String,
 }

@@ -1,5 +1,6 @@
 //! `quorate bench`: a workload on a fresh local cluster.
 
+mod caps;
 mod cpu_ticks;
 mod faults;
 mod monitor;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use quorate_cluster::{ClusterOptions, LocalCluster};
+use quorate_config::check_range;
 use quorate_scheduling::{CpuList, set_background_cpus, set_process_cpus};
 use quorate_simulated_ledger::LedgerRecords;
 pub use report::BenchReport;
@@ -52,6 +54,12 @@ pub struct BenchOptions {
     /// Leaves all threads to the scheduler. By default they are pinned if the machine is idle and has enough cores.
     #[arg(long)]
     pub no_pinning: bool,
+    /// Gives each bot an API token of its own. By default all share one.
+    #[arg(long)]
+    pub token_per_bot: bool,
+    /// With `has_caps`: the caps as a multiple of the run's expected fees. Below 1 they refuse intents.
+    #[arg(long, default_value_t = 2.0)]
+    pub cap_factor: f64,
     /// Runs the executors from this binary.
     #[arg(long, value_name = "FILE")]
     pub executor_binary: Option<PathBuf>,
@@ -105,7 +113,7 @@ impl Session<'_> {
     }
 }
 
-/// Runs `workload`, checks every intent and returns the report. PersistentState goes to standard error.
+/// Runs `workload`, checks every intent and returns the report. Progress goes to standard error.
 pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<BenchReport> {
     let is_cancelled = register_cancellation()?;
     let directory = RunDirectory::create(&options.work_dir, options.keep)?;
@@ -134,6 +142,7 @@ pub fn run_bench(workload: &Workload, options: &BenchOptions) -> anyhow::Result<
     let generator = Generator::connect(GeneratorSettings {
         workload,
         client_configs,
+        bot_tokens: cluster.load_bot_tokens()?,
         direct_addresses,
         protocol: options.protocol,
         clock,
@@ -200,6 +209,13 @@ fn create_cluster_options(
     cluster.input_skew_fraction = workload.load.input_skew_fraction;
     cluster.preloaded_intent_count = workload.load.preloaded_intent_count;
     cluster.load_shim = workload.faults.iter().any(|scheduled| scheduled.fault.kind.needs_shim());
+    if options.token_per_bot {
+        cluster.bot_token_count = workload.get_region_count() * workload.load.clients_per_region;
+    }
+    if workload.load.has_caps {
+        check_range("--cap-factor", options.cap_factor, 0.001..=1000.0)?;
+        cluster.limits = caps::create_capped_limits(workload, &cluster.list_token_names(), options.cap_factor)?;
+    }
     cluster.executor_program.clone_from(&options.executor_binary);
     cluster.ledger_arguments = LEDGER_ARGUMENTS.map(str::to_owned).into();
     cluster.ledger_arguments.extend_from_slice(&options.ledger_arguments);

@@ -117,7 +117,7 @@ fn sample_usage(session: &Session, run: &Run) -> anyhow::Result<Option<(Totals, 
         let rss_bytes = totals.processes.iter().map(|process| (process.name.clone(), process.rss_bytes)).collect();
         samples.push(MemorySample { second, rss_bytes });
         if second >= next_progress_s {
-            session.print_progress(run.get_persistent_state());
+            session.print_progress(run.get_progress());
             next_progress_s += progress_interval_s;
         }
         if second >= duration_s {

@@ -127,6 +127,30 @@ fn executors_that_never_become_ready_are_excused_only_for_the_time_of_a_cold_sta
 }
 
 #[test]
+fn start_while_a_peer_stays_down_is_excused_for_its_longer_wait() {
+    let cases = [
+        (&["us-east-1"][..], 3_400.0, false),
+        (&["us-east-1"], 3_600.0, true),
+        (&["us-east-1", "us-east-2", "eu-central-1", "eu-central-2"], 7_900.0, false),
+        (&["us-east-1", "us-east-2", "eu-central-1", "eu-central-2"], 8_100.0, true),
+    ];
+    for (names, time_ms, expected) in cases {
+        let is_counted = is_miss_counted(time_ms, |scenario| {
+            scenario.timeline.restarts.extend(names.iter().map(|&name| Restart {
+                executor: name.into(),
+                started_at_ms: ORIGIN_MS + 1000.0,
+                ended_at_ms: ORIGIN_MS + 60_000.0,
+                is_ready: false,
+            }));
+            scenario.add_fault(FaultKind::Kill, &["ap-northeast"], 0.0, 20_000.0);
+            // The quorum then needs us-east-1.
+            scenario.add_fault(FaultKind::Pause, &["eu-central-1"], time_ms.max(3_550.0), 10_000.0);
+        });
+        assert_eq!(is_counted, expected, "names={names:?}, time_ms={time_ms}");
+    }
+}
+
+#[test]
 fn dropped_submission_is_checked_like_an_arrival() {
     let cases = [
         (EU_CENTRAL_1, 1041.0, &[][..]),

@@ -12,7 +12,7 @@ use quorate_config::{
 use super::ClusterOptions;
 use crate::network::NetworkLayout;
 
-const TOKEN_NAME: &str = "testbed";
+pub(super) const TOKEN_NAME: &str = "testbed";
 const MAX_TOKEN_RATE_PER_S: u32 = 100_000_000;
 
 /// Extends the layout of `quorate init`.
@@ -106,14 +106,15 @@ impl ClusterDirectory {
     fn create_cluster(&self, options: &ClusterOptions, network: &NetworkLayout) -> Result<()> {
         let mut plan = ClusterPlan::new(options.topology.clone(), network.executors.clone());
         plan.settings = options.settings.clone();
-        plan.limits = quorate_simulated_ledger::market::get_testbed_limits();
+        plan.limits = options.limits.clone();
         if let Some(validator) = &options.validator {
             let ledger = validator.update_config(None, network.ledger_rpc_address, &options.settings);
             plan.executors.iter_mut().for_each(|executor| executor.ledger = ledger.clone());
             plan.limits.allowed_programs = SolanaConfig::list_default_programs();
         }
         let max_requests_per_s = options.token_rate_per_s.unwrap_or(MAX_TOKEN_RATE_PER_S);
-        plan.tokens.push(TokenGrant { name: TOKEN_NAME.into(), scopes: Scope::ALL.into(), max_requests_per_s });
+        let create_grant = |name| TokenGrant { name, scopes: Scope::ALL.into(), max_requests_per_s };
+        plan.tokens.extend(options.list_token_names().into_iter().map(create_grant));
         let cluster = initialize_cluster(&plan, self.get_root())?;
         if options.preloaded_intent_count > 0 {
             super::preload::preload_intents(&cluster.configs, options.preloaded_intent_count)?;

@@ -26,7 +26,7 @@ pub use description::{CloneDescription, ClusterDescription, ExecutorDescription,
 pub(crate) use directory::ClusterDirectory;
 pub use options::ClusterOptions;
 use parking_lot::{Mutex, MutexGuard};
-use quorate_config::{ClientConfig, ExecutorConfig, Topology};
+use quorate_config::{ClientConfig, ClusterLayout, ExecutorConfig, Token, Topology};
 use quorate_shim::ignore_missing;
 use quorate_types::{ExecutorIndex, ExecutorSet};
 use supervisor::{Supervisor, resolve_program};
@@ -105,6 +105,16 @@ impl LocalCluster {
     pub fn get_client_config(&self, region_index: usize) -> Result<ClientConfig> {
         let region = self.get_topology().get_region_name(region_index);
         Ok(ClientConfig::load(&self.directory.get_regional_client_config_path(region))?)
+    }
+
+    /// Returns the tokens that `bot_token_count` has created.
+    pub fn load_bot_tokens(&self) -> Result<Vec<Token>> {
+        let (layout, names) =
+            (ClusterLayout::new(self.directory.get_root())?, self.lock_supervisor().options.list_token_names());
+        names[1..]
+            .iter()
+            .map(|name| Ok(ClientConfig::load(&layout.get_client_config_path(name))?.load_token()?))
+            .collect()
     }
 
     pub fn get_description(&self) -> ClusterDescription {

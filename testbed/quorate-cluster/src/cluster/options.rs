@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 
 use quorate_config::{Settings, Topology};
+use quorate_simulated_ledger::market::get_testbed_limits;
+use quorate_transaction::Limits;
 
+use super::directory::TOKEN_NAME;
 use super::{CpuPlan, ValidatorOptions};
 
 #[derive(Clone, Debug)]
@@ -22,7 +25,11 @@ pub struct ClusterOptions {
     pub account_count: u32,
     /// The executors' settings. The ledger takes its slot length and age limit from them too.
     pub settings: Settings,
-    /// The limit on the token's requests at each executor. `None`: the largest that a token can have.
+    /// The limits of a new cluster. With a validator, Solana's programs replace the allowed ones.
+    pub limits: Limits,
+    /// The number of tokens that a new cluster has beside `testbed`.
+    pub bot_token_count: usize,
+    /// The limit on each token's requests at each executor. `None`: the largest that a token can have.
     pub token_rate_per_s: Option<u32>,
     /// The share of each slot during which the executors hold different newest slots.
     pub input_skew_fraction: f64,
@@ -54,6 +61,8 @@ impl ClusterOptions {
             account_count: 100_000,
             settings: Settings { shard_count: Some(shard_count), ..Settings::default() },
             topology,
+            limits: get_testbed_limits(),
+            bot_token_count: 0,
             token_rate_per_s: None,
             input_skew_fraction: 0.0,
             load_shim: false,
@@ -63,5 +72,11 @@ impl ClusterOptions {
             ledger_arguments: Vec::new(),
             cpu_plan: None,
         }
+    }
+
+    /// Returns `testbed`, and then the bots' tokens.
+    pub fn list_token_names(&self) -> Vec<String> {
+        let bot_names = (1..=self.bot_token_count).map(|number| format!("bot-{number}"));
+        [TOKEN_NAME.to_owned()].into_iter().chain(bot_names).collect()
     }
 }

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 pub use drain::{DrainPlan, RereadWindow};
-use quorate_config::{ClientConfig, Settings};
+use quorate_config::{ClientConfig, Settings, Token};
 use quorate_scheduling::get_process_cpu_count;
 use quorate_simulated_ledger::market::Market;
 use tokio::task::JoinSet;
@@ -63,6 +63,8 @@ pub struct GeneratorSettings<'a> {
     pub workload: &'a Workload,
     /// By region index; `None` for a region whose share another generator fires.
     pub client_configs: Vec<Option<ClientConfig>>,
+    /// One for each bot, in place of the configuration's token, or none.
+    pub bot_tokens: Vec<Token>,
     /// By executor index, its own API address, if the cluster runs behind the emulator. Bots of its region then connect to that address, and emulate the link's delay themselves.
     pub direct_addresses: Option<Vec<SocketAddr>>,
     pub protocol: Protocol,
@@ -90,13 +92,13 @@ pub struct Run {
 impl Generator {
     /// Returns once every bot has a pin.
     pub fn connect(settings: GeneratorSettings) -> anyhow::Result<Self> {
-        let GeneratorSettings { workload, client_configs, direct_addresses, protocol, clock } = settings;
+        let GeneratorSettings { workload, client_configs, bot_tokens, direct_addresses, protocol, clock } = settings;
         let bot_count = client_configs.iter().flatten().count() * workload.load.clients_per_region;
         let threads: Vec<_> =
             (0..choose_thread_count(workload, bot_count)?).map(BotThread::start).collect::<Result<_, _>>()?;
 
         let history = Arc::new(OnceLock::new());
-        let mut bots = Vec::new();
+        let (mut bots, mut bot_tokens) = (Vec::new(), bot_tokens.into_iter());
         for (region_index, config) in client_configs.iter().enumerate() {
             let mut connecting = Vec::new();
             if let Some(config) = config {
@@ -104,6 +106,7 @@ impl Generator {
                     let thread_index = (bots.iter().map(Vec::len).sum::<usize>() + bot_index) % threads.len();
                     let calls = call_table::CallTable::new(region_index as u8, clock, history.clone());
                     let mut options = bot::create_options(config, &workload.topology, region_index)?;
+                    options.token = bot_tokens.next().unwrap_or(options.token);
                     let timer = &threads[thread_index].timer;
                     options.connector = direct_addresses.as_ref().map(|addresses| {
                         bot::create_connector(&workload.topology, region_index, addresses, timer.clone())
@@ -173,7 +176,7 @@ impl Run {
         self.writer.get_sender()
     }
 
-    pub fn get_persistent_state(&self) -> LoadProgress {
+    pub fn get_progress(&self) -> LoadProgress {
         let mut progress = LoadProgress::default();
         self.generator.bots.iter().flatten().for_each(|bot| bot.calls.add_progress(&mut progress));
         progress
@@ -201,7 +204,7 @@ impl Run {
     /// Returns when no call is waiting, when `timeout` has passed, or when `is_cancelled` is set.
     fn wait_for_calls(&self, timeout: Duration, is_cancelled: &AtomicBool) {
         let start = Instant::now();
-        while self.get_persistent_state().waiting_count > 0
+        while self.get_progress().waiting_count > 0
             && start.elapsed() < timeout
             && !is_cancelled.load(Ordering::Relaxed)
         {

@@ -54,6 +54,7 @@ pub struct Load {
     pub redundant_fraction: f64,
     pub redundant_skew_fraction: f64,
     pub preloaded_intent_count: u64,
+    pub has_caps: bool,
 }
 
 impl Default for Load {
@@ -71,6 +72,7 @@ impl Default for Load {
             redundant_fraction: 0.0,
             redundant_skew_fraction: 0.0,
             preloaded_intent_count: 0,
+            has_caps: false,
         }
     }
 }
