@@ -92,6 +92,7 @@ export class Client {
       const onFinish = (result: Answer | Error) =>
         result instanceof Error ? reject(result) : resolve(result as FinalAnswer);
       const call = new Call(tag, encoded, "submit", deadline, now + this.#options.timeoutMs, onFinish);
+      call.hasDefaultPin = namedSlot === undefined;
       call.allowsBackups = localTimeMs <= unixTimeMs + MAX_BACKUP_LEAD_MS && windowMs <= MAX_WINDOW_MS;
       const { onProvisional } = checkKeys("options", options, ["onProvisional"]);
       call.onProvisional =

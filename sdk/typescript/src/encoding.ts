@@ -4,6 +4,7 @@
  * The generated messages are encoded by reflection, which is several times slower than writing the fields directly.
  */
 
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import protobuf, { type Writer } from "protobufjs/minimal.js";
 
 import { createFieldError, describeMismatch, RejectedError } from "./errors.js";
@@ -117,6 +118,12 @@ export function encodeSubmit(tag: number, intent: Intent, triggeredAtMs: number,
     throw new RejectedError(413, "request_too_large", detail);
   }
   return encoded;
+}
+
+export function replaceDefaultPin(encoded: Uint8Array, defaultPinSlot: number): Uint8Array {
+  const batch = fromBinary(CallBatchSchema, encoded);
+  batch.calls[0]!.defaultPinSlot = BigInt(defaultPinSlot);
+  return toBinary(CallBatchSchema, batch);
 }
 
 /** `fork` opens an embedded message, and `ldelim` closes it. */

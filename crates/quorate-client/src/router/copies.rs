@@ -21,17 +21,20 @@ const FAILURE_GRACE_US: u64 = 1_000_000;
 impl<C> Router<C> {
     /// Sends the call to the best executor that does not have it. That takes the retry budget while another owes
     /// a reply, or if the best has failed: calls would pile up there, and be ahead of the new ones after the outage.
+    /// A retry takes none, because the executor keeps nothing of a call that it rejects.
     pub(super) fn send_call(&mut self, tag: u64, now_us: u64) -> Option<usize> {
         let call = &self.calls[&tag];
-        let is_resend = !call.tried.is_empty() || call.backoff_count > 0;
+        let is_resend = !call.tried.is_empty() || call.backoff_count > 0 || call.is_retrying;
         let candidates = self.list_endpoints(Health::Stopped) - call.waiting;
         let unconfirmed = candidates & call.list_unconfirmed_backups();
-        let index = self.select_endpoint(tag, if unconfirmed.is_empty() { candidates } else { unconfirmed })?;
-        let needs_budget = self.get_health(index) == Health::Failed || !call.waiting.is_empty();
-        if needs_budget && !self.try_charge_copy(tag, index, now_us) {
-            return None;
-        }
+        let index = self.select_endpoint(tag, if unconfirmed.is_empty() { candidates } else { unconfirmed });
+        let is_failed = index.is_none_or(|index| self.get_health(index) == Health::Failed);
+        let (needs_budget, pin_slot) =
+            ((is_failed || !call.waiting.is_empty()) && !call.is_retrying, self.get_pin_slot());
+        self.get_call_mut(tag).has_met_outage |= is_failed;
+        let index = index.filter(|&index| !needs_budget || self.try_charge_copy(tag, index, now_us))?;
         self.statistics.resend_count += u64::from(is_resend);
+        self.get_call_mut(tag).renew_default_pin(pin_slot);
         self.queue_call(tag, index, now_us);
         Some(index)
     }
@@ -113,7 +116,7 @@ impl<C> Router<C> {
         let call = self.calls.get_mut(&tag).expect("the caller has just seen the call");
         call.waiting.insert(index);
         call.tried.insert(index);
-        call.resend_at_us = None;
+        (call.resend_at_us, call.is_retrying) = (None, false);
         if now_us >= call.call.deadline_us {
             call.late_calls.insert(index);
         }

@@ -26,6 +26,12 @@ impl<C> Router<C> {
         self.update_pin();
         let working = self.list_endpoints(Health::Slow);
         let has_permanent_error = self.has_permanent_error();
+        if !working.is_empty() {
+            self.calls
+                .values_mut()
+                .filter(|call| call.is_retrying && call.is_live)
+                .for_each(|call| call.resend_at_us = None);
+        }
         let is_due = |call: &OpenCall<C>| has_permanent_error || now_us >= call.resend_at_us.unwrap_or(now_us);
         let is_affected = |call: &OpenCall<C>| is_due(call) && (call.is_live || (call.waiting & working).is_empty());
         let mut tags: Vec<_> = self.calls.iter().filter(|(_, call)| is_affected(call)).map(|(tag, _)| *tag).collect();
@@ -58,7 +64,9 @@ impl<C> Router<C> {
     /// Sends the call again if no working executor owes a reply to it.
     fn resend_call(&mut self, tag: u64, now_us: u64) {
         let (call, working) = (&self.calls[&tag], self.list_endpoints(Health::Slow));
-        let needs_call = if call.waiting.is_empty() {
+        let needs_call = if call.is_retrying {
+            (call.waiting & working).is_empty()
+        } else if call.waiting.is_empty() {
             // After a rejection, no peer forwards the intent, so a backup's executor replies.
             call.backups.is_empty() || call.indeterminate_reason.is_some()
         } else {

@@ -140,6 +140,7 @@ class Client:
         on_finish = partial(resolve_future, future)
         call = Call(tag, encoded, "submit", deadline, now + self._options.timeout_ms, on_finish)
         call.allows_backups = local_time_ms <= unix_time_ms + MAX_BACKUP_LEAD_MS and window_ms <= MAX_WINDOW_MS
+        call.has_default_pin = named_slot is None
         if bound_slot in (None, named_slot):
             call.pinned_slot = default_pin_slot if named_slot is None else named_slot
         return call, now

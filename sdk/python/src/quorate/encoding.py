@@ -62,6 +62,12 @@ def encode_submit(tag: int, intent: Intent, triggered_at_ms: int, default_pin_sl
     return batch.SerializeToString()
 
 
+def replace_default_pin(encoded: bytes, default_pin_slot: int) -> bytes:
+    batch = CallBatch.FromString(encoded)
+    batch.calls[0].default_pin_slot = default_pin_slot
+    return batch.SerializeToString()
+
+
 def convert_to_backup(encoded: bytes) -> bytes:
     """Moves the only call of an encoded `CallBatch` to its `backups`."""
     return BACKUPS_FIELD_KEY + encoded[1:]

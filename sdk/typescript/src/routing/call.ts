@@ -1,12 +1,20 @@
 /** A call that has no result yet. */
 
 import type { Answer } from "../answers.js";
+import { replaceDefaultPin } from "../encoding.js";
 import type { QuorateError, RejectedError } from "../errors.js";
 import type { Provisional } from "../generated/quorate/v1/preview_pb.js";
 
 export const NO_REPLY = "no_reply";
 const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_DOUBLING_COUNT = 4;
+/** With less of its window left, an executor accepts an intent without a quorum, and other rejections are not retried. */
+const MIN_RETRY_WINDOW_MS = 1_500;
+const RETRY_INTERVAL_MS = 200;
+/** With many live calls the interval grows, so that the client retries at most 5,000 per second. */
+const RETRY_INTERVAL_PER_CALL_MS = 0.2;
+/** The codes of an executor that has not caught up after an outage. */
+const OUTAGE_CODES = ["stale_feed", "ledger_unavailable", "recovering"];
 
 /** A read ends with any answer. The others are followed until the answer is final. */
 export type Kind = "submit" | "settle" | "read";
@@ -33,6 +41,7 @@ export class Call {
   charged: EndpointMask = 0;
   /** The intent's pin, named or not. It tells an invalid pin from an executor that lags. */
   pinnedSlot: number | undefined;
+  hasDefaultPin = false;
   /** The only endpoint that a read may go to. */
   fixedIndex: number | undefined;
   allowsBackups = true;
@@ -41,6 +50,10 @@ export class Call {
   /** The call is not sent again before this time. Without one, a call past its deadline first draws one. */
   resendAt: number | undefined;
   backoffCount = 0;
+  /** The call has waited for a quorum. All such calls start together, so it also retries an overload. */
+  hasMetOutage = false;
+  /** The next call is a retry, which takes no budget and waits for no backup. */
+  isRetrying = false;
   /** Set once an executor may have taken the call: the last pending reason or error. */
   indeterminateReason: string | undefined;
   lastError: RejectedError | undefined;
@@ -52,7 +65,7 @@ export class Call {
 
   constructor(
     readonly tag: number,
-    readonly encoded: Uint8Array,
+    public encoded: Uint8Array,
     readonly kind: Kind,
     readonly deadline: number,
     readonly expiresAt: number,
@@ -78,6 +91,33 @@ export class Call {
   startBackoff(now: number): void {
     this.resendAt = now + (FIRST_BACKOFF_MS << Math.min(this.backoffCount, MAX_BACKOFF_DOUBLING_COUNT));
     this.backoffCount += 1;
+    this.#forgetRejections();
+  }
+
+  /** Returns whether `error` belongs to an outage that may end within the window. */
+  recordOutageError({ code, isTransient }: RejectedError, now: number): boolean {
+    const lacksQuorum = code === "no_quorum";
+    this.hasMetOutage ||= lacksQuorum;
+    const isRetryable = OUTAGE_CODES.includes(code) || (this.hasMetOutage && isTransient && code !== "stopped");
+    return this.kind === "submit" && (lacksQuorum || (isRetryable && now + MIN_RETRY_WINDOW_MS < this.deadline));
+  }
+
+  startRetryDelay(liveCount: number, now: number): void {
+    const retryAt = Math.min(this.deadline - MIN_RETRY_WINDOW_MS, now + liveCount * RETRY_INTERVAL_PER_CALL_MS);
+    this.resendAt = Math.max(retryAt, now + RETRY_INTERVAL_MS);
+    this.isRetrying = true;
+    this.#forgetRejections();
+  }
+
+  /** Replaces the default pin, unless an executor may have started the intent with the previous one. */
+  renewDefaultPin(pinSlot: number): void {
+    const isUnstarted = this.waiting === 0 && this.indeterminateReason === undefined;
+    if (!this.hasDefaultPin || pinSlot === this.pinnedSlot || !isUnstarted) return;
+    this.encoded = replaceDefaultPin(this.encoded, pinSlot);
+    this.pinnedSlot = pinSlot;
+  }
+
+  #forgetRejections(): void {
     this.tried = this.holders;
     this.counted &= this.tried;
   }

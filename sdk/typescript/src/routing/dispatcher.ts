@@ -62,15 +62,18 @@ export class Dispatcher {
 
   /**
    * Sends the call to the best executor that does not have it. That takes the retry budget while another owes a reply, or
-   * if the best has failed: calls would pile up there, and be ahead of the new ones after the outage.
+   * if the best has failed: calls would pile up there, and be ahead of the new ones after the outage. A retry takes none,
+   * because the executor keeps nothing of a call that it rejects.
    */
   trySendCall(call: Call, now: number): boolean {
     const candidates = this.table.getEndpoints(Health.Stopped) & ~call.waiting;
     const link = this.table.selectLink(call.tag, candidates & call.unconfirmedBackups || candidates);
-    if (!link) return false;
-    const needsBudget = link.health === Health.Failed || call.waiting !== 0;
-    if (needsBudget && !this.#tryChargeCopy(call, link, now)) return false;
-    this.statistics.resendCount += Number(call.tried !== 0 || call.backoffCount > 0);
+    const isFailed = !link || link.health === Health.Failed;
+    call.hasMetOutage ||= isFailed;
+    const needsBudget = (isFailed || call.waiting !== 0) && !call.isRetrying;
+    if (!link || (needsBudget && !this.#tryChargeCopy(call, link, now))) return false;
+    this.statistics.resendCount += Number(call.tried !== 0 || call.backoffCount > 0 || call.isRetrying);
+    call.renewDefaultPin(this.table.pinSlot);
     this.queueCall(call, link, now);
     return true;
   }
@@ -120,6 +123,7 @@ export class Dispatcher {
     call.waiting |= link.mask;
     call.tried |= link.mask;
     call.resendAt = undefined;
+    call.isRetrying = false;
     if (now >= call.deadline) call.lateCalls |= link.mask;
     const isAlone = this.table.regions.includes(link.mask);
     if (!link.prefersDatagram(call, isAlone, now)) call.counted |= link.mask;

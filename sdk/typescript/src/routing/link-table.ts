@@ -21,6 +21,7 @@ export class LinkTable {
   /** The region of the nearest executor that is neither stopped nor unavailable. */
   nearestRegion: EndpointMask = 0;
   pinSlot = 0;
+  #landingSlot = 0;
   readonly #homeRegion: EndpointMask;
   readonly #firstTurn: number;
   /** By health: the endpoints with that health or a better one. */
@@ -89,9 +90,15 @@ export class LinkTable {
   updatePin(): void {
     const best = this.#listBest(this.getEndpoints(Health.Stopped));
     const findNewest = (links: Link[]) => Math.max(...links.map((link) => link.pinSlot));
-    if (best.length > 0) this.pinSlot = Math.max(findNewest(best), findNewest(this.listReady()) - 1);
+    if (best.length > 0) this.pinSlot = Math.max(findNewest(best), findNewest(this.listReady()) - 1, this.#landingSlot);
     // Recovering executors follow the ledger too, and a quorum can be ready before this client hears of it.
     else this.pinSlot = Math.max(this.pinSlot, findNewest(this.links));
+  }
+
+  /** Keeps the default pin from preceding a landing on Solana. Elsewhere an answer precedes its slot's end. */
+  recordLanding(slot: number): void {
+    this.#landingSlot = Math.max(this.#landingSlot, slot);
+    this.pinSlot = Math.max(this.pinSlot, slot);
   }
 
   hasTriedAllEndpoints(): boolean {

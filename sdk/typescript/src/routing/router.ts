@@ -145,7 +145,10 @@ export class Router {
       call.indeterminateReason = reply.reason;
       return this.#backOff(call, now);
     }
-    if (reply.status === "submitted") this.#refundLandedCopy(call, link);
+    if (reply.status === "submitted") {
+      if (reply.solanaSlot !== undefined) this.table.recordLanding(reply.slot);
+      this.#refundLandedCopy(call, link);
+    }
     this.scheduler.finishCall(call, reply);
   }
 
@@ -182,11 +185,30 @@ export class Router {
     const isInvalid = [400, 403, 413].includes(error.httpStatus) && !isVariable;
     // An executor that had accepted the backup would have its lookup tables.
     if (isInvalid || error.code === "lookup_table_unavailable") call.expiredBackups &= ~(link.mask & call.lateCalls);
+    if (call.recordOutageError(error, now)) return this.#retryCall(call, error, now);
     if (call.holders !== 0) return;
     const mayResend = error.isTransient && call.fixedIndex === undefined;
     if (mayResend && this.#tryResend(call, error, now)) return;
     if (call.isInDoubt || (mayResend && error.code === "recovering")) this.#backOff(call, now);
     else this.scheduler.finishCall(call, error);
+  }
+
+  /**
+   * Turns to another executor at once if one may do better, and else sends the call again after a delay. An executor with
+   * a copy may have failed, so the delay starts in any case.
+   */
+  #retryCall(call: Call, error: RejectedError, now: number): void {
+    const working = this.table.getEndpoints(Health.Slow);
+    if (!(call.holders & working)) {
+      if (error.code !== "no_quorum" && this.#tryResend(call, error, now)) return;
+      const link = error.code === "no_quorum" && this.table.selectLink(call.tag, working & ~call.tried);
+      if (link) {
+        this.dispatcher.statistics.resendCount += 1;
+        return this.dispatcher.queueCall(call, link, now);
+      }
+    }
+    call.startRetryDelay(this.dispatcher.budget.liveCount, now);
+    this.scheduler.scheduleReview(call, now);
   }
 
   /** Every executor works on every intent, so an overload is likely to be general, and its retry needs the budget. */

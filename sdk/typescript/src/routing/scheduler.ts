@@ -49,7 +49,7 @@ export class Scheduler {
       return this.reviewCall(call, now);
     }
     dispatcher.sendBackups(call, now);
-    this.#scheduleReview(call, now);
+    this.scheduleReview(call, now);
   }
 
   finishCall(call: Call, result: Answer | QuorateError): void {
@@ -99,6 +99,9 @@ export class Scheduler {
   handleHealthChange(now: number): void {
     this.table.updatePin();
     const working = this.table.getEndpoints(Health.Slow);
+    for (const call of this.calls.values()) {
+      if (working !== 0 && call.isRetrying && call.isLive) call.resendAt = undefined;
+    }
     // An outage leaves many calls that await a resend. Only a permanent error affects those.
     const hasPermanentError = this.table.hasPermanentError();
     const due = [...this.calls.values()].filter((call) => hasPermanentError || now >= (call.resendAt ?? now));
@@ -120,7 +123,7 @@ export class Scheduler {
       this.dispatcher.sendBackups(call, now);
       this.#hedgeOverdueCall(call, now);
     }
-    this.#scheduleReview(call, now);
+    this.scheduleReview(call, now);
   }
 
   /** Sends the call again if no working executor owes a reply to it. */
@@ -128,7 +131,8 @@ export class Scheduler {
     const working = this.table.getEndpoints(Health.Slow);
     // After a rejection, no peer forwards the intent, so a backup's executor replies.
     const awaitsBackup = call.backups !== 0 && call.indeterminateReason === undefined;
-    const needsCall = call.waiting === 0 ? !awaitsBackup : working !== 0 && !(call.waiting & working);
+    const canMove = call.waiting === 0 ? !awaitsBackup : working !== 0;
+    const needsCall = (call.isRetrying || canMove) && !(call.waiting & working);
     const isDue = call.isLive || call.resendAt !== undefined;
     const isUnsent = needsCall && !(isDue && this.dispatcher.trySendCall(call, now));
     // A live call that is not sent waits for a change of an executor's health.
@@ -151,7 +155,7 @@ export class Scheduler {
   }
 
   /** Sets the call's timer to its next resend, the middle or the end of its window, or its timeout. */
-  #scheduleReview(call: Call, now: number): void {
+  scheduleReview(call: Call, now: number): void {
     let time = call.expiresAt;
     if (call.resendAt !== undefined && call.resendAt > now) time = Math.min(time, call.resendAt);
     if (call.isLive) time = Math.min(time, call.overdueAt > now ? call.overdueAt : Infinity, call.deadline);

@@ -51,16 +51,18 @@ class Dispatcher:
         """Sends the call to the best executor that does not have it.
 
         That takes the retry budget while another owes a reply, or if the best has failed: calls would pile up there,
-        and be ahead of the new ones after the outage.
+        and be ahead of the new ones after the outage. A retry takes none, because the executor keeps nothing of a call
+        that it rejects.
         """
         candidates = self._table.ready & ~call.waiting
-        if (
-            link := self._table.select_link(call.tag, candidates & call.list_unconfirmed_backups() or candidates)
-        ) is None:
+        link = self._table.select_link(call.tag, candidates & call.list_unconfirmed_backups() or candidates)
+        is_failed = link is None or link.health is Health.FAILED
+        call.has_met_outage |= is_failed
+        needs_budget = (call.waiting or is_failed) and not call.is_retrying
+        if link is None or (needs_budget and not self._try_charge_copy(call, link, now)):
             return False
-        if (call.waiting or link.health is Health.FAILED) and not self._try_charge_copy(call, link, now):
-            return False
-        if call.tried or call.backoff_count:
+        call.renew_default_pin(self._table.pin_slot)
+        if call.tried or call.backoff_count or call.is_retrying:
             self.statistics.resend_count += 1
         self.queue_call(call, link, now)
         return True
@@ -114,7 +116,7 @@ class Dispatcher:
     def queue_call(self, call: Call, link: Link, now: float) -> None:
         call.waiting |= link.mask
         call.tried |= link.mask
-        call.resend_at = None
+        call.resend_at, call.is_retrying = None, False
         if now >= call.deadline:
             call.late_calls |= link.mask
         is_alone = self._table.regions[link.index] == link.mask

@@ -27,8 +27,13 @@ class LinkTable:
         # By endpoint index: the open streams, and why the last stream of the others ended or did not open.
         self.links: dict[int, Link] = {}
         self.connection_errors: dict[int, RejectedError] = {}
-        self.pin_slot = 0
+        self.pin_slot = self._landing_slot = 0
         self.update_ranking()
+
+    def record_landing(self, slot: int) -> None:
+        """Keeps the default pin from preceding a landing on Solana. Elsewhere an answer precedes its slot's end."""
+        self._landing_slot = max(self._landing_slot, slot)
+        self.pin_slot = max(self.pin_slot, slot)
 
     def update_ranking(self) -> None:
         """Call it after any change of a link's health, state or round trip."""
@@ -44,7 +49,8 @@ class LinkTable:
             # The best executors know the quorum that is fastest for this client. One that resumes after a pause
             # responds before it has caught up, so the pin trails the newest that any executor reports by one at most.
             best_pin = max(link.state.pin_slot for link in self._list_best(self.ready))
-            self.pin_slot = max(best_pin, max(link.state.pin_slot for link in self._list_links(self.ready)) - 1)
+            newest_pin = max(link.state.pin_slot for link in self._list_links(self.ready))
+            self.pin_slot = max(best_pin, newest_pin - 1, self._landing_slot)
         else:
             # Recovering executors follow the ledger too, and a quorum can be ready before this client hears of it.
             self.pin_slot = max([self.pin_slot, *(link.state.pin_slot for link in self.links.values())])

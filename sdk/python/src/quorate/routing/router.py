@@ -189,8 +189,11 @@ class Router:
             call.indeterminate_reason = reply.reason
             self._back_off(call, now)
         else:
-            if call.charged and isinstance(reply, Submitted):
-                self._refund_landed_copy(call, link)
+            if isinstance(reply, Submitted):
+                if reply.solana_slot is not None:
+                    self.table.record_landing(reply.slot)
+                if call.charged:
+                    self._refund_landed_copy(call, link)
             self.scheduler.finish_call(call, reply)
 
     def _handle_provisional(self, call: Call, link: Link, provisional: Provisional) -> None:
@@ -224,6 +227,9 @@ class Router:
         # An executor that had accepted the backup would have its lookup tables.
         if is_invalid or error.code == "lookup_table_unavailable":
             call.expired_backups &= ~(link.mask & call.late_calls)
+        if call.record_outage_error(error, now):
+            self._retry_call(call, error, now)
+            return
         may_resend = error.is_transient and call.fixed_index is None
         if call.list_holders() or (may_resend and self._try_resend(call, error, now)):
             return
@@ -231,6 +237,22 @@ class Router:
             self._back_off(call, now)
         else:
             self.scheduler.finish_call(call, error)
+
+    def _retry_call(self, call: Call, error: RejectedError, now: float) -> None:
+        """Turns to another executor at once if one may do better, and else sends the call again after a delay.
+
+        An executor with a copy may have failed, so the delay starts in any case.
+        """
+        if not call.list_holders() & self.table.working:
+            if error.code != "no_quorum":
+                if self._try_resend(call, error, now):
+                    return
+            elif (link := self.table.select_link(call.tag, self.table.working & ~call.tried)) is not None:
+                self.dispatcher.statistics.resend_count += 1
+                self.dispatcher.queue_call(call, link, now)
+                return
+        call.start_retry_delay(self.dispatcher.budget.live_count, now)
+        self.scheduler.schedule_review(call, now)
 
     def _try_resend(self, call: Call, error: RejectedError, now: float) -> bool:
         """Every executor works on every intent, so an overload is likely to be general: its retry needs the budget."""

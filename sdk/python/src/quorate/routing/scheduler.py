@@ -93,6 +93,9 @@ class Scheduler:
         An outage leaves many calls that await a resend. Only a permanent error affects those.
         """
         working, has_permanent_error = self._table.working, self._table.has_permanent_error()
+        for call in self.calls.values():
+            if working and call.is_retrying and call.is_live:
+                call.resend_at = None
         due = [call for call in self.calls.values() if has_permanent_error or now >= (call.resend_at or now)]
         for call in [call for call in reversed(due) if call.is_live or not call.waiting & working]:
             self.review_call(call, now)
@@ -111,13 +114,19 @@ class Scheduler:
             self._resend_call(call, now)
             self._dispatcher.send_backups(call, now)
             self._hedge_overdue_call(call, now)
+        self.schedule_review(call, now)
+
+    def schedule_review(self, call: Call, now: float) -> None:
+        """Sets the call's timer to its next resend, the middle or the end of its window, or its timeout."""
         times = [call.resend_at, call.overdue_at, call.deadline] if call.is_live else [call.resend_at]
         future_times = [time for time in times if time is not None and time > now]
         self._set_review_time(call, min([call.expires_at, *future_times]))
 
     def _resend_call(self, call: Call, now: float) -> None:
         """Sends the call again if no working executor owes a reply to it."""
-        if call.waiting:
+        if call.is_retrying:
+            needs_call = not call.waiting & self._table.working
+        elif call.waiting:
             needs_call = self._table.working != 0 and not call.waiting & self._table.working
         else:
             # After a rejection, no peer forwards the intent, so a backup's executor replies.
