@@ -8,25 +8,23 @@ use crossbeam_channel::Sender;
 use quorate_config::ExecutorConfig;
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
+use quorate_node::ClientCall;
 use quorate_storage::{OutcomeStore, Probe};
 use quorate_transaction::{ActionValidator, list_instruction_keys};
 use quorate_types::{IntentKey, Outcome, RefusalReason, Request, Slot, TokenId};
-use quorate_wire::{Backup, HealthStatus, MAX_FEED_LAG_SLOTS, NodeState};
+use quorate_wire::{Backup, HealthStatus, NodeState};
 use tokio::sync::watch;
 
 use crate::clock::get_monotonic_us;
 use crate::driver::ProcessNode;
 use crate::dry_run_pool::DryRunPool;
 use crate::explain::explain_intent;
-use crate::held_calls::HeldCalls;
 use crate::pin_waits::PinWaits;
 use crate::pinning::pin_request;
 use crate::published_health::PublishedHealth;
 
 /// A caller holds one of the gateway's blocking permits for at most twice this long.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-/// Peers that return from a pause report their old slots first.
-const RELEASE_DELAY_US: u64 = 100_000;
 
 pub struct ExecutorEngine {
     pub node: Arc<ProcessNode>,
@@ -37,53 +35,9 @@ pub struct ExecutorEngine {
     pub state_sender: watch::Sender<NodeState>,
     pub health: Arc<PublishedHealth>,
     pub status_requests: Sender<Sender<ExecutorStatus>>,
-    pub held_calls: Arc<HeldCalls>,
 }
 
 impl ExecutorEngine {
-    pub fn release_calls_continuously(&self) -> ! {
-        let mut unready_us = 0;
-        loop {
-            self.held_calls.wait_for_check();
-            let (health, state) = (self.get_health(), *self.state_sender.borrow());
-            let (now_us, ledger_slot) = (get_monotonic_us(), self.node.get_driver().ledger.get_ledger_slot());
-            let reaches_quorum = state.has_quorum || self.node.has_relay();
-            if health.is_ledger_unavailable || !reaches_quorum || state.pin_slot + MAX_FEED_LAG_SLOTS < ledger_slot {
-                unready_us = now_us;
-            }
-            let is_outage_over = now_us >= unready_us + RELEASE_DELAY_US || state.is_stopped;
-            self.start_calls(self.held_calls.release_calls(now_us, is_outage_over, state.pin_slot));
-            let expired_calls = self.held_calls.expire_waits(now_us, state.pin_slot);
-            if self.rejects_new_intents(&health) {
-                // A rejection keeps the id unused.
-                self.start_calls(expired_calls);
-            } else {
-                self.node.record_held_requests(expired_calls.into_iter().map(add_timeout));
-            }
-        }
-    }
-
-    /// Returns whether a new intent would be accepted, and then wait for a quorum.
-    fn lacks_only_quorum(&self) -> bool {
-        let NodeState { has_quorum, is_stopped, .. } = *self.state_sender.borrow();
-        !(has_quorum || is_stopped || self.node.has_relay())
-            && self.health.find_status(get_monotonic_us()).is_some_and(|health| !self.rejects_new_intents(&health))
-    }
-
-    /// Returns whether an outage of the ledger gives new intents a 503. The simulated ledger's does only once the pin is stale.
-    fn rejects_new_intents(&self, health: &HealthStatus) -> bool {
-        health.is_ledger_unavailable && (self.node.get_driver().ledger.lacks_receipts() || self.node.is_pin_stale())
-    }
-
-    fn start_calls(&self, calls: impl IntoIterator<Item = (Request, Waiter)>) {
-        if self.node.get_driver().ledger.lacks_receipts() {
-            let calls = calls.into_iter().filter_map(|call| self.wait_for_default_pin(call));
-            self.node.submit(calls.filter_map(|call| self.prepare_solana_call(call)));
-        } else {
-            self.node.submit(calls.into_iter().map(add_timeout));
-        }
-    }
-
     /// Returns `None` if [`Self::release_pinned_calls`] takes over the call.
     fn wait_for_default_pin(&self, call: (Request, Waiter)) -> Option<(Request, Waiter)> {
         match self.node.get_driver().ledger.get_solana() {
@@ -129,10 +83,10 @@ impl ExecutorEngine {
     }
 
     /// Returns `None` if the call is rejected, or is submitted once its lookup tables have been read.
-    fn prepare_solana_call(&self, (request, waiter): (Request, Waiter)) -> Option<(Request, Waiter, u64)> {
+    fn prepare_solana_call(&self, (request, waiter): (Request, Waiter)) -> Option<ClientCall<Waiter>> {
         // A finished intent gets its answer whatever the state of the ledger and the tables.
         if matches!(self.get_store().probe(request.key), Probe::Found(_)) {
-            return Some(add_timeout((request, waiter)));
+            return Some(create_call((request, waiter)));
         }
         let health = self.health.find_status(get_monotonic_us());
         let is_saturated = self.node.get_driver().ledger.get_solana().is_some_and(|solana| solana.is_saturated());
@@ -154,14 +108,13 @@ impl ExecutorEngine {
         }
         pin_request(&self.node, (request, waiter), move |request, waiter| {
             let waiter = dry_run_pool.map_or(waiter.clone(), |dry_run_pool| dry_run_pool.wrap_waiter(&request, waiter));
-            add_timeout((request, waiter))
+            create_call((request, waiter))
         })
     }
 }
 
-fn add_timeout((request, waiter): (Request, Waiter)) -> (Request, Waiter, u64) {
-    let timeout_us = get_timeout_us(&waiter);
-    (request, waiter, timeout_us)
+fn create_call((request, waiter): (Request, Waiter)) -> ClientCall<Waiter> {
+    ClientCall { request, timeout_us: get_timeout_us(&waiter), has_default_pin: waiter.has_default_pin, waiter }
 }
 
 fn get_timeout_us(waiter: &Waiter) -> u64 {
@@ -170,14 +123,12 @@ fn get_timeout_us(waiter: &Waiter) -> u64 {
 
 impl Engine for ExecutorEngine {
     fn submit(&self, batch: &mut Vec<(Request, Waiter)>) {
-        if !self.lacks_only_quorum() {
-            return self.start_calls(batch.drain(..));
+        if self.node.get_driver().ledger.lacks_receipts() {
+            let calls = batch.drain(..).filter_map(|call| self.wait_for_default_pin(call));
+            self.node.submit(calls.filter_map(|call| self.prepare_solana_call(call)));
+        } else {
+            self.node.submit(batch.drain(..).map(create_call));
         }
-        let (now_us, cluster_time_us) = (get_monotonic_us(), self.node.get_cluster_time_us());
-        self.start_calls(batch.drain(..).filter_map(|call| match self.get_store().probe(call.0.key) {
-            Probe::Absent => self.held_calls.hold_call(call, now_us, cluster_time_us),
-            _ => Some(call),
-        }));
     }
 
     fn hold_backups(&self, backups: Vec<Backup<Waiter>>) {

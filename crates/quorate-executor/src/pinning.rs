@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use quorate_gateway::{Rejection, Reply, Waiter};
 use quorate_ledger::TableEntries;
+use quorate_node::ClientCall;
 use quorate_transaction::{list_lookup_tables, pin_body};
 use quorate_types::Request;
 
 use crate::driver::{ProcessDriver, ProcessNode};
 
 /// The arguments of one call of [`ProcessNode::submit`].
-type Call = (Request, Waiter, u64);
+type Call = ClientCall<Waiter>;
 
 /// Returns the call that `create_call` makes of the pinned `request`. If its tables must be read first, it returns
 /// `None`, and later submits or rejects the call.

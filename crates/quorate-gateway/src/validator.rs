@@ -172,6 +172,9 @@ pub fn convert_rejection(rejection: Rejection) -> ApiError {
     match rejection {
         Rejection::Overloaded => ErrorCode::Overloaded.with_message("this executor is overloaded"),
         Rejection::Recovering => ErrorCode::Recovering.with_message("this executor is recovering"),
+        Rejection::NoQuorum => {
+            ErrorCode::NoQuorum.with_message("this executor reaches no quorum, and has not started the intent")
+        }
         Rejection::Damaged => ErrorCode::Damaged.with_message("this executor's copy of the outcome is damaged"),
         Rejection::StaleFeed => ErrorCode::StaleFeed
             .with_message(format_args!("the default pin is more than {MAX_FEED_LAG_SLOTS} slots behind the ledger, or on Solana may lack the newest confirmed block")),

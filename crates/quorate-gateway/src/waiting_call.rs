@@ -66,6 +66,8 @@ impl WaitingCall {
             Rejection::StaleFeed | Rejection::LedgerUnavailable | Rejection::TableUnavailable => {
                 has_quorum && self.may_have_outcome(service)
             }
+            // The engine has read its store.
+            Rejection::NoQuorum => false,
             // A read gets the same rejection.
             Rejection::Overloaded | Rejection::Recovering | Rejection::Damaged => false,
         }

@@ -9,48 +9,45 @@ use crate::{Driver, Node, ShardInput};
 
 /// Past this many unfinished intents in all shards, new requests are rejected. They take about 2.5 KB each.
 const MAX_UNFINISHED_COUNT: u64 = 400_000;
+/// A pin from this long before the deadline lasts until then, so a later one would be of no use.
+const LAST_PIN_LEAD_MS: u64 = 1_500;
+
+/// A request of a client.
+pub struct ClientCall<W> {
+    pub request: Request,
+    pub waiter: W,
+    /// `waiter` gets `pending` after this long, or once the intent is in a synced log if that is later.
+    pub timeout_us: u64,
+    /// The client has named no slot, so a retry can have a newer pin.
+    pub has_default_pin: bool,
+}
 
 impl<D: Driver> Node<D> {
-    /// Starts or joins the intent of each request. Its waiter is answered after the given microseconds at the latest.
-    pub fn submit(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>) {
-        self.pass_requests(calls, false);
-    }
-
-    /// Does the same, but only logs each request, which then gets a refusal unless it is submitted in time. Nothing is
-    /// signed, so that submission may have another pin.
-    pub fn record_held_requests(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>) {
-        self.pass_requests(calls, true);
-    }
-
-    fn pass_requests(&self, calls: impl Iterator<Item = (Request, D::Waiter, u64)>, is_held: bool) {
+    /// Starts or joins the intent of each request.
+    pub fn submit(&self, calls: impl Iterator<Item = ClientCall<D::Waiter>>) {
         let mut batches = self.create_shard_batches();
         let is_pin_stale = self.is_pin_stale();
         let min_pin_slot = self.min_pin_slot.load(Ordering::Relaxed);
-        for (request, waiter, timeout_us) in calls {
+        let min_default_slot = self.min_default_pin_slot.load(Ordering::Relaxed);
+        for ClientCall { request, waiter, timeout_us, has_default_pin } in calls {
             let has_old_pin =
                 request.pinned_slot < min_pin_slot && request.deadline_ms >= self.get_cluster_time_us() / 1000;
+            let may_start = !has_default_pin
+                || request.pinned_slot >= min_default_slot
+                || request.deadline_ms <= self.get_cluster_time_us() / 1000 + LAST_PIN_LEAD_MS;
             match self.check_serving(&request, is_pin_stale || has_old_pin) {
-                Ok(()) => batches
-                    .push(request.key.to_prefix(), ShardInput::ClientRequest { request, waiter, timeout_us, is_held }),
+                Ok(()) => batches.push(
+                    request.key.to_prefix(),
+                    ShardInput::ClientRequest { request, waiter, timeout_us, may_start },
+                ),
                 Err(rejection) => self.driver.send_reply(waiter, Reply::Rejected(rejection)),
             }
         }
         self.send_to_shards(&mut batches);
     }
 
-    /// Returns whether a peer that hears this executor can relay its requests to a quorum.
-    pub fn has_relay(&self) -> bool {
-        let (cluster, view) = (&self.cluster, self.get_view());
-        let count_listeners = |relay| {
-            let is_listener = |index| view.inactive.contains(index) || !view.silent_at[index].contains(relay);
-            (cluster.members - view.suspected_at[relay]).filter(is_listener).len()
-        };
-        let mut relays = cluster.find_reachable_peers(&view).iter();
-        !view.has_second_quorum && relays.any(|relay| count_listeners(relay) >= cluster.get_quorum_size())
-    }
-
     /// Returns whether the default pin is too old for a new intent.
-    pub fn is_pin_stale(&self) -> bool {
+    fn is_pin_stale(&self) -> bool {
         self.driver.get_monotonic_us() >= self.pin_expiry_us.load(Ordering::Acquire)
     }
 

@@ -14,13 +14,12 @@ use crate::Driver;
 pub(super) const MAX_QUEUE_LENGTH: usize = 200_000;
 
 pub enum ShardInput<W> {
-    /// `waiter` is answered after `timeout_us` at the latest.
     ClientRequest {
         request: Request,
         waiter: W,
         timeout_us: u64,
-        /// See [`Node::record_held_requests`](super::Node::record_held_requests).
-        is_held: bool,
+        /// If false, an unknown id gets [`Rejection::NoQuorum`] and stays unused.
+        may_start: bool,
     },
     Backup(Backup<W>),
     ClientQuery {

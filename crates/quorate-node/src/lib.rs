@@ -36,6 +36,7 @@ use arc_swap::ArcSwap;
 pub use block_scanner::BlockEntry;
 pub use builds::BuildBatch;
 pub use catch_up::{CopyCounts, FallbackCoverage};
+pub use client::ClientCall;
 use crossbeam_utils::atomic::AtomicCell;
 pub use default_pin::{DefaultPinWait, NodeReading, PinDecision};
 pub use driver::{Builder, Driver, PeerChannel};
@@ -101,6 +102,8 @@ pub struct Node<D> {
     pin_expiry_us: AtomicU64,
     /// Shortly after that time, a request with an older pin than this may have got it as the default. It is otherwise zero.
     min_pin_slot: AtomicU64,
+    /// A default pin below this slot would be stale before a quorum builds it. It is `Slot::MAX` without a quorum.
+    min_default_pin_slot: AtomicU64,
     /// See [`NodeState::retention_watermark`].
     client_watermark: AtomicU64,
     /// No stored outcome from this sequence number on is a refusal.
@@ -164,6 +167,7 @@ impl<D: Driver> Node<D> {
             feed_slot: AtomicU64::new(0),
             pin_expiry_us: AtomicU64::new(u64::MAX),
             min_pin_slot: AtomicU64::new(0),
+            min_default_pin_slot: AtomicU64::new(0),
             client_watermark: AtomicU64::new(0),
             deferring_until_us: AtomicU64::new(0),
             batching_until_us: AtomicU64::new(0),

@@ -19,11 +19,15 @@ use crate::spending_reports::SpendingReporter;
 use crate::{Driver, Node, PeerChannel, RouterInput, ShardBatches, ShardInput};
 
 /// Under load, the tracker is advanced this often. An idle executor advances it for each heartbeat.
-const COORDINATOR_INTERVAL_US: u64 = 1_000;
+const TRACKER_INTERVAL_US: u64 = 1_000;
 /// After a stall of this length the waiting packets are too old to matter, and answering them would burden the peers.
 const STALE_INPUT_US: u64 = 300_000;
 /// For this long after an expired default pin was replaced, a request with a stale pin is rejected instead of refused.
 const OLD_PIN_HOLD_US: u64 = 1_000_000;
+/// Peers that return from a pause report their old slots first. For this long after a quorum has returned, a default pin
+/// may trail the newest slot by at most `MAX_RETURN_PIN_LAG_SLOTS`.
+const QUORUM_RETURN_US: u64 = 1_000_000;
+const MAX_RETURN_PIN_LAG_SLOTS: Slot = 2;
 
 /// An unfinished recovery first reports what it waits for after this long. Each further report doubles the interval.
 const FIRST_WAIT_REPORT_US: u64 = 2_000_000;
@@ -60,6 +64,8 @@ pub struct FrameRouter<D: Driver, C> {
     advanced_us: u64,
     /// Until this time a request may carry a default pin that has expired.
     old_pin_until_us: u64,
+    /// See [`QUORUM_RETURN_US`].
+    quorum_return_end_us: u64,
     /// The time of the last [`Task::ReportWait`] or of the start, and the interval until the next.
     wait_report_us: (u64, u64),
     is_superseded: bool,
@@ -69,7 +75,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     /// `nonce` is random, and tells this start from any other of the same disk.
     pub fn new(node: Arc<Node<D>>, channel: C, replay: Replay, nonce: u64) -> Self {
         let cluster = Arc::clone(&node.cluster);
-        let mut control = Self {
+        let mut router = Self {
             channel,
             tracker: MembershipTracker::new(cluster, replay.progress, replay.initial_outcome_count, nonce),
             shard_batches: node.create_shard_batches(),
@@ -84,16 +90,17 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             return_detector: ReturnDetector::default(),
             is_superseded: false,
             old_pin_until_us: 0,
+            quorum_return_end_us: 0,
             node,
         };
         if replay.has_disk_moved {
-            control.tracker.mark_disk_moved();
+            router.tracker.mark_disk_moved();
         }
         if replay.is_store_unverified {
-            control.tracker.mark_store_unverified();
+            router.tracker.mark_store_unverified();
         }
-        control.apply_effects();
-        control
+        router.apply_effects();
+        router
     }
 
     pub fn get_tracker(&self) -> &MembershipTracker {
@@ -192,7 +199,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
     pub fn finish_pass(&mut self, now_us: u64, inputs: &mut Vec<RouterInput<D::Waiter>>) -> bool {
         self.node.send_to_shards(&mut self.shard_batches);
         inputs.drain(..).for_each(|input| self.handle_input(now_us, input));
-        let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + COORDINATOR_INTERVAL_US);
+        let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + TRACKER_INTERVAL_US);
         if is_due {
             self.advance_tracker();
         }
@@ -323,6 +330,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let sources = (&*node.cluster, &self.tracker);
         node.quorum_path.store(self.path_monitor.update_path(self.advanced_us, sources, &local, get_link_queue_us));
         self.state = self.compute_state(local.newest_slot.unwrap_or(0));
+        self.publish_min_default_pin();
         let (reported_us, interval_us) = self.wait_report_us;
         if let Some(wait) = self.tracker.get_recovery_wait().filter(|_| self.advanced_us >= reported_us + interval_us) {
             self.wait_report_us = (self.advanced_us, MAX_WAIT_REPORT_INTERVAL_US.min(2 * interval_us));
@@ -347,6 +355,19 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         {
             node.broadcast_input(|| ShardInput::ReturnedPeers(Box::new(returned)));
         }
+    }
+
+    /// A signed pin cannot change, so no intent starts with a default one that a retry could improve.
+    fn publish_min_default_pin(&mut self) {
+        let min_slot = if !self.state.has_quorum {
+            self.quorum_return_end_us = self.advanced_us + QUORUM_RETURN_US;
+            Slot::MAX
+        } else if self.advanced_us < self.quorum_return_end_us {
+            self.state.newest_slot.saturating_sub(MAX_RETURN_PIN_LAG_SLOTS)
+        } else {
+            0
+        };
+        self.node.min_default_pin_slot.store(min_slot, Ordering::Relaxed);
     }
 
     fn compute_state(&self, own_slot: Slot) -> NodeState {

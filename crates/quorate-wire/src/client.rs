@@ -52,6 +52,8 @@ pub enum Rejection {
     Stopped,
     /// The state feeds of the nearest quorum lag, so the intent would be built from old state.
     StaleFeed,
+    /// This executor hears no quorum, and a retry with a newer default pin could still land.
+    NoQuorum,
     /// The id's outcome may be in a damaged record, which awaits its repair.
     Damaged,
     /// Too few executors can read the ledger, or none can send to it.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_node::{BuildBatch, FrameRouter, Node, NodeSettings, RouterInput, ShardInput, ShardWorker};
+use quorate_node::{BuildBatch, ClientCall, FrameRouter, Node, NodeSettings, RouterInput, ShardInput, ShardWorker};
 use quorate_recovery::replay_log;
 use quorate_transaction::{Action, TransactionOptions};
 use quorate_transport::Packet;
@@ -85,7 +85,8 @@ impl Executor {
                 token: Some(self.token),
                 body: body.expect("generated actions are valid"),
             };
-            self.node.submit([(request, self.waiter.clone(), CLIENT_TIMEOUT_US)].into_iter());
+            let (waiter, timeout_us) = (self.waiter.clone(), CLIENT_TIMEOUT_US);
+            self.node.submit([ClientCall { request, waiter, timeout_us, has_default_pin: false }].into_iter());
         });
     }
 

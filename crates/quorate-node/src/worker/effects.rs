@@ -3,7 +3,7 @@
 use quorate_spending::SpendingMeter;
 use quorate_types::{ActionHash, IntentKey};
 use quorate_voting::{Effects, Event, SharedQueries};
-use quorate_wire::{LogRecord, Lookup, Reply};
+use quorate_wire::{LogRecord, Lookup};
 
 use super::ShardWorker;
 use crate::{Driver, Node, RouterInput};
@@ -50,8 +50,8 @@ impl<D: Driver> ShardWorker<D> {
                 self.outgoing.push(RouterInput::Event(key, event));
             }
         }
-        for (waiter, answer) in self.shard.answers.drain(..) {
-            self.outgoing.push(RouterInput::Reply(waiter, Reply::Answer(answer)));
+        for (waiter, reply) in self.shard.answers.drain(..) {
+            self.outgoing.push(RouterInput::Reply(waiter, reply));
         }
         self.node.driver.send_to_router(&mut self.outgoing);
     }

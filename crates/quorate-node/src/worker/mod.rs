@@ -156,7 +156,7 @@ impl<D: Driver> ShardWorker<D> {
         if is_rejected || is_deferred && self.deferred_inputs.is_full() {
             return input.reject(&self.node.driver);
         }
-        if let ShardInput::ClientRequest { waiter, .. } = &input {
+        if let ShardInput::ClientRequest { waiter, may_start: true, .. } = &input {
             self.outgoing.push(RouterInput::Reply(waiter.clone(), Reply::Accepted));
         }
         if is_deferred { self.deferred_inputs.push(input) } else { self.handle_input(input) }
@@ -184,8 +184,8 @@ impl<D: Driver> ShardWorker<D> {
 
     fn handle_input(&mut self, input: ShardInput<D::Waiter>) {
         match input {
-            ShardInput::ClientRequest { request, waiter, timeout_us, is_held: true } => {
-                self.shard.handle_held_request(request, waiter, timeout_us);
+            ShardInput::ClientRequest { request, waiter, timeout_us, may_start: false } => {
+                self.shard.handle_request_without_quorum(request, waiter, timeout_us);
             }
             ShardInput::ClientRequest { request, waiter, timeout_us, .. } => {
                 let (key, unfinished_count) = (request.key, self.shard.get_unfinished_count());

@@ -4,7 +4,7 @@ use std::ops::BitAnd;
 
 use quorate_rules::{IntentKind, is_answer_durable, is_intent_unknown};
 use quorate_types::{Answer, ExecutorSet, Outcome, OutcomeStatus, PendingReason, RefusalReason};
-use quorate_wire::{Delivery, Message};
+use quorate_wire::{Delivery, Message, Rejection, Reply};
 
 use super::{Client, Intent, Stage};
 use crate::OutcomeSource;
@@ -15,7 +15,7 @@ use crate::voting::Voting;
 
 impl<W> Intent<W> {
     /// Takes every step that is possible now. Returns false if the intent must leave memory.
-    pub fn advance_state(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
+    pub fn advance_state(&mut self, context: &mut Context, answers: &mut Vec<(W, Reply)>) -> bool {
         let mut is_retained =
             !context.shared.is_active || !self.is_unfinished() || self.advance_voting(context, answers);
         if let Stage::Finished(finished) = &self.stage {
@@ -41,7 +41,7 @@ impl<W> Intent<W> {
     }
 
     /// Returns whether the intent must stay in memory even without a waiting client.
-    fn advance_voting(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) -> bool {
+    fn advance_voting(&mut self, context: &mut Context, answers: &mut Vec<(W, Reply)>) -> bool {
         let (kind, is_known, has_clients) =
             (context.header.kind, context.header.deadline_ms.is_some(), !self.clients.is_empty());
         let Stage::Voting(voting) = &mut self.stage else { return true };
@@ -111,8 +111,9 @@ impl<W> Intent<W> {
     }
 
     /// Denies an intent that only queries have named, and asks the peers about it if a client waits.
-    fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
+    fn advance_unknown(&mut self, context: &mut Context, answers: &mut Vec<(W, Reply)>) {
         self.send_no_record(context);
+        self.reject_requests(|_| true, answers);
         let Stage::Voting(voting) = &self.stage else { unreachable!("a finished intent is known") };
         if let Some(denying_peers) = self.clients.iter().map(|client| client.denying_peers).reduce(BitAnd::bitand) {
             let receivers = context.get_reachable_peers() - denying_peers;
@@ -129,7 +130,7 @@ impl<W> Intent<W> {
         let answer = if is_too_old { Answer::OutsideRetention } else { Answer::Unknown };
         for index in (0..self.clients.len()).rev() {
             if is_intent_unknown(self.clients[index].denying_peers, quorums) {
-                answers.push((self.clients.swap_remove(index).waiter, answer));
+                answers.push((self.clients.swap_remove(index).waiter, Reply::Answer(answer)));
             }
         }
     }
@@ -190,12 +191,31 @@ impl<W> Intent<W> {
         None
     }
 
-    fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Answer)>) {
+    fn answer_clients(&mut self, answer: &Answer, answers: &mut Vec<(W, Reply)>) {
         answers.extend(self.clients.drain(..).map(|client| client.create_answer(*answer)));
     }
 
-    /// Gives `Pending` to the clients whose wait has ended.
-    fn expire_clients(&mut self, context: &mut Context, answers: &mut Vec<(W, Answer)>) {
+    /// Rejects the selected clients whose requests have not started the intent, for lack of a quorum.
+    fn reject_requests(&mut self, is_selected: impl Fn(&Client<W>) -> bool, answers: &mut Vec<(W, Reply)>) {
+        for index in (0..self.clients.len()).rev() {
+            if self.clients[index].action_hashes.is_some() && is_selected(&self.clients[index]) {
+                answers.push((self.clients.swap_remove(index).waiter, Reply::Rejected(Rejection::NoQuorum)));
+            }
+        }
+    }
+
+    /// Gives `Pending` to the clients whose wait has ended. That promises a known intent an outcome, so it waits for a log.
+    fn expire_clients(&mut self, context: &mut Context, answers: &mut Vec<(W, Reply)>) {
+        let has_expired = |client: &Client<W>| client.expiry_us <= context.now_us;
+        if let Stage::Voting(voting) = &mut self.stage
+            && self.clients.iter().any(has_expired)
+        {
+            if context.header.deadline_ms.is_none() {
+                self.reject_requests(has_expired, answers);
+            } else if context.header.kind != IntentKind::DryRun && !voting.poll_recorded(context) {
+                return;
+            }
+        }
         for index in (0..self.clients.len()).rev() {
             if self.clients[index].expiry_us <= context.now_us {
                 // A confirmed outcome waits only for its action.
@@ -230,11 +250,11 @@ impl<W> Intent<W> {
 
 impl<W> Client<W> {
     /// Returns the waiter, and `answer` with the conflict of this client's request.
-    fn create_answer(self, mut answer: Answer) -> (W, Answer) {
+    fn create_answer(self, mut answer: Answer) -> (W, Reply) {
         if let Answer::Final { outcome, is_conflict } = &mut answer {
             *is_conflict = self.action_hashes.zip(outcome.action_hash).is_some_and(|(own, ran)| !own.contains(&ran));
         }
-        (self.waiter, answer)
+        (self.waiter, Reply::Answer(answer))
     }
 }
 

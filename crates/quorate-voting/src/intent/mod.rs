@@ -150,11 +150,8 @@ impl<W> Intent<W> {
         }
     }
 
-    pub fn handle_held_request(&mut self, context: &mut Context, client: Client<W>, candidate: &Candidate) {
+    pub fn add_client(&mut self, client: Client<W>) {
         self.clients.push(client);
-        if let Some(voting) = self.get_voting_mut() {
-            voting.handle_held_request(context, candidate);
-        }
     }
 
     /// Asks the peers afresh about an unknown intent, so that no denial from before the client's query answers it.

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 pub use builds::BuildId;
 use quorate_rules::{IntentKind, LogSequence};
-use quorate_types::{Answer, ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
-use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, UnfinishedIntent, View};
+use quorate_types::{ExecutorSet, IntentKey, KeyPrefix, Outcome, Request, Slot, TokenId};
+use quorate_wire::{Cluster, Delivery, Landing, LedgerDelay, Membership, Message, Reply, UnfinishedIntent, View};
 use smallvec::SmallVec;
 
 use crate::build_result::BuildNumber;
@@ -36,7 +36,7 @@ const PREFETCH_DISTANCE: usize = 2;
 /// `W` identifies a waiting client.
 pub struct Shard<W, Q> {
     pub effects: Effects,
-    pub answers: Vec<(W, Answer)>,
+    pub answers: Vec<(W, Reply)>,
     pub(crate) queries: Arc<Q>,
     pub(crate) shared: SharedState,
     pub(crate) intents: IntentTable<W>,
@@ -263,16 +263,16 @@ impl<W, Q: SharedQueries> Shard<W, Q> {
         }
     }
 
-    /// Starts or joins the intent. `waiter` gets one answer, at the latest after `timeout_us`.
+    /// Starts or joins the intent. `waiter` gets one answer: after `timeout_us` that is `Pending`, once a log has the intent.
     pub fn handle_client_request(&mut self, request: Request, waiter: W, timeout_us: u64) {
         let (key, (client, candidate)) = (request.key, self.create_request_client(request, waiter, timeout_us));
         self.load_and_update(key, |intent, context| intent.handle_client_request(context, client, candidate));
     }
 
-    /// Does the same, but neither builds nor forwards the request.
-    pub fn handle_held_request(&mut self, request: Request, waiter: W, timeout_us: u64) {
-        let (key, (client, candidate)) = (request.key, self.create_request_client(request, waiter, timeout_us));
-        self.load_and_update(key, |intent, context| intent.handle_held_request(context, client, &candidate));
+    /// Joins the intent if this executor knows it. Otherwise `waiter` gets `Rejection::NoQuorum`, and nothing is recorded.
+    pub fn handle_request_without_quorum(&mut self, request: Request, waiter: W, timeout_us: u64) {
+        let (key, (client, _)) = (request.key, self.create_request_client(request, waiter, timeout_us));
+        self.load_and_update(key, |intent, _| intent.add_client(client));
     }
 
     fn create_request_client(&self, request: Request, waiter: W, timeout_us: u64) -> (Client<W>, Candidate) {

@@ -113,14 +113,13 @@ impl Voting {
         true
     }
 
-    /// Logs a request whose pin is not chosen yet. This executor then owes the intent an outcome, also after a restart.
-    pub fn handle_held_request(&mut self, context: &mut Context, candidate: &Candidate) {
-        self.is_ingress = true;
-        if context.header.deadline_ms.is_none() {
-            context.header.update_deadline(candidate.request.deadline_ms);
-            self.candidates.restore_summaries(&[candidate.to_summary()]);
+    /// Returns whether a synced log has the intent, here or at a peer. If none is about to, this logs the requests.
+    pub fn poll_recorded(&mut self, context: &mut Context) -> bool {
+        if !self.get_tally().get_authors().is_empty() {
+            return true;
         }
         self.records.log_requests(context, &self.candidates);
+        self.records.is_logged(context)
     }
 
     /// Gives an unknown intent a deadline in the past, so that it is closed without a request.

@@ -17,6 +17,8 @@ pub struct Records {
     has_own_record: bool,
     /// The log epoch of this executor's newest log record of the intent.
     log_epoch: Option<u64>,
+    /// The sequence of the first such record.
+    first_sequence: Option<LogSequence>,
     /// The token that this executor's close names: that of a logged request, a client's call or a peer's close.
     close_token: Option<TokenId>,
     first_close_time: Option<TimeTag>,
@@ -49,6 +51,11 @@ impl Records {
 
     pub fn has_own_record(&self) -> bool {
         self.has_own_record
+    }
+
+    /// Returns whether this executor's synced log has the intent.
+    pub fn is_logged(&self, context: &Context) -> bool {
+        self.first_sequence.is_some_and(|sequence| sequence <= context.shared.synced_sequence)
     }
 
     pub fn is_awaiting_sync(&self) -> bool {
@@ -179,6 +186,7 @@ impl Records {
             context.effects.log_records.extend(record);
         }
         self.leave_log_epoch(context);
+        self.first_sequence.get_or_insert(context.effects.log_sequence);
         self.log_epoch = Some(context.shared.log_epoch);
         context.shared.epoch_intent_counts[context.shared.log_epoch as usize % 2] += 1;
         context.append_log(LogRecord::Intent {

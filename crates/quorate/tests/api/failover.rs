@@ -67,74 +67,64 @@ async fn every_intent_lands_once_when_the_nearest_executor_is_paused_or_killed()
     }
 }
 
-#[tokio::test]
-async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outlasts_that_pin() {
-    // On a busy machine, the resumed executors can take longer for a build than the new pin lasts.
-    let mut answers = Vec::new();
-    while answers.last().is_none_or(|last: &[Value; 2]| last.iter().any(|answer| answer["status"] != "submitted")) {
-        assert!(answers.len() < 3, "answers={answers:?}");
-        answers.push(submit_during_an_outage().await);
-    }
+/// Sends `intent` again after each 503, as the SDKs do, and returns the first other answer.
+async fn retry_intent(cluster: &TestCluster, executor: usize, intent: &Intent) -> Value {
+    let answer = std::cell::RefCell::new(Value::Null);
+    wait_until(async || {
+        let (status, body) = cluster.post_intent(executor, intent, 60_000).await;
+        answer.replace(body);
+        status != 503
+    })
+    .await;
+    answer.into_inner()
 }
 
-/// Returns the answers for two intents with a default pin, of which the second has got `pending` and is not sent again. One
-/// that names its pin must be refused.
-async fn submit_during_an_outage() -> [Value; 2] {
+#[tokio::test]
+async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outlasts_that_pin() {
     let cluster = TestCluster::start().await;
     let fault_ids = ["eu-central", "ap-northeast"].map(|region| cluster.apply_fault(FaultKind::Pause, region));
     let get_status = async || cluster.get(0, "/v1/status").await.1;
     let get_newest_slot = async || get_status().await["newest_slot"].as_u64().unwrap();
     wait_until(async || get_status().await["has_quorum"] == false).await;
-    let pending_intent = Intent { window_ms: 60_000, ..create_intent("pending", 2) };
-    assert_eq!(cluster.post_intent(0, &pending_intent, 100).await.0, 202);
-    assert_eq!(cluster.get(0, "/v1/intents/pending?wait_ms=0").await.0, 202);
     let pinned_slot = get_newest_slot().await;
     let default_intent = Intent { window_ms: 60_000, ..create_intent("default", 0) };
     let pinned_intent = Intent { window_ms: 60_000, pinned_slot: Some(pinned_slot), ..create_intent("pinned", 1) };
+    let (status, body) = cluster.post_intent(0, &default_intent, 0).await;
+    assert_eq!((status, body["error"]["code"].as_str()), (503, Some("no_quorum")), "{body}");
     let end_outage = async {
         wait_until(async || get_newest_slot().await > pinned_slot + 12).await;
         fault_ids.into_iter().for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
     };
-    let ((_, default_answer), (_, pinned_answer), ()) = tokio::join!(
-        cluster.post_intent(0, &default_intent, 60_000),
+    let (default_answer, (_, pinned_answer), ()) = tokio::join!(
+        retry_intent(&cluster, 0, &default_intent),
         cluster.post_intent(0, &pinned_intent, 60_000),
         end_outage
     );
     assert_eq!(pinned_answer["status"], "refused", "{pinned_answer}");
-    [default_answer, cluster.get(0, "/v1/intents/pending?wait_ms=60000").await.1]
+    assert_eq!(default_answer["status"], "submitted", "{default_answer}");
 }
 
 #[tokio::test]
-async fn held_intent_that_has_got_pending_gets_an_outcome_after_a_restart_of_its_ingress() {
+async fn intent_that_has_got_pending_gets_an_outcome_after_a_power_loss_of_its_ingress() {
     let cluster = TestCluster::start().await;
-    let fault_ids = ["eu-central", "ap-northeast"].map(|region| cluster.apply_fault(FaultKind::Pause, region));
-    let get_status = async || cluster.get(0, "/v1/status").await.1;
-    wait_until(async || get_status().await["has_quorum"] == false).await;
-    assert_eq!(cluster.post_intent(0, &Intent { window_ms: 10_000, ..create_intent("held", 0) }, 0).await.0, 202);
-    // The answer does not wait for the log.
-    let answered_slot = get_status().await["newest_slot"].as_u64();
-    wait_until(async || get_status().await["newest_slot"].as_u64() > answered_slot.map(|slot| slot + 5)).await;
-    let kill_id = cluster.apply_fault(FaultKind::Kill, "us-east-1");
-    fault_ids.into_iter().chain([kill_id]).for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
-    wait_until(async || cluster.get(1, "/v1/intents/held").await.0 == 200).await;
+    let partition_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, "us-east-1");
+    wait_until(async || cluster.get(0, "/v1/status").await.1["has_quorum"] == false).await;
+    let disk_id = cluster.apply_fault(FaultKind::SlowDisk { delay_ms: 1_000.0 }, "us-east-1");
+    assert_eq!(cluster.post_intent(0, &Intent { window_ms: 1_000, ..create_intent("pending", 0) }, 0).await.0, 202);
+    let power_id = cluster.apply_fault(FaultKind::PowerLoss, "us-east-1");
+    [disk_id, partition_id, power_id].into_iter().for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
+    wait_until(async || cluster.get(1, "/v1/intents/pending").await.0 == 200).await;
 }
 
 #[tokio::test]
-async fn ingress_that_reaches_only_its_neighbor_does_not_hold_an_intent_with_a_default_pin() {
+async fn ingress_that_reaches_only_its_neighbor_leaves_an_intent_with_a_default_pin_to_the_others() {
     let cluster = TestCluster::start().await;
     let peers = ["eu-central", "ap-northeast"].map(String::from).to_vec();
     cluster.apply_fault(FaultKind::LinkPartition { peers }, "us-east-1");
     wait_until(async || cluster.get(0, "/v1/status").await.1["has_quorum"] == false).await;
-    let start_slot = cluster.get(0, "/v1/status").await.1["newest_slot"].as_u64().unwrap();
-    let intent = Intent { window_ms: 60_000, ..create_intent("relayed", 0) };
-    let wait_for_outcome = wait_until(async || cluster.get(1, "/v1/intents/relayed").await.0 == 200);
-    tokio::select! {
-        answer = cluster.post_intent(0, &intent, 60_000) => panic!("answer={answer:?} without a quorum"),
-        () = wait_for_outcome => {}
-    }
-    // A hold would last for 146 slots.
-    let answer = cluster.get(1, "/v1/intents/relayed").await.1;
-    assert!(answer["pinned_slot"].as_u64().unwrap() < start_slot + 100, "start_slot={start_slot} answer={answer}");
+    let intent = Intent { window_ms: 60_000, ..create_intent("moved", 0) };
+    assert_eq!(cluster.post_intent(0, &intent, 60_000).await.1["error"]["code"], "no_quorum");
+    assert_eq!(cluster.submit(1, &intent).await["status"], "submitted");
 }
 
 #[tokio::test]
@@ -154,10 +144,7 @@ async fn intent_with_a_default_pin_keeps_its_id_at_an_executor_without_its_peers
         fault_ids.into_iter().for_each(|fault_id| cluster.cluster.undo_fault(fault_id).unwrap());
     };
     let intent = Intent { window_ms: 60_000, ..create_intent("isolated", 0) };
-    let ((_, answer), ()) = tokio::join!(cluster.post_intent(4, &intent, 60_000), end_outage);
-    // On a busy machine, the call can arrive after the pin has expired.
-    let is_rejected = answer["error"]["code"] == "stale_feed";
-    let answer = if is_rejected { cluster.submit(0, &intent).await } else { answer };
+    let (answer, ()) = tokio::join!(retry_intent(&cluster, 4, &intent), end_outage);
     assert_eq!(answer["status"], "submitted", "{answer}");
 }
 

@@ -19,6 +19,7 @@ mod load;
 mod long_windows;
 mod lost_skip;
 mod missed_charges;
+mod no_quorum;
 mod operator_failures;
 mod overlooked_landings;
 mod reads;

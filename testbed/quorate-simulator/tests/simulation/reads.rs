@@ -8,7 +8,7 @@ use quorate_types::{
     Signature,
 };
 use quorate_voting::Shard;
-use quorate_wire::{Lookup, Message};
+use quorate_wire::{Lookup, Message, Reply};
 
 use crate::fixture::*;
 use crate::lost_skip::StubNode;
@@ -43,6 +43,14 @@ fn acknowledge_outcome(shard: &mut Shard<u64, StubNode>) {
     shard.advance_state();
 }
 
+fn list_answers<Q>(shard: &Shard<u64, Q>) -> Vec<(u64, Answer)> {
+    let to_answer = |(waiter, reply): &(u64, Reply)| match reply.to_owned() {
+        Reply::Answer(answer) => (*waiter, answer),
+        reply => panic!("reply={reply:?}, expected an answer"),
+    };
+    shard.answers.iter().map(to_answer).collect()
+}
+
 #[test]
 fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged_it() {
     let (outcome, pending) = (create_landing(Some(ActionHash(1))), Answer::Pending(PendingReason::InProgress));
@@ -58,7 +66,7 @@ fn second_read_without_a_wait_gets_the_outcome_only_if_a_quorum_has_acknowledged
         assert!(!shard.has_intent(get_key()));
         shard.handle_client_query(get_key(), None, 1, 0);
         shard.advance_state();
-        assert_eq!(shard.answers, [(0, pending), (1, expected)]);
+        assert_eq!(list_answers(&shard), [(0, pending), (1, expected)]);
     }
 }
 
@@ -85,7 +93,7 @@ fn confirmed_outcome_without_an_action_gets_it_from_a_peer_later() {
         assert!(!shard.has_intent(get_key()));
     }
     let expected = [bare, bare, complete].map(|outcome| Answer::Final { outcome, is_conflict: false });
-    assert_eq!(shard.answers[1..].iter().map(|answer| answer.1).collect::<Vec<_>>(), expected);
+    assert_eq!(list_answers(&shard)[1..].iter().map(|answer| answer.1).collect::<Vec<_>>(), expected);
 }
 
 #[test]
@@ -103,7 +111,7 @@ fn denial_answers_the_reads_before_its_query_and_no_later_one() {
     }
     shard.advance_state();
     shard.answers.sort_by_key(|answer| answer.0);
-    assert_eq!(shard.answers, [(0, Answer::Unknown), (1, Answer::Unknown)]);
+    assert_eq!(list_answers(&shard), [(0, Answer::Unknown), (1, Answer::Unknown)]);
 }
 
 #[test]
@@ -111,12 +119,12 @@ fn landing_without_an_action_is_answered_once_a_peer_names_it_although_all_have_
     let mut shard = create_shard(Some(create_landing(None)));
     shard.handle_client_query(get_key(), None, 0, SECOND);
     acknowledge_outcome(&mut shard);
-    assert_eq!(shard.answers, []);
+    assert_eq!(list_answers(&shard), []);
     assert!(matches!(shard.effects.messages[..], [(_, Message::Outcome { is_ingress: true, .. }, _)]));
     let outcome = create_landing(Some(ActionHash(1)));
     shard.handle_message(B, Message::Outcome { outcome: Box::new(outcome), is_synced: true, is_ingress: false });
     shard.advance_state();
-    assert_eq!(shard.answers, [(0, Answer::Final { outcome, is_conflict: false })]);
+    assert_eq!(list_answers(&shard), [(0, Answer::Final { outcome, is_conflict: false })]);
 }
 
 #[test]
@@ -263,6 +271,6 @@ fn known_issue_equal_action_conflicts_with_an_old_outcome_at_another_price() {
     shard.activate();
     shard.handle_client_request(create_request(2), 0, SECOND);
     acknowledge_outcome(&mut shard);
-    assert!(matches!(shard.answers[..], [(0, Answer::Final { .. })]));
-    assert_eq!(shard.answers, [(0, Answer::Final { outcome, is_conflict: false })], "equal actions conflict");
+    assert!(matches!(list_answers(&shard)[..], [(0, Answer::Final { .. })]));
+    assert_eq!(list_answers(&shard), [(0, Answer::Final { outcome, is_conflict: false })], "equal actions conflict");
 }
