@@ -80,3 +80,19 @@ delay or two slots after the fault is undone. The safety checks still use the re
 
 `check_recorded_run.py` (commit fdfd5ff) was a fourth checker with its own decoders of the private file formats. The history
 checker covers each of its checks but one, that a minority answers only `pending`, which the audit has. It was removed.
+
+## Signatures in batches
+
+Since a benchmark's ledger stopped verifying, single verifications were over half of the checker's time. A batch gives no verdict
+until it is full, but the check of an intent needs one at once. So each partition is checked as if every signature were valid, while
+the signatures collect in batches of 512. Only if a batch fails is the partition checked again with single verifications. The rules
+are now the ledger's, ZIP 215, under which both ways agree.
+
+`check_benchmark 5` (200,000 intents, dev profile, six CPUs of a machine at load average 78), three alternating runs:
+
+| | Check, s | CPU time with the signing of the input, s |
+| --- | --- | --- |
+| Singly, with aws-lc-rs | 5.7; 3.8; 2.6 | 17.2; 18.8; 17.5 |
+| In batches | 1.8; 2.1; 1.4 | 10.5; 10.6; 10.9 |
+
+That is 36 us less per intent.

@@ -80,4 +80,4 @@ rebuilds each submitted transaction, so it now verifies the signature too, with 
 | The ledger verifies | 31; 30; 31 | 3.5; 3.4; 3.5 | 1.11 |
 | **Only the checker verifies** | 13; 12; 12 | 3.4; 3.4; 3.2 | 1.10 to 1.11 |
 
-The work is moved, not saved: the checker verifies one signature at a time, which costs more than the ledger's batches.
+The work is moved, not saved. `history-checker.md` has the batches that the checker has used since.

@@ -6,16 +6,14 @@
 use std::collections::HashSet;
 use std::sync::OnceLock;
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use bytes::Bytes;
 use quorate_simulated_ledger::market::{AccountClass, Market, SAMPLE_POSITION_COUNT, corrupt_prices};
 use quorate_simulated_ledger::store::matches_stored_digest;
-use quorate_transaction::{
-    Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body, parse_transaction,
-};
+use quorate_transaction::{Action, Address, MessageBuilder, SlotState, SlotUpdate, TransactionOptions, encode_body};
 use quorate_types::{IntentKey, Request, RequestFlags, Slot};
 
 use crate::checker::evidence::Arrival;
+use crate::checker::signatures::SignatureVerifier;
 use crate::load::history::RequestContent;
 
 /// The ledger's slots, and what an executor must build from each.
@@ -29,13 +27,6 @@ pub struct ExpectedTransactions {
     slot_end_times_us: Vec<i64>,
     /// By slot, with true and with corrupt prices.
     base_states: Vec<[OnceLock<SlotState>; 2]>,
-}
-
-/// The fee payer is the only signer of a generated action.
-fn has_valid_signature(bytes: &[u8]) -> bool {
-    let transaction = parse_transaction(bytes).expect("the builder's output is well-formed");
-    let key = UnparsedPublicKey::new(&ED25519, transaction.fee_payer.to_bytes());
-    key.verify(transaction.message, &transaction.signature.0).is_ok()
 }
 
 /// Returns a request whose fields other than the arguments do not change the bytes.
@@ -80,7 +71,13 @@ impl ExpectedTransactions {
     }
 
     /// Returns whether `content` builds to the arrival's bytes, and the arrival's signature of them is valid.
-    pub(crate) fn matches(&self, content: &RequestContent, arrival: &Arrival, has_corrupt_prices: bool) -> bool {
+    pub(crate) fn matches(
+        &self,
+        content: &RequestContent,
+        arrival: &Arrival,
+        has_corrupt_prices: bool,
+        verifier: &SignatureVerifier,
+    ) -> bool {
         let (action, slot) = (content.to_action(&self.market), content.pinned_slot);
         let Some(base_states) = self.base_states.get(slot as usize).filter(|_| slot > 0) else { return false };
         let base_state = base_states[usize::from(has_corrupt_prices)]
@@ -106,7 +103,7 @@ impl ExpectedTransactions {
         let request = create_request(arrival.key, slot, body);
         let Ok(message) = self.builder.build_message(&request, &state) else { return false };
         let built = message.attach_signature(arrival.signature);
-        matches_stored_digest(&built.bytes, arrival.digest) && has_valid_signature(&built.bytes)
+        matches_stored_digest(&built.bytes, arrival.digest) && verifier.is_signature_valid(&built.bytes)
     }
 
     /// Returns the shared accounts of `slot`, numbered as the slot before it so that one update completes the state.

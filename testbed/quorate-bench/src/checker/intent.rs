@@ -9,6 +9,7 @@ use crate::checker::certificate::{Delays, PriceSource, Reachability, Submission}
 use crate::checker::deadline::{SentCopy, Timeliness};
 use crate::checker::evidence::{Arrival, Observation, Verdict};
 use crate::checker::expected::ExpectedTransactions;
+use crate::checker::signatures::SignatureVerifier;
 use crate::checker::statistics::Findings;
 use crate::checker::timeline::FaultIndex;
 use crate::checker::violation::{Violation, ViolationKind};
@@ -44,13 +45,13 @@ pub(crate) struct Intent<'a> {
 }
 
 impl Intent<'_> {
-    pub fn check_promises(&self, findings: &mut Findings) {
+    pub fn check_promises(&self, verifier: &SignatureVerifier, findings: &mut Findings) {
         self.check_single_landing(findings);
         let Some(first) = self.observations.first() else { return self.check_unrequested(findings) };
         if first.attempt.purpose == Purpose::Preloaded {
             return self.check_preloaded(first.attempt.intent_number, findings);
         }
-        self.check_submissions(findings);
+        self.check_submissions(verifier, findings);
         self.check_answers_agree(findings);
         self.check_answers_against_ledger(findings);
     }
@@ -147,18 +148,19 @@ impl Intent<'_> {
     }
 
     /// Returns the request that gives the arrival's bytes, and whether it does so only with corrupt prices.
-    fn find_source(&self, arrival: &Arrival) -> Option<(&Observation, bool)> {
+    fn find_source(&self, arrival: &Arrival, verifier: &SignatureVerifier) -> Option<(&Observation, bool)> {
         let requests = self.get_requests().filter(|_| arrival.verdict != Verdict::Invalid);
         [false, true].into_iter().find_map(|is_corrupt| {
-            let is_source =
-                |request: &&Observation| self.run.expected.matches(&request.attempt.content, arrival, is_corrupt);
+            let is_source = |request: &&Observation| {
+                self.run.expected.matches(&request.attempt.content, arrival, is_corrupt, verifier)
+            };
             requests.clone().find(is_source).map(|request| (request, is_corrupt))
         })
     }
 
-    fn check_submissions(&self, findings: &mut Findings) {
+    fn check_submissions(&self, verifier: &SignatureVerifier, findings: &mut Findings) {
         for copies in self.arrivals.chunk_by(|first, second| first.digest == second.digest) {
-            let Some((source, is_corrupt)) = self.find_source(&copies[0]) else {
+            let Some((source, is_corrupt)) = self.find_source(&copies[0], verifier) else {
                 let pins: Vec<_> = self.get_requests().map(|request| request.attempt.content.pinned_slot).collect();
                 let detail = format!(
                     "{}; it differs from the correctly signed bytes of pinned slots {pins:?}",
@@ -168,7 +170,9 @@ impl Intent<'_> {
                 continue;
             };
             findings.corrupt_submission_count += u64::from(is_corrupt);
-            if let Some(violation) = copies.iter().find_map(|copy| self.check_certificate(copy, source, is_corrupt)) {
+            if let Some(violation) =
+                copies.iter().find_map(|copy| self.check_certificate(copy, source, is_corrupt, verifier))
+            {
                 findings.add_violation(violation);
             }
             copies.iter().for_each(|copy| self.check_deadline(copy, source, findings));
@@ -183,7 +187,13 @@ impl Intent<'_> {
         self.get_requests().filter(move |request| request.attempt.content == content)
     }
 
-    fn check_certificate(&self, arrival: &Arrival, source: &Observation, is_corrupt: bool) -> Option<Violation> {
+    fn check_certificate(
+        &self,
+        arrival: &Arrival,
+        source: &Observation,
+        is_corrupt: bool,
+        verifier: &SignatureVerifier,
+    ) -> Option<Violation> {
         let (sender, content) = (usize::from(arrival.sender), &source.attempt.content);
         let submission = Submission {
             sender,
@@ -194,7 +204,9 @@ impl Intent<'_> {
         let has_corruption = reachability.has_fault(|kind| *kind == FaultKind::CorruptInput);
         let prices = match is_corrupt {
             true => PriceSource::Corrupt,
-            false if has_corruption && !self.run.expected.matches(content, arrival, true) => PriceSource::True,
+            false if has_corruption && !self.run.expected.matches(content, arrival, true, verifier) => {
+                PriceSource::True
+            }
             false => PriceSource::Either,
         };
         let requests = self.get_equal_requests(source);

@@ -16,6 +16,7 @@ mod ledger;
 mod partition;
 mod report;
 mod run;
+mod signatures;
 mod statistics;
 mod summary;
 mod timeline;

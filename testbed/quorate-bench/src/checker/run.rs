@@ -16,6 +16,7 @@ use crate::checker::expected::ExpectedTransactions;
 use crate::checker::intent::{Intent, RunContext};
 use crate::checker::partition::{Partitions, join_by_key};
 use crate::checker::report::CheckReport;
+use crate::checker::signatures::SignatureVerifier;
 use crate::checker::statistics::{Figures, Findings, create_seconds_table};
 use crate::checker::timeline::{FaultIndex, Interval, Timeline};
 use crate::load::clock::{convert_ms_to_us, convert_seconds_to_us};
@@ -164,11 +165,16 @@ pub fn check_arrivals(
     let check_partition = |index| {
         let (observations, arrivals) =
             (observation_partitions.take_sorted(index)?, arrival_partitions.take_sorted(index)?);
-        let (mut findings, mut figures) = (Findings::default(), Figures::new(topology.get_region_count()));
+        let findings = SignatureVerifier::run_check(|verifier| {
+            let mut findings = Findings::default();
+            join_by_key(&observations, &arrivals, |key, observations, arrivals| {
+                Intent { run: &run, key, observations, arrivals }.check_promises(verifier, &mut findings);
+            });
+            findings
+        });
+        let mut figures = Figures::new(topology.get_region_count());
         join_by_key(&observations, &arrivals, |key, observations, arrivals| {
-            let intent = Intent { run: &run, key, observations, arrivals };
-            intent.check_promises(&mut findings);
-            figures.add_intent(&intent, &seconds);
+            figures.add_intent(&Intent { run: &run, key, observations, arrivals }, &seconds);
         });
         let mut totals = totals.lock();
         totals.0.merge(findings);
