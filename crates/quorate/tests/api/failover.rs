@@ -106,7 +106,7 @@ async fn intent_with_a_default_pin_lands_after_an_outage_of_the_quorum_that_outl
 
 #[tokio::test]
 async fn intent_that_has_got_pending_gets_an_outcome_after_a_power_loss_of_its_ingress() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::start_with(|options| options.load_shim = true).await;
     let partition_id = cluster.apply_fault(FaultKind::Partition { one_way: false }, "us-east-1");
     wait_until(async || cluster.get(0, "/v1/status").await.1["has_quorum"] == false).await;
     let disk_id = cluster.apply_fault(FaultKind::SlowDisk { delay_ms: 1_000.0 }, "us-east-1");
