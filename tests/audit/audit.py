@@ -88,5 +88,6 @@ class Audit:
         self.history.alarm_counts = self.cluster.read_alarm_counts()
         self.history.disk_losses = self.cluster.disk_losses
         self.history.landings = self.ledger.read_landings()
+        self.history.block_times_s = self.ledger.block_times_s
         self.history.slot_end_bounds = dict(self.ledger.slot_end_bounds)
         return self.history

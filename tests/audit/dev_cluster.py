@@ -34,6 +34,7 @@ class DevCluster:
         self.description = self.read_description()
         self.executors: dict[str, Json] = {executor["name"]: executor for executor in self.description["executors"]}
         self.names = list(self.executors)
+        self.clone_urls: dict[str, str] = {}
         self.disk_losses: list[tuple[str, float]] = []
         self._tokens: dict[str | None, str] = {None: self.description["api_token"]}
 
@@ -76,8 +77,16 @@ class DevCluster:
 
     def apply_fault(self, kind: str, targets: Sequence[str] = (), **flags: float | str) -> None:
         self.run_command("fault", kind, *targets, *(f"--{key.replace('_', '-')}={flags[key]}" for key in flags))
-        if kind in ("wipe", "rollback"):
+        if kind in ("wipe", "rollback", "clone"):
             self.disk_losses += [(name, time.time()) for name in targets]
+
+    def start_clone(self, name: str, peers: Sequence[str]) -> str:
+        """Returns the name by which `call_executor` reaches the clone."""
+        self.apply_fault("clone", [name], peers=",".join(peers))
+        self.clone_urls[f"{name}-clone"] = self.read_description()["executors"][self.names.index(name)]["clone"][
+            "http_url"
+        ]
+        return f"{name}-clone"
 
     def edit_configs(self, old_text: str, new_text: str) -> None:
         """Replaces `old_text` in every executor's configuration."""
@@ -107,7 +116,8 @@ class DevCluster:
     def call_executor(
         self, name: str, method: str, path: str, body: Any = None, timeout_s: float = 20, token_name: str | None = None
     ) -> tuple[int | None, Any]:
-        return call_http(self.executors[name]["http_url"], method, path, body, self._tokens[token_name], timeout_s)
+        url = self.clone_urls.get(name) or self.executors[name]["http_url"]
+        return call_http(url, method, path, body, self._tokens[token_name], timeout_s)
 
     def read_alarm_counts(self) -> dict[str, int]:
         replies = {name: self.call_executor(name, "GET", "/v1/status") for name in self.names}

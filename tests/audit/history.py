@@ -136,6 +136,8 @@ class History:
     landings: list[Landing] = field(default_factory=list)
     # By slot: the start of the last `getSlot` call that did not see it complete, and the end of the first that did.
     slot_end_bounds: dict[int, tuple[float, float]] = field(default_factory=dict)
+    # By slot: the block's timestamp, in whole seconds.
+    block_times_s: dict[int, int] = field(default_factory=dict)
     # An executor's passes are in the order of time.
     stream_passes: list[StreamPass] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)

@@ -16,7 +16,7 @@ SYSTEM_PROGRAM = "11111111111111111111111111111111"
 VOTE_PROGRAM = "Vote111111111111111111111111111111111111111"
 # The tag of a System transfer, and its lamports.
 TRANSFER_TAG, TRANSFER_FORMAT = 2, "<IQ"
-INTENT_ADDRESS_SUFFIX = b"quorate.intent.1"
+INTENT_ADDRESS_SUFFIX, RECORD_ADDRESS_SUFFIX = b"quorate.intent.1", b"quorate.record.1"
 UNHEALTHY_POSITION = "7oS2QDUiiDLERgrf2YXNRhofg6kpjUmki5D55MyKFbKC"
 MAX_BLOCKHASH_AGE, SOLANA_MAX_BLOCKHASH_AGE = 150, 151
 MAX_TRANSACTION_BYTES = 1232
@@ -31,10 +31,13 @@ class LedgerRpc:
         self.lifetime_slots: int = cluster.description["lifetime_slots"]
         self.fee_payer: str = cluster.description["fee_payer"]
         self.fee_payers = {self.fee_payer}
+        self.record_payer: str = cluster.description["record_payer"]
         self.is_solana = cluster.is_solana
         self.first_slot: int = self.call_method("getBlockHeight")
         self.newest_slot = self.first_slot
         self.slot_end_bounds: dict[int, tuple[float, float]] = {}
+        # By slot, once `read_landings` has read it.
+        self.block_times_s: dict[int, int] = {}
         self._is_stopped = threading.Event()
         threading.Thread(target=self._poll_slots, daemon=True).start()
 
@@ -75,12 +78,17 @@ class LedgerRpc:
             if block is None:
                 continue
             slots_by_blockhash[block["blockhash"]] = slot = block["blockHeight"]
+            self.block_times_s[slot] = block["blockTime"]
             # Earlier blocks have the transfer that funds the fee payer.
             for entry in block["transactions"] if self.first_slot <= slot <= self.newest_slot else []:
                 payload = base64.b64decode(entry["transaction"][0])
                 transaction = VersionedTransaction.from_bytes(payload)
                 message, signature = transaction.message, str(transaction.signatures[0])
                 if VOTE_PROGRAM in map(str, message.account_keys):
+                    continue
+                if str(message.account_keys[0]) == self.record_payer:
+                    is_record = bytes(message.account_keys[-1]).endswith(RECORD_ADDRESS_SUFFIX)
+                    assert is_record, f"the record payer has paid for signature={signature}, which is no epoch record"
                     continue
                 assert len(payload) <= MAX_TRANSACTION_BYTES, f"signature={signature} has {len(payload)} bytes"
                 assert str(message.account_keys[0]) in self.fee_payers, f"signature={signature} has another fee payer"

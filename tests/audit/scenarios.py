@@ -11,7 +11,14 @@ from pathlib import Path
 from urllib.parse import quote
 
 from audit import Audit
-from bots import PROBE_CAP, PROBE_WAIT_MS, PROBE_WINDOW_MS, TRANSFER_LAMPORTS, create_transfer_action
+from bots import (
+    PROBE_CAP,
+    PROBE_WAIT_MS,
+    PROBE_WINDOW_MS,
+    TRANSFER_LAMPORTS,
+    create_memo_action,
+    create_transfer_action,
+)
 from dev_cluster import BINARY, wait_until
 from history import Exchange, Retention
 
@@ -212,6 +219,34 @@ def start_second_process(audit: Audit) -> None:
     command = [BINARY, "executor", "--config", executor["config"]]
     result = subprocess.run(command, capture_output=True, text=True, timeout=30)
     assert result.returncode != 0 and executor["data_dir"] in result.stderr, f"result={result}"
+
+
+def clone_across_partition(audit: Audit) -> None:
+    """Each side has two executors and one process of the fifth, and gets every id with an action of its own."""
+    cloned, *others = audit.choose_executors(5)
+    clone_side, original_side = others[:2], others[2:]
+    audit.cluster.apply_fault("link_partition", clone_side, peers=",".join(original_side))
+    clone = audit.cluster.start_clone(cloned, clone_side)
+
+    def has_clone_taken_over() -> bool:
+        intent_id = audit.bots.create_id("cloned")
+        for name in (clone, cloned):
+            request = audit.bots.create_request(intent_id, create_memo_action(name), PROBE_WINDOW_MS)
+            audit.bots.call_intent(name, request, 100)
+        is_clone_ready = audit.cluster.call_executor(clone, "GET", "/v1/status")[1].get("is_ready")
+        return bool(is_clone_ready) and not audit.cluster.is_running(cloned)
+
+    wait_until("the clone is ready and the original has exited", has_clone_taken_over)
+    audit.bots.probe_executors([clone, *clone_side])
+
+
+def rotate_quorums(audit: Audit) -> None:
+    """Another bare quorum is connected every 50 ms, for one period of the caps, while a disk is rolled back."""
+    audit.cluster.apply_fault("rotating_partition", audit.names, period_ms=50)
+    targets = audit.choose_executors(1)
+    audit.cluster.apply_fault("rollback", targets)
+    audit.cluster.heal_faults(targets)
+    time.sleep(PROBE_CAP.period_s)
 
 
 def pause_majority(audit: Audit) -> None:
@@ -418,6 +453,8 @@ LONG_SCENARIOS: list[Scenario] = [
     *SHORT_SCENARIOS,
     restart_one,
     restore_old_store,
+    clone_across_partition,
+    rotate_quorums,
     exhaust_spending_cap,
     restart_with_exhausted_cap,
     stop_and_lose_disks,
