@@ -240,18 +240,24 @@ async def test_executor_client_reads_status_and_explanations(client: Client, opt
         await anext(executor.subscribe_outcomes("nonsense"))
 
 
-def test_wheel_works_in_a_clean_environment(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "requirements",
+    [[], ["protobuf==5.28.1", "solders==0.23.0"], ["protobuf==5.29.6", "solders==0.26.0", "grpcio==1.68.1"]],
+    ids=["newest", "oldest", "driftpy"],
+)
+def test_wheel_works_in_a_clean_environment(cluster: Cluster, tmp_path: Path, requirements: list[str]) -> None:
     def run_python(python: Path | str, *arguments: Path | str) -> str:
         return subprocess.check_output([python, *arguments], cwd=tmp_path, text=True)
 
     run_python(sys.executable, "-m", "build", "--no-isolation", "--outdir", tmp_path, REPOSITORY / "sdk/python")
     run_python(sys.executable, "-m", "venv", "--without-pip", "environment")
     python = tmp_path / "environment/bin/python"
-    run_python(sys.executable, "-m", "pip", "--python", python, "install", "--no-compile", *tmp_path.glob("*.whl"))
+    packages = [*tmp_path.glob("*.whl"), *requirements]
+    run_python(sys.executable, "-m", "pip", "--python", python, "install", "--no-compile", *packages)
     assert len(list(tmp_path.glob("environment/lib/*/site-packages/quorate/py.typed"))) == 1
     example = (REPOSITORY / "docs/python-sdk.md").read_text().split("```python\n")[1].split("```")[0]
     example = example.replace("cluster/clients/testbed/client.toml", cluster.description["client_config"])
-    assert run_python(python, "-c", example).startswith("landed")
+    assert run_python(python, "-W", "error", "-c", example).startswith("landed")
 
 
 async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -4,8 +4,7 @@ from quorate.v1 import status_pb2 as _status_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -17,7 +16,7 @@ class CallBatch(_message.Message):
     calls: _containers.RepeatedCompositeFieldContainer[Call]
     backups: _containers.RepeatedCompositeFieldContainer[Call]
     defers_acknowledgements: bool
-    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., backups: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., defers_acknowledgements: _Optional[bool] = ...) -> None: ...
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., backups: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., defers_acknowledgements: bool = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "wait_ms", "submit", "get_intent_id", "settle_intent_id", "default_pin_slot")
@@ -85,7 +84,7 @@ class ServerState(_message.Message):
     has_quorum: bool
     is_stopped: bool
     is_slow: bool
-    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., is_slow: _Optional[bool] = ...) -> None: ...
+    def __init__(self, pin_slot: _Optional[int] = ..., is_ready: bool = ..., has_quorum: bool = ..., is_stopped: bool = ..., is_slow: bool = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("executor_index", "executor_names", "datagram_session_id", "datagram_key")
@@ -173,4 +172,4 @@ class SetStoppedRequest(_message.Message):
     __slots__ = ("is_stopped",)
     IS_STOPPED_FIELD_NUMBER: _ClassVar[int]
     is_stopped: bool
-    def __init__(self, is_stopped: _Optional[bool] = ...) -> None: ...
+    def __init__(self, is_stopped: bool = ...) -> None: ...

@@ -2,8 +2,7 @@ from quorate.v1 import preview_pb2 as _preview_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -33,7 +32,7 @@ class Intent(_message.Message):
     compute_unit_price: int
     fee_payer: bytes
     dry_run: bool
-    def __init__(self, intent_id: _Optional[str] = ..., triggered_at_ms: _Optional[int] = ..., window_ms: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., liquidation: _Optional[_Union[Liquidation, _Mapping]] = ..., rebalance: _Optional[_Union[Rebalance, _Mapping]] = ..., instructions: _Optional[_Union[Instructions, _Mapping]] = ..., custom: _Optional[_Union[Custom, _Mapping]] = ..., compute_unit_limit: _Optional[int] = ..., compute_unit_price: _Optional[int] = ..., fee_payer: _Optional[bytes] = ..., dry_run: _Optional[bool] = ...) -> None: ...
+    def __init__(self, intent_id: _Optional[str] = ..., triggered_at_ms: _Optional[int] = ..., window_ms: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., liquidation: _Optional[_Union[Liquidation, _Mapping]] = ..., rebalance: _Optional[_Union[Rebalance, _Mapping]] = ..., instructions: _Optional[_Union[Instructions, _Mapping]] = ..., custom: _Optional[_Union[Custom, _Mapping]] = ..., compute_unit_limit: _Optional[int] = ..., compute_unit_price: _Optional[int] = ..., fee_payer: _Optional[bytes] = ..., dry_run: bool = ...) -> None: ...
 
 class Liquidation(_message.Message):
     __slots__ = ("position", "version")
@@ -87,7 +86,7 @@ class AccountMeta(_message.Message):
     pubkey: bytes
     is_signer: bool
     is_writable: bool
-    def __init__(self, pubkey: _Optional[bytes] = ..., is_signer: _Optional[bool] = ..., is_writable: _Optional[bool] = ...) -> None: ...
+    def __init__(self, pubkey: _Optional[bytes] = ..., is_signer: bool = ..., is_writable: bool = ...) -> None: ...
 
 class Custom(_message.Message):
     __slots__ = ("strategy", "version", "addresses", "parameters")
@@ -133,7 +132,7 @@ class Submitted(_message.Message):
     execution_error: str
     fee_lamports: int
     solana_slot: int
-    def __init__(self, signature: _Optional[bytes] = ..., pinned_slot: _Optional[int] = ..., slot: _Optional[int] = ..., voter_mask: _Optional[int] = ..., conflict: _Optional[bool] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
+    def __init__(self, signature: _Optional[bytes] = ..., pinned_slot: _Optional[int] = ..., slot: _Optional[int] = ..., voter_mask: _Optional[int] = ..., conflict: bool = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
 
 class Refused(_message.Message):
     __slots__ = ("reason", "detail")

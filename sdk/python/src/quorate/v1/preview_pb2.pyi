@@ -1,8 +1,7 @@
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -26,7 +25,7 @@ class Confirmation(_message.Message):
     execution_error: str
     fee_lamports: int
     solana_slot: int
-    def __init__(self, slot: _Optional[int] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
+    def __init__(self, slot: _Optional[int] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ...) -> None: ...
 
 class Simulation(_message.Message):
     __slots__ = ("has_failed", "execution_error", "compute_units", "logs", "solana_slot")
@@ -40,4 +39,4 @@ class Simulation(_message.Message):
     compute_units: int
     logs: _containers.RepeatedScalarFieldContainer[str]
     solana_slot: int
-    def __init__(self, has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., compute_units: _Optional[int] = ..., logs: _Optional[_Iterable[str]] = ..., solana_slot: _Optional[int] = ...) -> None: ...
+    def __init__(self, has_failed: bool = ..., execution_error: _Optional[str] = ..., compute_units: _Optional[int] = ..., logs: _Optional[_Iterable[str]] = ..., solana_slot: _Optional[int] = ...) -> None: ...

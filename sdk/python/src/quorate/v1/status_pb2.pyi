@@ -1,8 +1,7 @@
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from collections.abc import Iterable as _Iterable, Mapping as _Mapping
-from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -110,7 +109,7 @@ class ExecutorStatus(_message.Message):
     disk_total_bytes: int
     damaged_outcome_count: int
     refilled_periods: _containers.RepeatedCompositeFieldContainer[Period]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: _Optional[bool] = ..., is_stopped: _Optional[bool] = ..., has_quorum: _Optional[bool] = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., refilled_periods: _Optional[_Iterable[_Union[Period, _Mapping]]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., version: _Optional[str] = ..., state: _Optional[str] = ..., is_ready: bool = ..., is_stopped: bool = ..., has_quorum: bool = ..., quorum_size: _Optional[int] = ..., quorum_margin: _Optional[int] = ..., pin_slot: _Optional[int] = ..., newest_slot: _Optional[int] = ..., followed_slot: _Optional[int] = ..., clock_offset_ms: _Optional[float] = ..., ledger_round_trip_ms: _Optional[float] = ..., open_intent_count: _Optional[int] = ..., outcome_count: _Optional[int] = ..., submitted_count: _Optional[int] = ..., refusal_counts: _Optional[_Mapping[str, int]] = ..., vote_count: _Optional[int] = ..., ledger_send_count: _Optional[int] = ..., log_sync_count: _Optional[int] = ..., outvoted_count: _Optional[int] = ..., alarm_count: _Optional[int] = ..., log_backlog_ms: _Optional[float] = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., answer_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., time_ms: _Optional[int] = ..., verdict: _Optional[str] = ..., problems: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ..., last_alarm: _Optional[str] = ..., recovery_wait: _Optional[str] = ..., ledger: _Optional[_Union[LedgerStatus, _Mapping]] = ..., configuration: _Optional[_Union[Configuration, _Mapping]] = ..., failed_count: _Optional[int] = ..., retained_since_ms: _Optional[int] = ..., token_names: _Optional[_Iterable[str]] = ..., error_counts: _Optional[_Mapping[str, int]] = ..., last_mismatch_field: _Optional[str] = ..., last_mismatch_time_ms: _Optional[int] = ..., caps: _Optional[_Iterable[_Union[CapStatus, _Mapping]]] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., damaged_outcome_count: _Optional[int] = ..., refilled_periods: _Optional[_Iterable[_Union[Period, _Mapping]]] = ...) -> None: ...
 
 class Period(_message.Message):
     __slots__ = ("since_ms", "until_ms")
@@ -218,7 +217,7 @@ class FeePayerStatus(_message.Message):
     is_pending: bool
     default_from_slot: int
     is_funded: bool
-    def __init__(self, address: _Optional[str] = ..., is_pending: _Optional[bool] = ..., default_from_slot: _Optional[int] = ..., is_funded: _Optional[bool] = ...) -> None: ...
+    def __init__(self, address: _Optional[str] = ..., is_pending: bool = ..., default_from_slot: _Optional[int] = ..., is_funded: bool = ...) -> None: ...
 
 class PeerStatus(_message.Message):
     __slots__ = ("name", "region", "health", "slot_lag", "clock_offset_ms", "round_trip_ms", "mismatch_count", "last_mismatch_field", "handshake_error", "configuration_hash", "compared_outcome_count", "last_mismatch_time_ms")
@@ -352,7 +351,7 @@ class StoredOutcome(_message.Message):
     token: str
     fee_payer: str
     intent_id: str
-    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: _Optional[bool] = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, intent_key: _Optional[str] = ..., status: _Optional[str] = ..., signature: _Optional[str] = ..., slot: _Optional[int] = ..., pinned_slot: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., reason: _Optional[str] = ..., has_failed: bool = ..., execution_error: _Optional[str] = ..., fee_lamports: _Optional[int] = ..., solana_slot: _Optional[int] = ..., time_ms: _Optional[int] = ..., token: _Optional[str] = ..., fee_payer: _Optional[str] = ..., intent_id: _Optional[str] = ...) -> None: ...
 
 class OutcomePage(_message.Message):
     __slots__ = ("outcomes", "next_cursor", "position", "end_position")
@@ -382,7 +381,7 @@ class StopState(_message.Message):
     executor: str
     is_stopped: bool
     quorum_size: int
-    def __init__(self, executor: _Optional[str] = ..., is_stopped: _Optional[bool] = ..., quorum_size: _Optional[int] = ...) -> None: ...
+    def __init__(self, executor: _Optional[str] = ..., is_stopped: bool = ..., quorum_size: _Optional[int] = ...) -> None: ...
 
 class ClearedAlarms(_message.Message):
     __slots__ = ("executor", "alarm_count", "quorum_size")
