@@ -54,12 +54,18 @@ pub struct SolanaConfig {
     /// never prove that a landing is absent.
     #[serde(default)]
     pub fallback_rpc_urls: Vec<String>,
+    /// By the URL of a node: headers for every request to it, such as a provider's key.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rpc_headers: BTreeMap<String, BTreeMap<String, String>>,
     /// The limit on the calls to each node.
     #[serde(default = "get_default_request_rate")]
     pub max_requests_per_s: u32,
     pub genesis_hash: PublicKey,
     /// No block below this height holds a transaction of the cluster.
     pub first_block_height: u64,
+    /// Lets a new data directory start although a fee payer has paid for intents below `first_block_height`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forget_ids: bool,
     /// The accounts that strategies may read. It affects the bytes.
     #[serde(default)]
     pub watched_accounts: Vec<PublicKey>,
@@ -176,6 +182,8 @@ impl SolanaConfig {
             max_requests_per_s: get_default_request_rate(),
             genesis_hash,
             first_block_height,
+            forget_ids: false,
+            rpc_headers: BTreeMap::new(),
             watched_accounts: Vec::new(),
             compute_unit_price: 0,
             price_percentile: get_default_percentile(),
@@ -235,6 +243,7 @@ impl SolanaConfig {
         check_url("ledger.rpc_url", &self.rpc_url)?;
         self.own_fallback_rpc_url.iter().try_for_each(|url| check_url("ledger.own_fallback_rpc_url", url))?;
         self.fallback_rpc_urls.iter().try_for_each(|url| check_url("ledger.fallback_rpc_urls", url))?;
+        self.rpc_headers.keys().try_for_each(|url| check_url("a key of ledger.rpc_headers", url))?;
         self.send_rpc_urls.iter().try_for_each(|url| check_url("ledger.send_rpc_urls", url))?;
         for endpoint in &self.send_endpoints {
             check_url("ledger.send_endpoint.url", &endpoint.url)?;

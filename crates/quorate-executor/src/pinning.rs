@@ -57,7 +57,8 @@ fn is_read_too_slow(started_us: u64, ended_us: u64, deadline_us: u64) -> bool {
 fn apply_pins(driver: &ProcessDriver, request: &Request, tables: &TableEntries) -> Request {
     let max_fee_lamports = driver.builder.load().get_message_builder().get_max_fee_lamports(request.token);
     let market_price = driver.ledger.get_solana().map_or(0, |solana| solana.get_market_price());
-    let body = pin_body(&request.body, market_price, max_fee_lamports, tables);
+    let tip_accounts = driver.ledger.get_solana().into_iter().flat_map(|solana| solana.iter_tip_accounts());
+    let body = pin_body(&request.body, market_price, max_fee_lamports, tables, tip_accounts);
     Request { body: body.unwrap_or_else(|_| request.body.clone()), ..*request }
 }
 

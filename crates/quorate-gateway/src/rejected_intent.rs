@@ -36,7 +36,11 @@ impl RejectedIntent {
     ) -> Option<Result<IntentStatus, ApiError>> {
         match reply {
             Reply::Answer(Answer::Unknown) => Some(Err(self.error.clone())),
-            Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) if may_have_outcome => None,
+            Reply::Answer(Answer::Pending(PendingReason::NoQuorum))
+                if may_have_outcome || self.error.has_code(ErrorCode::LookupTableUnavailable) =>
+            {
+                None
+            }
             Reply::Answer(Answer::Pending(PendingReason::NoQuorum)) | Reply::Rejected(_)
                 if self.error.is_transient() =>
             {

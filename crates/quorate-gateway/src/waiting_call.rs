@@ -14,6 +14,8 @@ use crate::validator::convert_rejection;
 /// A client tries the stopped executors in turn. If their reads outlasted its window, the last copy would be refused and
 /// use up the id. An intent with less time left gets its answer from a resend after the window.
 const MIN_STOPPED_READ_WINDOW_MS: u64 = 3_000;
+/// A client's deadline can precede this executor's by its clock's error and its delay.
+const MAX_CLOCK_ERROR_MS: u64 = 100;
 
 /// A call that names an intent by its id alone.
 #[derive(Clone, Copy)]
@@ -60,8 +62,12 @@ impl WaitingCall {
         let has_quorum = service.get_engine_state().has_quorum;
         let has_time = matches!(self.kind, CallKind::Submit { deadline_ms, .. }
             if deadline_ms >= service.engine.get_time_ms() + MIN_STOPPED_READ_WINDOW_MS);
+        let has_expired = matches!(self.kind, CallKind::Submit { deadline_ms, .. }
+            if deadline_ms < service.engine.get_time_ms() + MAX_CLOCK_ERROR_MS);
         match rejection {
             Rejection::Stopped => has_quorum && has_time || self.may_have_outcome(service),
+            // After the deadline an SDK takes this rejection for proof that the executor has not started a backup.
+            Rejection::TableUnavailable if has_expired => true,
             // Without a quorum the read would take the whole wait, and the client must turn to another executor at once.
             Rejection::StaleFeed | Rejection::LedgerUnavailable | Rejection::TableUnavailable => {
                 has_quorum && self.may_have_outcome(service)

@@ -1,8 +1,9 @@
-//! Pins the inputs that no block fixes: the market price, and the lookup tables of a bot's own instructions.
+//! Pins the inputs that no block fixes: the market price, the tip accounts, and the lookup tables of a bot's own instructions.
 //!
 //! The ingress writes them into the request body. It pins no entry of a table, only a length, and each executor reads
 //! the entries from its own node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -38,14 +39,22 @@ pub fn is_reading_state(body: &[u8]) -> bool {
 /// Returns `body` with its pins. `tables` has the finalized entries of each of [`list_lookup_tables`].
 ///
 /// A pin that cannot affect the bytes is left out, so that two ingresses usually make the same request.
-pub fn pin_body(
+pub fn pin_body<'a>(
     body: &[u8],
     market_price: u64,
     max_fee_lamports: u64,
     tables: &[Arc<[Address]>],
+    tip_accounts: impl Iterator<Item = &'a Address>,
 ) -> Result<Bytes, ValidationError> {
     let body = BodyView::parse(body)?;
     let (_, keys) = split_addresses(&body);
+    let is_pinned_tip = |tip: &&Address| {
+        body.strategy_name != instructions::NAME
+            || (keys.contains(tip) && tables.iter().any(|table| table.contains(tip)))
+    };
+    let tip_prefixes =
+        BTreeSet::from_iter(tip_accounts.filter(is_pinned_tip).map(|tip| tip.as_array().as_chunks().0[0]));
+    let tip_prefixes = Vec::from_iter(tip_prefixes.into_iter().take(u8::MAX.into()));
     let compute_used_length = |entries: &Arc<[Address]>| {
         let indexes = keys.iter().filter_map(|key| entries.iter().position(|entry| entry == key));
         (indexes.max().map_or(0, |index| index + 1) as u16).to_le_bytes()
@@ -54,7 +63,8 @@ pub fn pin_body(
     let has_own_price = body.options.compute_unit_price.is_some() || keys.contains(&COMPUTE_BUDGET_PROGRAM);
     let (market_price, max_fee_lamports) =
         if has_own_price || market_price == 0 { (0, 0) } else { (market_price, max_fee_lamports) };
-    let pins = IngressPins { market_price, max_fee_lamports, table_lengths: &table_lengths };
+    let pins =
+        IngressPins { market_price, max_fee_lamports, table_lengths: &table_lengths, tip_prefixes: &tip_prefixes };
     BodyView { pins, ..body }.encode()
 }
 

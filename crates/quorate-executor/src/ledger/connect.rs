@@ -42,10 +42,17 @@ fn create_solana_settings(config: &ExecutorConfig, solana: &SolanaConfig) -> any
     Ok(SolanaSettings {
         rpc_urls: solana.iter_own_urls().cloned().collect(),
         shared_rpc_urls: solana.fallback_rpc_urls.clone(),
+        rpc_headers: solana.rpc_headers.clone(),
         max_requests_per_s: solana.max_requests_per_s,
         slot_duration: Duration::from_millis(config.settings.slot_ms),
         genesis_hash: Hash::new_from_array(solana.genesis_hash.0),
         first_block_height: solana.first_block_height,
+        unused_fee_payers: config
+            .fee_payers
+            .iter()
+            .filter(|_| !solana.forget_ids)
+            .map(|each| each.address.0.into())
+            .collect(),
         watched_accounts: convert_addresses(&solana.watched_accounts),
         compute_unit_price: solana.compute_unit_price,
         price_percentile: solana.price_percentile,

@@ -62,8 +62,21 @@ impl LedgerState {
         if self.identity.is_confirmed() {
             return Ok(());
         }
+        self.check_earlier_intents()?;
         // A receipt names the open slot, so the ledger may have completed only the one before it.
         self.find_landing_to_verify(store)?.map_or(Ok(()), |(slot, _)| self.adopt_identity(slot - 1, store))
+    }
+
+    /// Fails if an earlier cluster has used a fee payer. It precedes the first state and the stored identity, so a new
+    /// directory casts no vote until it has passed once.
+    fn check_earlier_intents(&self) -> anyhow::Result<()> {
+        let Some(solana) = self.get_solana() else { return Ok(()) };
+        let subscribe = |_| {
+            let identity = self.connection.subscribe_state()?.identity;
+            solana.check_earlier_intents()?;
+            Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(()))) })
+        };
+        self.run_subscription("fee payer history", subscribe, |()| Ok(Some(())))
     }
 
     fn find_landing_to_verify(&self, store: &OutcomeStore) -> anyhow::Result<Option<(Slot, Signature)>> {
@@ -78,6 +91,7 @@ impl LedgerState {
         if self.identity.is_confirmed() {
             return Ok(());
         }
+        self.check_earlier_intents()?;
         let subscribe = |_| {
             let identity = self.connection.subscribe_blocks(followed_slot + 1)?.identity;
             Ok(Subscription { identity, messages: Box::new(std::iter::once(Ok(()))) })

@@ -1,7 +1,7 @@
 //! A call for an id that the cluster has accepted gets an answer, and that answer claims only what was compared.
 
 use quorate_api::Intent;
-use quorate_gateway::{NodeState, Rejection, Reply};
+use quorate_gateway::{Engine, NodeState, Rejection, Reply};
 use quorate_transaction::{AccountMeta, Action, Address, FeePayer, Instruction, TransactionOptions, encode_body};
 use quorate_types::{ActionHash, Answer, FeePayerId, IntentKey, Outcome, PendingReason};
 use serde_json::{Value, json};
@@ -130,6 +130,20 @@ async fn request_that_the_engine_rejects_gets_the_answer_of_a_known_id() {
     fixture.engine.state.send_replace(NodeState { has_quorum: false, ..READY });
     assert_eq!(get_error(&fixture.submit(&long_window).await), (503, "stopped"));
     assert_eq!(get_conflict(fixture.submit(&intent).await), false);
+}
+
+#[tokio::test]
+async fn late_request_without_its_table_is_rejected_only_if_its_id_is_unknown() {
+    let fixture = Fixture::start();
+    let intent = Intent { triggered_at_ms: Some(fixture.engine.get_time_ms() - 1_000), ..create_intent("late") };
+    for (answer, expected_status) in [
+        (Answer::Unknown, 503),
+        (Answer::Pending(PendingReason::InProgress), 202),
+        (Answer::Pending(PendingReason::NoQuorum), 202),
+    ] {
+        *fixture.engine.script.lock() = Script::RejectAndReply(Rejection::TableUnavailable, Reply::Answer(answer));
+        assert_eq!(fixture.submit(&intent).await.0, expected_status);
+    }
 }
 
 #[tokio::test]

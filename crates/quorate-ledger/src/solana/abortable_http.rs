@@ -13,6 +13,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use reqwest::Url;
 use serde_json::Value;
@@ -20,8 +21,9 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use tower::util::MapResponse;
 
+use super::http_defaults::{CONNECT_TIMEOUT, IDLE_CONNECTION_TIMEOUT, get_tls_config};
 use super::resolver::CachingResolver;
-use super::rpc::{CONNECT_TIMEOUT, CallError};
+use super::rpc::CallError;
 
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 /// A paused process resets nothing, so the kernel must give up by itself. It counts this from its first retransmission
@@ -33,7 +35,8 @@ type Connector = HttpsConnector<MapResponse<HttpConnector<CachingResolver>, fn(S
 
 /// It speaks only HTTP/1.1, where dropping a request closes its connection.
 pub(super) struct AbortableClient {
-    client: Client<Connector, Full<Bytes>>,
+    client: Mutex<Client<Connector, Full<Bytes>>>,
+    connector: Connector,
     uri: Uri,
     headers: HeaderMap,
 }
@@ -42,6 +45,11 @@ pub(super) struct AbortableClient {
 fn enable_reset_on_close(socket: Socket) -> Socket {
     SockRef::from(socket.inner()).set_linger(Some(Duration::ZERO)).expect("a TCP socket has SO_LINGER");
     socket
+}
+
+fn create_client(connector: &Connector) -> Client<Connector, Full<Bytes>> {
+    let mut builder = Client::builder(TokioExecutor::new());
+    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_CONNECTION_TIMEOUT).build(connector.clone())
 }
 
 impl AbortableClient {
@@ -53,11 +61,10 @@ impl AbortableClient {
         connector.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT));
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let connector = HttpsConnectorBuilder::new()
-            .with_provider_and_platform_verifier(rustls::crypto::aws_lc_rs::default_provider())?
+            .with_tls_config(get_tls_config()?)
             .https_or_http()
             .enable_http1()
             .wrap_connector(MapResponse::new(connector, enable_reset_on_close as fn(_) -> _));
-        let client = Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
 
         headers.entry(CONTENT_TYPE).or_insert(HeaderValue::from_static("application/json"));
         let mut url = url.clone();
@@ -67,14 +74,25 @@ impl AbortableClient {
             headers.insert(AUTHORIZATION, value.try_into().map_err(io::Error::other)?);
             url.set_username("").and(url.set_password(None)).expect("the URL has a host");
         }
-        Ok(Self { client, uri: url.as_str().parse().map_err(io::Error::other)?, headers })
+        Ok(Self {
+            client: Mutex::new(create_client(&connector)),
+            connector,
+            uri: url.as_str().parse().map_err(io::Error::other)?,
+            headers,
+        })
+    }
+
+    /// Closes the idle connections, which may all be dead if one request had no response.
+    pub fn discard_connections(&self) {
+        *self.client.lock() = create_client(&self.connector);
     }
 
     pub async fn post_json(&self, body: Value) -> Result<(StatusCode, String), CallError> {
         let mut request = Request::new(Full::from(body.to_string()));
         (*request.method_mut(), *request.uri_mut()) = (Method::POST, self.uri.clone());
         *request.headers_mut() = self.headers.clone();
-        let response = self.client.request(request).await.map_err(|error| CallError::from_cause(&error))?;
+        let response = self.client.lock().request(request);
+        let response = response.await.map_err(|error| CallError::from_cause(&error))?;
         let status = response.status();
         let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
         let body = body.map_err(|error| CallError::from_cause(&*error))?.to_bytes();

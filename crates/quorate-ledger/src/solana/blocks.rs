@@ -35,9 +35,9 @@ const MAX_SKIPPED_SLOT_COUNT: Slot = 1024;
 /// The number of slots without a block after which a search tests for the end of the history, and the slots that it tests.
 const HISTORY_SAMPLE_COUNT: Slot = 16;
 /// The node has purged the slot, or keeps no history.
-const NO_HISTORY_CODES: [i64; 2] = [-32001, -32011];
+pub(super) const NO_HISTORY_CODES: [i64; 2] = [-32001, -32011];
 /// The slot was skipped, or the node lacks its block.
-const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
+pub(super) const NO_BLOCK_CODES: [i64; 3] = [-32004, -32007, -32009];
 /// The node has confirmed the block, but has not finished storing it.
 const BLOCK_PENDING_CODE: i64 = -32014;
 /// A fetch fails if its nodes confirm the slot this much later than another node.

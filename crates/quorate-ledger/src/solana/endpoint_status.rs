@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use quorate_types::Slot;
+use quorate_types::{Signature, Slot};
 
 /// An endpoint is down once it has only failed for this long, or for the whole window of a transaction. Repeats cover a
 /// shorter outage.
@@ -28,6 +28,8 @@ const TRIAL_DURATION: Duration = Duration::from_secs(60);
 const MIN_ABANDONED_COUNT: u32 = 3;
 /// ...and nothing that it got lands in this many further blocks, which are the turns of four leaders.
 const MAX_LANDING_DELAY_BLOCKS: Slot = 16;
+/// An endpoint that has rejected this many different transactions, and accepted none since, fails each further one.
+const MAX_REJECTED_COUNT: usize = 4;
 
 /// The requests that were abandoned since an endpoint last replied to a transaction, or one of its transactions landed.
 #[derive(Clone, Copy, Default)]
@@ -55,6 +57,8 @@ pub(super) struct EndpointStatus {
     /// No trial starts before this time.
     next_trial_at: Option<Instant>,
     abandoned: AbandonedRequests,
+    /// The first transactions that it has rejected since it last accepted one.
+    rejected: Vec<Signature>,
     /// The endpoint has turned the last call away or left it unanswered, so an answer to `getHealth` would prove nothing.
     pub needs_send_probe: bool,
 }
@@ -86,11 +90,24 @@ impl EndpointStatus {
         *self = Self { idle_probe_at, probed_at: self.probed_at, ..Self::default() };
     }
 
+    /// Returns whether it is the first failure of an outage.
+    pub fn record_rejection(&mut self, now: Instant, signature: Signature) -> bool {
+        let mut rejected = std::mem::take(&mut self.rejected);
+        let (is_known, has_room) = (rejected.contains(&signature), rejected.len() < MAX_REJECTED_COUNT);
+        let is_first_failure = !is_known && !has_room && self.record_transaction_failure(now, true);
+        if has_room {
+            self.record_transaction_answer(now);
+            rejected.extend((!is_known).then_some(signature));
+        }
+        self.rejected = rejected;
+        is_first_failure
+    }
+
     pub fn record_probe_answer(&mut self, now: Instant) {
         if self.failed_transaction_count == 0 {
-            let abandoned = self.abandoned;
+            let (abandoned, rejected) = (self.abandoned, std::mem::take(&mut self.rejected));
             self.record_transaction_answer(now);
-            self.abandoned = abandoned;
+            (self.abandoned, self.rejected) = (abandoned, rejected);
         } else if now >= *self.answered_since.get_or_insert(now) + TRIAL_DURATION {
             self.record_transaction_answer(now);
         }
@@ -205,6 +222,27 @@ mod tests {
     #[test]
     fn endpoint_that_never_replies_in_the_window_stays_up_while_some_transactions_land() {
         assert_eq!(list_lost_heights(|height| height % 10 == 0).len(), 540);
+    }
+
+    #[test]
+    fn endpoint_is_down_if_it_rejects_every_transaction_and_not_if_it_accepts_some() {
+        let count_sent_transactions = |is_accepted: fn(u8) -> bool| {
+            let (mut status, start) = (EndpointStatus::default(), Instant::now());
+            let send_transaction = |&time_s: &u8| {
+                let now = start + Duration::from_secs(time_s.into());
+                status.record_probe_answer(now);
+                let is_up = status.is_up(now);
+                match is_up {
+                    true if is_accepted(time_s) => status.record_transaction_answer(now),
+                    true => (0..2).for_each(|_| _ = status.record_rejection(now, Signature([time_s; 64]))),
+                    false => {}
+                }
+                is_up
+            };
+            (0..50).filter(send_transaction).count()
+        };
+        assert_eq!(count_sent_transactions(|_| false), 10);
+        assert_eq!(count_sent_transactions(|time_s| time_s % 5 == 4), 50);
     }
 
     #[test]

@@ -10,14 +10,14 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
 use quorate_transaction::Address;
-use quorate_types::Slot;
-use reqwest::header::HeaderMap;
+use quorate_types::{Signature, Slot};
 use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use super::abortable_http::AbortableClient;
 use super::endpoint_status::{EndpointStatus, MIN_PROBE_INTERVAL};
+use super::http_defaults::create_headers;
 use super::rate_limiter::{Priority, RateLimiter};
 use super::redaction::{describe_url, redact_message};
 use super::rpc::CallError;
@@ -36,6 +36,8 @@ const LAST_COPY_TIME: Duration = Duration::from_millis(100);
 /// The JSON-RPC errors that describe the endpoint instead of the call: a rate limit (two forms), an unhealthy node and an
 /// internal error.
 const OUTAGE_CODES: [i64; 4] = [429, -32429, -32005, -32603];
+/// The JSON-RPC errors with which services reject a key that is wrong, has expired or is over its quota.
+const CREDENTIAL_CODES: [i64; 3] = [401, 403, 419];
 
 #[derive(Clone, Debug, Default)]
 pub struct EndpointSettings {
@@ -82,8 +84,15 @@ fn needs_send_probe(failure: &Response, is_transaction: bool) -> bool {
     }
 }
 
+fn has_error_code(reply: &Value, codes: &[i64]) -> bool {
+    reply["error"]["code"].as_i64().is_some_and(|code| codes.contains(&code))
+}
+
 fn is_forbidden(response: &Response) -> bool {
-    response.as_ref().is_ok_and(|(status, _)| matches!(status.as_u16(), 401 | 403..=405 | 501))
+    response.as_ref().is_ok_and(|(status, body)| {
+        matches!(status.as_u16(), 401 | 403..=405 | 501)
+            || has_error_code(&serde_json::from_str(body).unwrap_or_default(), &CREDENTIAL_CODES)
+    })
 }
 
 impl EndpointSender {
@@ -94,11 +103,8 @@ impl EndpointSender {
         lost_count: Arc<AtomicU64>,
     ) -> io::Result<Arc<Self>> {
         let url = Url::parse(&settings.url).map_err(io::Error::other)?;
-        let parse_header = |(name, value): (&String, &String)| Some((name.parse().ok()?, value.parse().ok()?));
-        let headers: Option<HeaderMap> = settings.headers.iter().map(parse_header).collect();
-        let headers = headers.ok_or_else(|| io::Error::other(format!("invalid headers of {}", describe_url(&url))))?;
         let sender = Arc::new(Self {
-            client: AbortableClient::new(&url, headers)?,
+            client: AbortableClient::new(&url, create_headers(&url, &settings.headers)?)?,
             url,
             secrets: settings.headers.values().cloned().collect(),
             tip_accounts: settings.tip_accounts.clone(),
@@ -136,14 +142,15 @@ impl EndpointSender {
     /// Starts a request that is abandoned at the end of `send_permit`. It must run inside the runtime's context.
     pub fn send_copy(
         self: &Arc<Self>,
-        bytes: &[u8],
+        transaction: (Signature, &[u8]),
         priority: Priority,
         mut send_permit: SendPermit,
+        has_landed: impl FnOnce() -> bool + Send + 'static,
         handle_error: impl FnOnce(SendError) + Send + 'static,
     ) -> Result<(), SendFailure> {
         let permit = Arc::clone(&self.permits).try_acquire_owned().ok().filter(|_| self.try_acquire(priority));
         let permit = permit.ok_or(SendFailure::NoCapacity)?;
-        let parameters = create_send_parameters(bytes);
+        let (signature, parameters) = (transaction.0, create_send_parameters(transaction.1));
         let (sender, started_at) = (Arc::clone(self), Instant::now());
         tokio::spawn(async move {
             let response = send_permit.run_transmission(sender.post_transaction(parameters)).await;
@@ -152,14 +159,16 @@ impl EndpointSender {
             let is_overdue = started_at.elapsed() >= PROBE_TIMEOUT;
             let response = response.or_else(|| is_overdue.then_some(Err(CallError::Timeout(PROBE_TIMEOUT))));
             drop((permit, send_permit));
-            match response.map(|response| sender.record_transaction_response(&response, is_last_copy)) {
+            match response.map(|response| sender.record_transaction_response(&response, signature, is_last_copy)) {
                 Some(Ok(())) => {}
                 Some(Err(error)) => {
                     sender.lost_count.fetch_add(1, Ordering::Relaxed);
                     handle_error(error);
                 }
                 None => {
-                    sender.record_abandoned_request();
+                    if !has_landed() {
+                        sender.record_abandoned_request();
+                    }
                     sender.replace_connection().await;
                 }
             }
@@ -230,19 +239,31 @@ impl EndpointSender {
 
     async fn post_call(&self, method: &str, parameters: Value, timeout: Duration) -> Response {
         let request = self.client.post_json(json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": parameters}));
-        tokio::time::timeout(timeout, request).await.unwrap_or(Err(CallError::Timeout(timeout)))
+        let response = tokio::time::timeout(timeout, request).await.unwrap_or(Err(CallError::Timeout(timeout)));
+        response.inspect_err(|_| self.client.discard_connections())
     }
 
-    fn record_transaction_response(&self, response: &Response, is_last_copy: bool) -> Result<(), SendError> {
+    fn record_transaction_response(
+        &self,
+        response: &Response,
+        signature: Signature,
+        is_last_copy: bool,
+    ) -> Result<(), SendError> {
         let result = self.interpret_response(response, true);
         let (mut status, now) = (self.status.lock(), Instant::now());
-        if let Err(SendError::Unavailable(message)) = &result {
-            status.needs_send_probe = needs_send_probe(response, true);
-            if status.record_transaction_failure(now, is_last_copy) {
-                tracing::warn!("{message}");
+        match &result {
+            Ok(()) => status.record_transaction_answer(now),
+            Err(SendError::Rejected(message)) => {
+                if status.record_rejection(now, signature) {
+                    tracing::warn!("{message}; it has accepted no recent transaction");
+                }
             }
-        } else {
-            status.record_transaction_answer(now);
+            Err(SendError::Unavailable(message)) => {
+                status.needs_send_probe = needs_send_probe(response, true);
+                if status.record_transaction_failure(now, is_last_copy) {
+                    tracing::warn!("{message}");
+                }
+            }
         }
         result
     }
@@ -258,10 +279,11 @@ impl EndpointSender {
         }
         let message = reply["error"]["message"].as_str().or(reply["message"].as_str());
         let is_outage = match status.as_u16() {
-            300..=399 | 401..=408 | 410 | 429 | 501.. => true,
+            300..=399 | 401..=408 | 410 | 419 | 429 | 501.. => true,
+            _ if has_error_code(&reply, &CREDENTIAL_CODES) => true,
             _ if !is_transaction => false,
             500 if message.is_none() => true,
-            _ => reply["error"]["code"].as_i64().is_some_and(|code| OUTAGE_CODES.contains(&code)),
+            _ => has_error_code(&reply, &OUTAGE_CODES),
         };
         let cause = format!("HTTP {}: {}", status.as_u16(), message.unwrap_or(body));
         Err(match is_outage {

@@ -224,6 +224,7 @@ async fn follow_slots(
 
 async fn maintain_connection(endpoint: Endpoint, address: SocketAddr, published: Arc<Mutex<Option<Connection>>>) {
     let server_name = format!("{}.{}.sol", address.ip(), address.port());
+    let mut has_warned = false;
     loop {
         let connecting =
             async { Ok::<_, io::Error>(endpoint.connect(address, &server_name).map_err(io::Error::other)?.await?) };
@@ -233,6 +234,11 @@ async fn maintain_connection(endpoint: Endpoint, address: SocketAddr, published:
                 let error = connection.closed().await;
                 *published.lock() = None;
                 error.into()
+            }
+            // Leaders that are offline are common, but one that rejects the handshake takes no transaction either.
+            Err(error) if error.kind() != io::ErrorKind::TimedOut && !std::mem::replace(&mut has_warned, true) => {
+                tracing::warn!(%address, "a Solana leader has rejected the connection: {error}");
+                error
             }
             Err(error) => error,
         };

@@ -7,9 +7,11 @@ mod abortable_http;
 mod address_index;
 mod block_json;
 mod blocks;
+mod earlier_intents;
 mod endpoint_status;
 mod endpoints;
 mod heights;
+mod http_defaults;
 mod leaders;
 mod market_price;
 mod pool;
@@ -26,6 +28,7 @@ mod state;
 mod tables;
 mod tip;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,8 +40,8 @@ use quorate_types::Slot;
 use quorate_wire::LedgerDelay;
 use reqwest::Url;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
 use tokio::sync::broadcast;
+use tokio::sync::{OnceCell, Semaphore};
 
 use self::blocks::{BlockReader, BlockSource};
 use self::endpoints::EndpointSender;
@@ -78,12 +81,16 @@ pub struct SolanaSettings {
     pub rpc_urls: Vec<String>,
     /// Further nodes, which other executors may use too.
     pub shared_rpc_urls: Vec<String>,
+    /// By the URL of a node: headers for every request to it. The values are secret.
+    pub rpc_headers: BTreeMap<String, BTreeMap<String, String>>,
     /// For each node.
     pub max_requests_per_s: u32,
     pub slot_duration: Duration,
     pub genesis_hash: Hash,
     /// No block below this height holds a transaction of the cluster.
     pub first_block_height: Slot,
+    /// The keys that [`SolanaConnection::check_earlier_intents`] checks.
+    pub unused_fee_payers: Vec<Address>,
     /// One call reads 97 of them and three sysvars from one bank. More take two calls, which halves the rate of the polls.
     pub watched_accounts: Vec<Address>,
     /// The lowest price of a request that names none, in micro-lamports.
@@ -139,6 +146,8 @@ pub struct SolanaConnection {
     sender: Arc<TransactionSender>,
     lost_count: Arc<AtomicU64>,
     simulation_permits: Arc<Semaphore>,
+    /// Set once the check for earlier intents has passed.
+    earlier_intent_check: OnceCell<()>,
 }
 
 fn create_runtime(thread_name: &str) -> io::Result<Arc<Runtime>> {
@@ -157,15 +166,14 @@ impl SolanaConnection {
         let runtime = create_runtime("solana")?;
         let handle = runtime.handle().clone();
         let _context = handle.enter();
-        let urls = settings
-            .rpc_urls
-            .iter()
-            .chain(&settings.shared_rpc_urls)
-            .map(|text| Url::parse(text).map_err(io::Error::other));
-        let urls = urls.collect::<io::Result<Vec<_>>>()?;
-        let name = format!("the Solana ledger (rpc_url={})", describe_url(&urls[0]));
-        let nodes = urls.into_iter().map(|url| Node::new(url, settings.genesis_hash, settings.max_requests_per_s));
-        let pool = NodePool::start(nodes.collect::<io::Result<_>>()?, settings.rpc_urls.len(), settings.slot_duration);
+        let create_node = |text: &String| {
+            let (url, headers) = (Url::parse(text).map_err(io::Error::other)?, settings.rpc_headers.get(text));
+            Node::new(url, headers.unwrap_or(&BTreeMap::new()), settings.genesis_hash, settings.max_requests_per_s)
+        };
+        let nodes: Vec<_> =
+            settings.rpc_urls.iter().chain(&settings.shared_rpc_urls).map(create_node).collect::<io::Result<_>>()?;
+        let name = format!("the Solana ledger (rpc_url={})", describe_url(nodes[0].get_url()));
+        let pool = NodePool::start(nodes, settings.rpc_urls.len(), settings.slot_duration);
         let tips = TipPoller::start(Arc::clone(&pool), &settings.watched_accounts, settings.compute_poll_intervals());
         let tables = TableCache::start(Arc::clone(&pool), Arc::clone(&tips), settings.compute_table_rate());
 
@@ -212,6 +220,7 @@ impl SolanaConnection {
             sender,
             lost_count,
             simulation_permits: Arc::new(Semaphore::new(MAX_SIMULATION_COUNT)),
+            earlier_intent_check: OnceCell::new(),
         })
     }
 

@@ -16,7 +16,7 @@ use serde_json::json;
 use tokio::sync::watch;
 
 use super::rate_limiter::{Priority, compute_backoff};
-use super::redaction::{describe_url, redact_message};
+use super::redaction::describe_url;
 use super::rpc::{
     Call, CallError, ClusterCheck, Contextual, Node, Reply, create_accounts_call, create_error, parse_accounts,
 };
@@ -366,7 +366,7 @@ impl NodePool {
         let change = (f64::from(result.is_err()) - status.failure_ratio) / AVERAGED_REQUEST_COUNT;
         status.failure_ratio = (status.failure_ratio + change).min(FAILURE_RATIO_RANGE.1);
         result.map_err(|error| {
-            let cause = redact_message(&error.to_string(), node.get_url(), &[]);
+            let cause = node.describe_error(&error);
             let message = format!("{} failed on {}: {cause}", calls[0].0, describe_url(node.get_url()));
             if matches!(error, CallError::OtherCluster { .. }) {
                 status.nodes[index].mismatch = Some(cause);
@@ -413,9 +413,7 @@ impl NodePool {
     pub async fn call_optional_method<T: DeserializeOwned>(&self, call: Call) -> Result<T, LedgerError> {
         let options = (Priority::Bulk, ClusterCheck::Genesis);
         let (reply, index) = self.call_batch([call], options, |[reply], _| Ok(reply)).await?;
-        reply
-            .parse_result()
-            .map_err(|error| create_error(redact_message(&error.to_string(), self.nodes[index].get_url(), &[])))
+        reply.parse_result().map_err(|error| create_error(self.nodes[index].describe_error(&error)))
     }
 
     /// Reads at most [`MAX_ACCOUNTS_PER_CALL`] accounts from one confirmed bank, whose slot is at least `min_slot`.
@@ -456,9 +454,8 @@ impl NodePool {
         let parse_replies = |[epoch, health, shred_slot, confirmed, finalized]: [Reply; 5], round_trip| {
             let health = health.parse_result::<String>();
             if let Err(error) = &health {
-                let (cause, url) = (error.to_string(), self.nodes[index].get_url());
-                let message =
-                    format!("getHealth failed on {}: {}", describe_url(url), redact_message(&cause, url, &[]));
+                let (cause, url) = (self.nodes[index].describe_error(error), self.nodes[index].get_url());
+                let message = format!("getHealth failed on {}: {cause}", describe_url(url));
                 self.status.lock().health_error = Some(format!("the start waits for a healthy node; {message}"));
             }
             let lag_slots = match &health {

@@ -1,25 +1,31 @@
 //! JSON-RPC to one node.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use parking_lot::Mutex;
 use quorate_transaction::{Account, Address, Hash};
 use quorate_types::Slot;
+use reqwest::header::HeaderMap;
 use reqwest::{StatusCode, Url};
-use serde::de::{DeserializeOwned, Error};
+use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::http_defaults::{CONNECT_TIMEOUT, IDLE_CONNECTION_TIMEOUT, create_headers, get_tls_config};
 use super::rate_limiter::{Paused, Priority, RateLimiter, compute_backoff};
+use super::redaction::redact_message;
 use super::resolver::CachingResolver;
 use crate::LedgerError;
 
-pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_QUOTED_BYTES: usize = 2048;
 const LIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full block of a public cluster has several megabytes.
 pub(super) const BULK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -150,9 +156,16 @@ pub(super) fn create_error(message: impl Into<String>) -> LedgerError {
     LedgerError::Unavailable(io::Error::other(message.into()))
 }
 
-fn create_http_client() -> reqwest::ClientBuilder {
-    let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-    builder.connect_timeout(CONNECT_TIMEOUT).dns_resolver(CachingResolver::default())
+fn create_http_client(headers: &HeaderMap, resolver: &CachingResolver) -> io::Result<Arc<reqwest::Client>> {
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .tls_backend_preconfigured(get_tls_config()?)
+        .default_headers(headers.clone())
+        .connect_timeout(CONNECT_TIMEOUT)
+        .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+        .dns_resolver(resolver.clone());
+    builder.build().map(Arc::new).map_err(io::Error::other)
 }
 
 /// How the caller knows that a reply is of its own cluster. A connection pool reconnects without notice, so a check of
@@ -166,7 +179,10 @@ pub(super) enum ClusterCheck {
 }
 
 pub(super) struct Node {
-    client: reqwest::Client,
+    client: Mutex<Arc<reqwest::Client>>,
+    headers: HeaderMap,
+    secrets: Vec<String>,
+    resolver: CachingResolver,
     url: Url,
     genesis_hash: Hash,
     limiter: RateLimiter,
@@ -176,10 +192,19 @@ pub(super) struct Node {
 
 impl Node {
     /// Each call of a batch counts toward `max_requests_per_s`, as it does at a provider.
-    pub fn new(url: Url, genesis_hash: Hash, max_requests_per_s: u32) -> io::Result<Self> {
-        let client = create_http_client().build().map_err(io::Error::other)?;
+    pub fn new(
+        url: Url,
+        headers: &BTreeMap<String, String>,
+        genesis_hash: Hash,
+        max_requests_per_s: u32,
+    ) -> io::Result<Self> {
+        let (secrets, resolver) = (headers.values().cloned().collect(), CachingResolver::default());
+        let headers = create_headers(&url, headers)?;
         Ok(Self {
-            client,
+            client: Mutex::new(create_http_client(&headers, &resolver)?),
+            headers,
+            secrets,
+            resolver,
             url,
             genesis_hash,
             limiter: RateLimiter::new(max_requests_per_s),
@@ -189,6 +214,11 @@ impl Node {
 
     pub fn get_url(&self) -> &Url {
         &self.url
+    }
+
+    /// Returns the text of `error`, without what the node may have quoted of its URL or headers.
+    pub fn describe_error(&self, error: &CallError) -> String {
+        redact_message(&error.to_string(), &self.url, &self.secrets)
     }
 
     pub fn is_backlogged(&self) -> bool {
@@ -210,8 +240,12 @@ impl Node {
         self.limiter.acquire(requests.len() as u32, priority).await.map_err(|Paused| CallError::Throttled)?;
         let sent_at = std::time::Instant::now();
         let timeout = if priority == Priority::Live { LIVE_TIMEOUT } else { BULK_TIMEOUT };
-        let response = tokio::time::timeout(timeout, self.post_request(&requests)).await;
-        let mut replies: Vec<Reply> = response.map_err(|_| CallError::Timeout(timeout))??;
+        let client = Arc::clone(&self.client.lock());
+        let Ok(response) = tokio::time::timeout(timeout, self.post_request(&client, &requests)).await else {
+            self.discard_connections(&client);
+            return Err(CallError::Timeout(timeout));
+        };
+        let mut replies = response?;
         replies.sort_by_key(|reply| reply.id);
         if !replies.iter().map(|reply| reply.id).eq(0..requests.len()) {
             let message = format!("expected {} replies to a batch, got {}", requests.len(), replies.len());
@@ -226,13 +260,27 @@ impl Node {
         Ok((replies.try_into().ok().expect("N replies remain"), sent_at.elapsed()))
     }
 
-    async fn post_request<T: DeserializeOwned>(&self, body: &[Value]) -> Result<T, CallError> {
-        let response = self.client.post(self.url.clone()).json(body).send().await?;
+    /// A timeout may mean that all of the open connections are dead, as after a load balancer's failover. Each would cost
+    /// another timeout. Requests in progress keep theirs.
+    fn discard_connections(&self, failed_client: &Arc<reqwest::Client>) {
+        let mut client = self.client.lock();
+        if Arc::ptr_eq(&client, failed_client) {
+            *client = create_http_client(&self.headers, &self.resolver).expect("these settings have built a client");
+        }
+    }
+
+    async fn post_request(&self, client: &reqwest::Client, body: &[Value]) -> Result<Vec<Reply>, CallError> {
+        let response = client.post(self.url.clone()).json(body).send().await?;
         if response.status() == StatusCode::TOO_MANY_REQUESTS {
             self.limiter.pause(compute_backoff(self.throttled_count.fetch_add(1, Ordering::Relaxed)));
             return Err(CallError::Throttled);
         }
         self.throttled_count.store(0, Ordering::Relaxed);
-        Ok(response.error_for_status()?.json().await?)
+        let (status, body) = (response.status(), response.bytes().await?);
+        // A provider's front end says why in a page, or in one error for the whole batch.
+        serde_json::from_slice(&body).ok().filter(|_| status.is_success()).ok_or_else(|| {
+            let start = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
+            CallError::Failed(format!("HTTP {} without the batch's replies: {start}", status.as_u16()))
+        })
     }
 }

@@ -251,10 +251,15 @@ impl TransactionSender {
         for (index, endpoint) in self.endpoints.iter().enumerate() {
             if tipped_endpoints.contains(&index) || (!is_tipped && endpoint.get_tip_accounts().is_empty()) {
                 let send_copy = || {
-                    let shared = Arc::clone(&shared);
-                    endpoint.send_copy(submission.bytes, priority, issue_permit()?, move |error| {
-                        record_error(&shared, index, error)
-                    })
+                    let (shared, landing) = (Arc::clone(&shared), Arc::clone(&shared));
+                    let has_landed = move || landing.lock().is_confirmed;
+                    endpoint.send_copy(
+                        (signature, submission.bytes),
+                        priority,
+                        issue_permit()?,
+                        has_landed,
+                        move |error| record_error(&shared, index, error),
+                    )
                 };
                 offer_copy(Target::Endpoint(index), ENDPOINT_REPEAT_INTERVAL, &send_copy);
             }

@@ -9,6 +9,7 @@ use quorate_types::{ExecutionError, IntentKey, Slot};
 use tokio::sync::broadcast::error::RecvError;
 
 use super::blocks::BlockSource;
+use super::earlier_intents::check_fee_payer;
 use super::heights::PeerAnchors;
 use super::pool::{MAX_ACCOUNTS_PER_CALL, NodeRole};
 use super::rate_limiter::RateLimiter;
@@ -89,6 +90,11 @@ impl SolanaConnection {
     /// submission, and none gets a new one. Epoch records are exempt.
     pub fn set_stopped(&self, is_stopped: bool) {
         self.sender.gate.set_stopped(is_stopped);
+    }
+
+    /// Returns the tip accounts of all sending services.
+    pub fn iter_tip_accounts(&self) -> impl Iterator<Item = &Address> {
+        self.settings.send_endpoints.iter().flat_map(|endpoint| &endpoint.tip_accounts)
     }
 
     /// Returns the route of a transaction that names `addresses`.
@@ -194,6 +200,18 @@ impl SolanaConnection {
 
 /// Cold starts, audits and fallbacks.
 impl SolanaConnection {
+    /// Fails with [`LedgerError::Unusable`] if one of the settings' `unused_fee_payers` has paid for an intent before the
+    /// cluster's first block.
+    pub fn check_earlier_intents(&self) -> Result<(), LedgerError> {
+        let check_fee_payers = async || {
+            for fee_payer in &self.settings.unused_fee_payers {
+                check_fee_payer(&self.pool, fee_payer, self.settings.first_block_height).await?;
+            }
+            Ok(())
+        };
+        self.runtime.block_on(self.earlier_intent_check.get_or_try_init(check_fee_payers)).copied()
+    }
+
     /// Tells whether the executor is still recovering, so that reading old blocks is all that is urgent.
     pub fn set_recovering(&self, is_recovering: bool) {
         self.pool.set_recovering(is_recovering);

@@ -1,11 +1,14 @@
 //! Which blocks of a long downtime a recovery reads.
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use quorate_ledger::{Balance, ChainFeed, LedgerError};
-use quorate_transaction::{Account, Address};
+use quorate_transaction::{Account, Address, encode_intent_address};
 use quorate_types::{IntentKey, Slot};
 use serde_json::json;
 
 use crate::fixture::*;
+use crate::sending::create_transaction;
 
 const FIRST_HEIGHT: Slot = 100;
 const TIP_HEIGHT: Slot = 900;
@@ -187,4 +190,56 @@ fn named_blocks_are_read_concurrently() {
     let mut blocks = fixture.connection.subscribe_blocks(FIRST_HEIGHT).unwrap().messages;
     assert_eq!(blocks.by_ref().take(160).count(), 160);
     wait_until(|| fixture.chain.lock().list_fetched_slots().contains(&convert_to_slot(700)));
+}
+
+/// `AUTHORITY` is an idle fee payer that pays for a landing, after which a top-up restores its balance exactly.
+#[test]
+fn landing_before_an_exact_top_up_is_skipped_only_if_the_node_omits_both() {
+    let cases: [(&[Slot], _); 4] = [(&[], true), (&[550], true), (&[560], true), (&[550, 560], false)];
+    for (unindexed_heights, is_found) in cases {
+        let fixture = start_recovery(|chain| {
+            let mut landing = create_entry(AUTHORITY, IntentKey([7; 16]), [5; 64]);
+            (landing["meta"]["preBalances"], landing["meta"]["postBalances"]) = (json!([9_000]), json!([4_000]));
+            let mut top_up = create_entry(Address::default(), IntentKey([8; 16]), [6; 64]);
+            top_up["transaction"]["accountKeys"][1]["pubkey"] = AUTHORITY.to_string().into();
+            (top_up["meta"]["preBalances"], top_up["meta"]["postBalances"]) = (json!([0, 4_000]), json!([0, 9_000]));
+            chain.transactions.remove(&THEFT_HEIGHT);
+            chain.transactions.extend([(550, vec![landing]), (560, vec![top_up])]);
+            chain.accounts.insert(AUTHORITY.to_string(), Account { lamports: 9_000, ..Account::default() });
+            chain.unindexed_heights = unindexed_heights.into();
+        });
+        let balance = Balance { address: AUTHORITY, lamports: 9_000, solana_slot: convert_to_slot(90) };
+        fixture.connection.set_earlier_balances(vec![balance]);
+        assert_eq!(scan_blocks(&fixture).0.contains(&550), is_found, "unindexed_heights={unindexed_heights:?}");
+    }
+}
+
+#[test]
+fn only_an_intent_that_the_fee_payer_paid_for_below_the_first_height_is_an_earlier_one() {
+    let stranger = Address::new_from_array([7; 32]);
+    // The height, the fee payer and whether it is an intent.
+    for ((height, fee_payer, is_intent), is_earlier) in [
+        ((199, WATCHED, true), true),
+        ((20, WATCHED, true), true),
+        ((200, WATCHED, true), false),
+        ((199, WATCHED, false), false),
+        ((199, stranger, true), false),
+    ] {
+        let fixture = Fixture::start_with(|own| (own.first_block_height, own.unused_fee_payers) = (200, vec![WATCHED]));
+        let create_entries = |fee_payer, is_intent| {
+            let last_key = if is_intent { encode_intent_address(IntentKey([5; 16])) } else { AUTHORITY };
+            let mut bytes = create_transaction(1, last_key, &[]);
+            bytes[70..102].copy_from_slice(Address::as_ref(&fee_payer));
+            vec![json!({"address": WATCHED.to_string(), "bytes": BASE64_STANDARD.encode(bytes)})]
+        };
+        let mut chain = fixture.chain.lock();
+        chain.transactions.extend((100..110).map(|height| (height, create_entries(WATCHED, false))));
+        chain.transactions.extend((250..270).map(|height| (height, create_entries(WATCHED, true))));
+        chain.transactions.insert(height, create_entries(fee_payer, is_intent));
+        drop(chain);
+        match fixture.connection.check_earlier_intents() {
+            Err(LedgerError::Unusable(message)) => assert!(is_earlier && message.contains("--forget-ids"), "{message}"),
+            result => assert!(!is_earlier && result.is_ok(), "height={height}, result={result:?}"),
+        }
+    }
 }

@@ -192,6 +192,10 @@ impl Chain {
                     .map(|(height, _)| json!({"signature": height.to_string(), "slot": convert_to_slot(*height)}))
                     .collect()
             }
+            "getTransaction" => {
+                let height = parameters[0].as_str().unwrap().parse().unwrap();
+                json!({"transaction": [self.transactions[&height][0]["bytes"], "base64"]})
+            }
             "getBlock" => {
                 let slot = parameters[0].as_u64().unwrap();
                 let height = (1..=tip).find(|&height| convert_to_slot(height) == slot);
@@ -203,7 +207,7 @@ impl Chain {
                     "parentSlot": convert_to_slot(height - 1),
                     "blockhash": self.get_hash(height).to_string(),
                     "previousBlockhash": self.get_hash(height - 1).to_string(),
-                    "transactions": self.transactions.get(&height).cloned().unwrap_or_default(),
+                    "transactions": (options["transactionDetails"] != "none").then(|| self.transactions.get(&height).cloned().unwrap_or_default()),
                 })
             }
             _ => panic!("unexpected method={method}"),
@@ -333,6 +337,8 @@ impl Fixture {
             slot_duration: Duration::from_millis(200),
             genesis_hash: Hash::default(),
             first_block_height: 0,
+            unused_fee_payers: Vec::new(),
+            rpc_headers: BTreeMap::new(),
             watched_accounts: vec![WATCHED],
             compute_unit_price: 7,
             price_percentile: 75,

@@ -3,6 +3,7 @@
 mod cold_starts;
 mod fallbacks;
 mod fixture;
+mod front_ends;
 mod inputs;
 mod reading;
 mod records;

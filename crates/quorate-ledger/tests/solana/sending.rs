@@ -118,6 +118,7 @@ fn rejection_is_kept_without_secrets_and_leaves_the_endpoint_up() {
     wait_until(|| offer_copy(&fixture, KEY, &bytes, 0).is_none() && endpoint.lock().copies.len() >= 5);
     assert!(fixture.poll_link().unwrap().accepts_submissions);
     assert_eq!(endpoint.lock().copies[0]["x-api-key"], "header-key");
+    assert!(endpoint.lock().copies[0].contains_key("user-agent"));
     let message = fixture.connection.find_rejection(KEY).unwrap();
     assert!(
         message.contains("HTTP 500: no tip") && !message.contains("header-key") && !message.contains("secret"),
@@ -384,4 +385,62 @@ fn request_to_a_slow_endpoint_lasts_while_later_offers_renew_its_deadline() {
         offer_copy(&fixture, KEY, &create_transaction(1, TABLE, &[]), DEADLINE_US - 1_700_000);
         is_forwarded.load(Ordering::SeqCst)
     });
+}
+
+#[test]
+fn endpoint_that_rejects_everything_with_the_status_200_is_down() {
+    // An expired key, and a code that describes only one transaction.
+    for code in [403, -32602] {
+        let runtime = create_runtime();
+        let answer_call = async move || Json(json!({"error": {"code": code, "message": "no"}}));
+        let url = start_server(&runtime, Router::new().fallback(answer_call));
+        let service = EndpointSettings { url, tip_accounts: vec![TIP_ACCOUNT], ..Default::default() };
+        let fixture = Fixture::start_with(|own| own.send_endpoints = vec![service]);
+        let mut index = 0_u8;
+        wait_until(|| {
+            index = index.wrapping_add(1);
+            offer_copy(&fixture, IntentKey([index; 16]), &create_transaction(index, TIP_ACCOUNT, &[]), 0);
+            fixture.connection.find_problem().is_some_and(|problem| problem.contains("is down"))
+        });
+    }
+}
+
+#[test]
+fn burst_within_the_limit_of_an_endpoint_is_sent_at_once_and_is_no_backlog() {
+    let runtime = create_runtime();
+    let settings = EndpointSettings { max_requests_per_s: Some(84), ..start_endpoint(&runtime).0 };
+    let fixture = Fixture::start_with(|own| own.send_endpoints = vec![settings]);
+    // A quarter of a second has 21 requests, of which a probe may take one.
+    for index in 0..20 {
+        let bytes = create_transaction(index, TABLE, &[]);
+        assert_eq!(offer_copy(&fixture, IntentKey([index; 16]), &bytes, DEADLINE_US - 300_000), None);
+    }
+    assert!(!fixture.connection.is_saturated());
+}
+
+#[test]
+fn requests_that_end_without_a_reply_after_their_landing_do_not_count_against_the_endpoint() {
+    let runtime = create_runtime();
+    let (fixture, bytes) = (start_holding_endpoint(&runtime), create_transaction(1, TABLE, &[]));
+    let mut blocks = fixture.connection.subscribe_blocks(333).unwrap().messages;
+    let mut advance_to_height = |height, entries| {
+        let mut chain = fixture.chain.lock();
+        chain.transactions.insert(height, entries);
+        (chain.confirmed_height, chain.finalized_height) = (height, height);
+        drop(chain);
+        assert!(blocks.any(|block| block.unwrap().slot == height));
+    };
+    // A stop abandons the requests.
+    let abandon_requests = || [true, false].map(|is_stopped| fixture.connection.set_stopped(is_stopped));
+    let offer_burst = |first_index: u8| {
+        let keys = Vec::from_iter((first_index..first_index + 4).map(|index| IntentKey([index; 16])));
+        keys.iter().for_each(|&key| assert_eq!(offer_copy(&fixture, key, &bytes, 0), None));
+        Vec::from_iter(keys.iter().map(|&key| create_entry(WATCHED, key, [1; 64])))
+    };
+    advance_to_height(333, offer_burst(0));
+    abandon_requests();
+    (334..360).for_each(|height| advance_to_height(height, Vec::new()));
+    offer_burst(4);
+    abandon_requests();
+    assert!((0..10).all(|_| fixture.poll_link().unwrap().accepts_submissions));
 }

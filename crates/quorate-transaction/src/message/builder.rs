@@ -191,7 +191,9 @@ impl MessageBuilder {
         let plan = call_strategy(strategy, || strategy.build_plan(body.input, &pinned));
         check_inputs()?;
         let plan = plan?.map_err(explain_refusal)?;
-        let (compiler, budget) = self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
+        let (mut compiler, budget) =
+            self.prepare_message(&resolved, &plan.instructions, || pinned.read_fee_estimate())?;
+        compiler.keep_static(body.pins.tip_prefixes);
         let spending =
             self.check_limits(&resolved, &plan.instructions, (&budget, compiler.count_signers()), state.get_rent())?;
         let compiled = if body.pins.table_lengths.is_empty() {

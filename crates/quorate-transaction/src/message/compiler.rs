@@ -20,6 +20,7 @@ use super::{
     VERSION_0_PREFIX, encode_intent_address,
 };
 use crate::ValidationError;
+use crate::body::TipPrefix;
 use crate::programs::{COMPUTE_BUDGET_PROGRAM, INSTRUCTIONS_SYSVAR, SIGNATURE_PROGRAMS};
 use crate::state::LookupTable;
 use crate::wire::{write_prefixed_bytes, write_varint};
@@ -119,6 +120,15 @@ impl<'a> MessageCompiler<'a> {
         self.static_mask |= 1 << key_index;
         self.added_budget = Some((key_index, budget));
         Ok(())
+    }
+
+    /// Keeps the keys that start with one of `prefixes` out of the lookup tables.
+    pub fn keep_static(&mut self, prefixes: &[TipPrefix]) {
+        for prefix in prefixes {
+            for (index, key) in self.keys.get_keys().iter().enumerate() {
+                self.static_mask |= u64::from(key.as_array().starts_with(prefix)) << index;
+            }
+        }
     }
 
     /// Fails if the transaction is too large whatever its lookup tables contain.

@@ -16,7 +16,7 @@ fn pin_request(action: &Action, options: &TransactionOptions, market_price: u64,
     let request = create_request(action, options);
     let tables = vec![Arc::from(entries); list_lookup_tables(&request.body).len()];
     Request {
-        body: pin_body(&request.body, market_price, Limits::default().max_fee_lamports, &tables).unwrap(),
+        body: pin_body(&request.body, market_price, Limits::default().max_fee_lamports, &tables, [].iter()).unwrap(),
         ..request
     }
 }
@@ -76,7 +76,7 @@ fn market_price_applies_without_an_own_price_and_up_to_the_fee_limit() {
 fn requests_of_tokens_with_different_fee_limits_differ_and_each_has_the_same_bytes_under_both_limits() {
     let request = create_request(&create_transfers(get_fee_payer_address(0), &[]), &TransactionOptions::default());
     let [low, high] = [50_000, 60_000].map(|max_fee_lamports| Request {
-        body: pin_body(&request.body, u64::MAX, max_fee_lamports, &[]).unwrap(),
+        body: pin_body(&request.body, u64::MAX, max_fee_lamports, &[], [].iter()).unwrap(),
         ..request.clone()
     });
     assert_ne!(low.compute_hashes().0, high.compute_hashes().0);
@@ -85,4 +85,30 @@ fn requests_of_tokens_with_different_fee_limits_differ_and_each_has_the_same_byt
         create_builder(Limits { max_fee_lamports, ..Limits::default() }).build(&low, &window).unwrap().bytes
     });
     assert_eq!(first, second);
+}
+
+#[test]
+fn tip_account_stays_in_the_message_although_a_table_lists_it() {
+    let options = TransactionOptions::default();
+    let transfers = create_transfers(get_fee_payer_address(0), &[STRANGER]);
+    for (action, tip) in [
+        (transfers, RECIPIENTS[0]),
+        (create_rebalance(&(0..8).map(|index| (index, 1_250)).collect::<Vec<_>>()), get_asset(0).pool),
+    ] {
+        let request = create_request(&action, &options);
+        let tables = vec![Arc::from(RECIPIENTS); list_lookup_tables(&request.body).len()];
+        let has_static_tip = |tips: &[Address]| {
+            let body = pin_body(&request.body, 0, 0, &tables, tips.iter()).unwrap();
+            let request = Request { body, ..request.clone() };
+            let built = match tables.is_empty() {
+                true => create_builder(Limits::default()).build(&request, &create_window(&[])),
+                false => build_request(&request, &RECIPIENTS),
+            };
+            let bytes = built.unwrap().bytes;
+            let transaction = parse_transaction(&bytes).unwrap();
+            assert_eq!(transaction.iter_lookups().count(), 1);
+            transaction.account_keys.contains(&tip)
+        };
+        assert!(has_static_tip(&[STRANGER, tip]) && !has_static_tip(&[STRANGER]), "action={action:?}");
+    }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quorate_config::{ClusterPlan, InitializedCluster, KeyAlgorithm, Keypair, initialize_cluster};
+use quorate_config::{ClusterPlan, InitializedCluster, KeyAlgorithm, Keypair, LedgerConfig, initialize_cluster};
 
 use super::output::print_line;
 
@@ -18,6 +18,9 @@ pub struct Arguments {
     /// A key file of the Solana CLI to import instead of generating a fee payer. Repeatable; the first is the default.
     #[arg(long, value_name = "FILE")]
     fee_payer: Vec<PathBuf>,
+    /// On Solana, start even if an earlier cluster has used a fee payer. Each id that it has landed can then land again.
+    #[arg(long)]
+    forget_ids: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -25,6 +28,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !arguments.fee_payer.is_empty() {
         let keypairs = arguments.fee_payer.iter().map(|path| Keypair::load(KeyAlgorithm::Ed25519, path));
         plan.fee_payers = keypairs.collect::<Result<_, _>>()?;
+    }
+    for executor in &mut plan.executors {
+        if let LedgerConfig::Solana(solana) = &mut executor.ledger {
+            solana.forget_ids |= arguments.forget_ids;
+        }
     }
     print_summary(&plan, &initialize_cluster(&plan, &arguments.cluster_dir)?)?;
     Ok(ExitCode::SUCCESS)
