@@ -30,8 +30,10 @@ Json = dict[str, Any]
 TIMEOUT_S = int(os.environ.get("QUORATE_TEST_TIMEOUT_S", "120"))
 SOL = 1_000_000_000
 CONFIRMED = {"commitment": "confirmed"}
-# Refusals that a busy machine causes. A test that needs a landing fires a new id after one.
+# Refusals that a busy machine causes. A test that needs a landing fires a new id after one, and counts it.
 TRANSIENT_REASONS = {"ledger_timeout", "pin_unavailable", "quorum_timeout", "stale_pin"}
+# Of the intents that a cluster should land, it may refuse this many, and this share in addition.
+MAX_REFUSAL_COUNT, MAX_REFUSAL_RATIO = 2, 0.05
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -88,6 +90,12 @@ def build_action(instructions: Sequence[Instruction], **fields: object) -> Json:
     return {"kind": "instructions", "instructions": [convert_instruction(each) for each in instructions], **fields}
 
 
+def build_top_up(account: Pubkey, lamports: int) -> Json:
+    """Returns an action of the example strategy, which pays what `account` lacks of `lamports`."""
+    parameters = base64.b64encode(lamports.to_bytes(8, "little")).decode()
+    return {"kind": "custom", "strategy": "top_up", "addresses": [str(account)], "parameters": parameters}
+
+
 class Node:
     def __init__(self, url: str) -> None:
         self.url = url
@@ -130,12 +138,14 @@ class Node:
         wait_until("the airdrop lands", lambda: self.get_balance(keypair.pubkey()))
         return keypair
 
-    def run_transaction(self, instructions: Sequence[Instruction], signers: Sequence[Keypair]) -> None:
+    def run_transaction(
+        self, instructions: Sequence[Instruction], signers: Sequence[Keypair], interval_s: float = 0.1
+    ) -> None:
         """Lands a transaction without quorate. The first signer pays."""
         blockhash = Hash.from_string(self.call_method("getLatestBlockhash", CONFIRMED)["value"]["blockhash"])
         transaction = Transaction.new_signed_with_payer(instructions, signers[0].pubkey(), signers, blockhash)
         text = base64.b64encode(bytes(transaction)).decode()
-        landed = wait_until("the transaction lands", lambda: self.get_transaction(self.send_bytes(text)), 0.1)
+        landed = wait_until("the transaction lands", lambda: self.get_transaction(self.send_bytes(text)), interval_s)
         assert landed["meta"]["err"] is None, landed["meta"]
 
 
@@ -150,6 +160,8 @@ class Cluster:
         self.lifetime_slots: int = description["lifetime_slots"]
         self.fee_payer = Pubkey.from_string(description["fee_payer"])
         self.node = Node(description["ledger"]["rpc_url"])
+        self.answer_count = 0
+        self.transient_reasons: list[str] = []
 
     def load_description(self) -> Any:
         return json.loads((self.data_dir / "cluster.json").read_text())
@@ -212,13 +224,23 @@ class Cluster:
 
         return wait_until(f"{intent_id} has an outcome", poll_outcome)
 
-    def submit_intent(self, action: Json, query: str = "wait_ms=60000", **fields: object) -> Json:
-        """Returns the first answer that is not a transient refusal."""
-        for _ in range(8):
+    def count_answer(self, refusal_reason: str | None) -> bool:
+        """Returns whether the answer is a transient refusal. Fails once the cluster has given too many."""
+        self.answer_count += 1
+        if refusal_reason is None or refusal_reason not in TRANSIENT_REASONS:
+            return False
+        self.transient_reasons.append(refusal_reason)
+        max_count = MAX_REFUSAL_COUNT + MAX_REFUSAL_RATIO * self.answer_count
+        assert len(self.transient_reasons) <= max_count, f"{self.answer_count} answers had {self.transient_reasons}"
+        return True
+
+    def submit_intent(self, action: Json, query: str = "wait_ms=60000", index: int = 0, **fields: object) -> Json:
+        """Returns the first answer that is not a transient refusal. Two of those in a row are the most."""
+        for _ in range(MAX_REFUSAL_COUNT + 1):
             request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action, **fields}
-            status, answer = self.call_api(0, f"/v1/intents?{query}", request)
+            status, answer = self.call_api(index, f"/v1/intents?{query}", request)
             assert status in (200, 202), f"status={status}, answer={answer}"
-            if answer.get("reason") not in TRANSIENT_REASONS:
+            if not self.count_answer(answer.get("reason")):
                 return dict(answer)
         raise AssertionError(f"every attempt was refused: answer={answer}")
 

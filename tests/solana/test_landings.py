@@ -1,10 +1,8 @@
 """What lands on a real validator, and what the answer says of it."""
 
 import asyncio
-import base64
 import json
 import re
-import struct
 import subprocess
 import uuid
 from pathlib import Path
@@ -14,10 +12,10 @@ import quorate
 from solana_helpers import (
     SOL,
     TIMEOUT_S,
-    TRANSIENT_REASONS,
     Cluster,
     Json,
     build_action,
+    build_top_up,
     build_transfer,
     create_address,
     wait_until,
@@ -85,16 +83,13 @@ def test_token_transfer_moves_tokens(cluster: Cluster, funder: Keypair) -> None:
 @pytest.mark.tower
 def test_strategy_reads_a_watched_account_at_the_pinned_block(cluster: Cluster, watched_account: Pubkey) -> None:
     def top_up(account: Pubkey, lamports: int) -> Json:
-        parameters = base64.b64encode(struct.pack("<Q", lamports)).decode()
-        action = {"kind": "custom", "strategy": "top_up", "addresses": [str(account)], "parameters": parameters}
-        return cluster.submit_intent(action)
+        return cluster.submit_intent(build_top_up(account, lamports))
 
-    for target in (2 * SOL, 3 * SOL):
-        landed_slot = (answer := top_up(watched_account, target))["slot"]
-        check_landing(cluster, answer)
+    first_balance = cluster.node.get_balance(watched_account)
+    for target in (first_balance + SOL, first_balance + 2 * SOL):
+        check_landing(cluster, top_up(watched_account, target))
         assert cluster.node.get_balance(watched_account) == target
-        wait_until("pins follow", lambda slot=landed_slot: cluster.call_api(0, "/v1/status")[1]["pin_slot"] >= slot)
-    assert top_up(watched_account, 3 * SOL)["reason"] == "strategy_declined"
+    assert top_up(watched_account, target)["reason"] == "strategy_declined"
     assert top_up(create_address(), SOL)["reason"] == "account_not_watched"
 
 
@@ -162,7 +157,7 @@ def test_sdk_reports_the_provisional_result_before_its_answer(cluster: Cluster) 
                 results: list[quorate.Provisional] = []
                 intent = quorate.Intent(uuid.uuid4().hex, action, window_ms=2000)
                 answer = await client.submit(intent, on_provisional=results.append)
-                if not isinstance(answer, quorate.Refused) or answer.reason not in TRANSIENT_REASONS:
+                if not cluster.count_answer(answer.reason if isinstance(answer, quorate.Refused) else None):
                     return results, answer
 
     results, answer = asyncio.run(asyncio.wait_for(submit_transfer(), TIMEOUT_S))

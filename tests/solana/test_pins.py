@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from solana_helpers import (
     SOL,
-    TRANSIENT_REASONS,
     Cluster,
     Json,
     build_action,
@@ -31,7 +30,7 @@ def submit_until_taken(cluster: Cluster, action: Json) -> Json:
 
     def poll_answer() -> Json | None:
         status, answer = cluster.call_api(0, "/v1/intents?wait_ms=60000", request)
-        if answer.get("reason") in TRANSIENT_REASONS:
+        if status == 200 and cluster.count_answer(answer.get("reason")):
             request["intent_id"] = uuid.uuid4().hex
             return None
         assert status in (200, 503), answer
@@ -123,7 +122,8 @@ def test_restarted_ingress_does_not_take_the_clusters_price_for_the_market(clust
         cluster.run_command("fault", "kill", cluster.list_names()[0])
         request = {"intent_id": uuid.uuid4().hex, "window_ms": 2000, "action": action}
         cluster.call_api(1, "/v1/intents", request | {"compute_unit_price": price, "compute_unit_limit": 10_000})
-        if cluster.read_outcome(1, str(request["intent_id"]))["status"] != "submitted":
+        outcome = cluster.read_outcome(1, str(request["intent_id"]))
+        if cluster.count_answer(outcome.get("reason")) or outcome["status"] != "submitted":
             return False
         wait_until("a peer has stored the price", lambda: is_stored(price))
         cluster.restart_executors(lambda text: text)

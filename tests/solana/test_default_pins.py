@@ -1,0 +1,63 @@
+"""A request without a pin is built from state that is at least as new as what its bot has seen."""
+
+import uuid
+
+import pytest
+from solana_helpers import SOL, Cluster, build_action, build_top_up, build_transfer, create_address, wait_until
+from solders.keypair import Keypair
+from solders.pubkey import Pubkey
+
+STEP_LAMPORTS = SOL // 100
+
+
+@pytest.mark.tower
+def test_strategy_sees_the_confirmed_change_that_triggered_it(
+    cluster: Cluster, funder: Keypair, watched_account: Pubkey
+) -> None:
+    """The strategy declines only if its state has the deposit."""
+    for index in range(10):
+        target = cluster.node.get_balance(watched_account) + STEP_LAMPORTS
+        cluster.node.run_transaction([build_transfer(funder.pubkey(), watched_account, STEP_LAMPORTS)], [funder], 0.005)
+        answer = cluster.submit_intent(build_top_up(watched_account, target), index=index % len(cluster.executors))
+        assert answer.get("reason") == "strategy_declined", answer
+
+
+def test_pin_of_instructions_is_at_least_the_confirmed_height(cluster: Cluster) -> None:
+    for index in range(10):
+        action = build_action([build_transfer(cluster.fee_payer, create_address(), STEP_LAMPORTS)])
+        height = cluster.node.get_height()
+        wait_until("a block is confirmed", lambda height=height: cluster.node.get_height() > height, 0.002)
+        assert cluster.submit_intent(action, index=index % len(cluster.executors))["pinned_slot"] > height
+
+
+@pytest.mark.parametrize("trail_ms", [0, 400])
+def test_strategy_sees_a_landing_that_another_executor_has_answered(
+    cluster: Cluster, watched_account: Pubkey, trail_ms: int
+) -> None:
+    """With `trail_ms`, the second ingress and two peers learn of each block late, and so does the quorum's pin."""
+    if trail_ms:
+        cluster.run_command("fault", "node_trail", *cluster.list_names()[2:], f"--delay-ms={trail_ms}")
+    try:
+        for _ in range(10):
+            target = cluster.node.get_balance(watched_account) + STEP_LAMPORTS
+            action = build_top_up(watched_account, target)
+            assert cluster.submit_intent(action, window_ms=3000)["status"] == "submitted"
+            assert cluster.submit_intent(action, index=4, window_ms=3000).get("reason") == "strategy_declined"
+            assert cluster.node.get_balance(watched_account) == target
+    finally:
+        cluster.run_command("heal")
+    cluster.wait_until_healthy()
+
+
+def test_ingress_without_a_node_leaves_the_id_of_a_strategy_unused(cluster: Cluster, watched_account: Pubkey) -> None:
+    action = build_top_up(watched_account, cluster.node.get_balance(watched_account) + STEP_LAMPORTS)
+    intent_id = uuid.uuid4().hex
+    cluster.run_command("fault", "node_errors", cluster.list_names()[0], "--loss-percent=100")
+    try:
+        status, answer = cluster.call_api(0, "/v1/intents", {"intent_id": intent_id, "action": action})
+        assert (status, answer["error"]["code"]) == (503, "stale_feed")
+        assert cluster.read_outcome(1, intent_id)["status"] == "unknown"
+        assert cluster.submit_intent(action, index=1)["status"] == "submitted"
+    finally:
+        cluster.run_command("heal")
+    cluster.wait_until_healthy()
