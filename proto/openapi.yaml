@@ -186,6 +186,33 @@ paths:
         "401": { $ref: "#/components/responses/Unauthenticated" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/RateLimited" }
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Read the public part of the cluster document. docs/configuration.md describes its signature.
+      security: []
+      responses:
+        "200":
+          description: Also served during recovery.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Cluster" }
+    post:
+      operationId: offerDocument
+      summary: Offer a signed cluster document, as `quorate apply` does. Scope `admin`.
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200":
+          description: The executor's state after the offer.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/DocumentReceipt" }
+        "401": { $ref: "#/components/responses/Unauthenticated" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/stop:
     post:
       operationId: stopExecutor
@@ -762,6 +789,59 @@ components:
         send_failure_counts: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         errors: { type: array, items: { type: string } }
         fee_payer_balances: { type: object, additionalProperties: { type: integer, minimum: 0 } }
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [cluster_id, version, cluster_version, groups, partition_map, signed]
+      properties:
+        cluster_id: { type: string }
+        version: { type: integer, minimum: 1 }
+        cluster_version: { type: integer, minimum: 0 }
+        groups:
+          type: array
+          items:
+            type: object
+            required: [name, executors]
+            properties:
+              name: { type: string }
+              executors:
+                type: array
+                items:
+                  type: object
+                  required: [name, region, url, machine_name]
+                  additionalProperties: { type: string }
+        partition_map:
+          type: array
+          items:
+            type: object
+            required: [partitions, group, ownership_number]
+            properties:
+              partitions:
+                description: Both bounds are inclusive.
+                type: object
+                required: [start, end]
+                additionalProperties: { type: integer, minimum: 0, maximum: 4095 }
+              group: { type: string }
+              ownership_number: { type: integer, minimum: 0 }
+        signed:
+          type: object
+          required: [payload, signature]
+          properties:
+            payload: { type: string, description: The other fields as JSON text. }
+            signature: { type: string, description: In hex. }
+    DocumentReceipt:
+      type: object
+      additionalProperties: false
+      required: [other_document, error, awaited_executors, max_cluster_version, newest_slot]
+      properties:
+        other_document: { type: [string, "null"], description: The document in force unless it is the offered one. }
+        error: { type: [string, "null"] }
+        awaited_executors:
+          type: array
+          description: The members that the executor does not know to have its document.
+          items: { type: string }
+        max_cluster_version: { type: integer, minimum: 0 }
+        newest_slot: { type: integer, minimum: 0 }
     Configuration:
       type: object
       additionalProperties: false
@@ -770,6 +850,8 @@ components:
         hash: { type: string }
         limits_hash: { type: string }
         tokens_hash: { type: string }
+        document: { type: string }
+        cluster_version: { type: integer, minimum: 0 }
         transaction_limits: { type: object, additionalProperties: { type: integer, minimum: 0 } }
         keys: { type: array, items: { type: string } }
         strategies: { type: array, items: { type: string } }

@@ -2,15 +2,14 @@
 #![no_main]
 
 use quorate_config::{
-    ClientConfig, ClusterPlan, ExecutorConfig, KeyAlgorithm, Keypair, PublicKey, Token, TokenSet, Topology,
+    ClientConfig, ClusterPlan, ExecutorFile, KeyAlgorithm, Keypair, PublicKey, Token, Topology,
 };
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
-    let _ = ExecutorConfig::parse(text);
+    let _ = ExecutorFile::parse(text);
     let _ = ClusterPlan::parse(text);
     let _ = ClientConfig::parse(text);
     let _ = Token::parse(text);
-    let _ = TokenSet::parse(text);
     let _ = Keypair::parse(KeyAlgorithm::Ed25519, text);
     let _ = text.parse::<PublicKey>();
     if let Ok(topology) = Topology::parse(text) {

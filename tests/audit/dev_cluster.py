@@ -1,7 +1,6 @@
 """A `quorate dev` cluster, controlled through the command line alone."""
 
 import contextlib
-import hashlib
 import json
 import os
 import random
@@ -16,8 +15,6 @@ from http_client import call_http
 
 BINARY = os.environ.get("QUORATE_BINARY", str(Path(__file__).resolve().parents[2] / "target/debug/quorate"))
 WAIT_TIMEOUT_S = 60
-# An executor applies changed limits within a second.
-RELOAD_TIME_S = 1.5
 SEGMENT_HEADER_BYTES, RECORD_BYTES = 12, 136
 
 
@@ -96,19 +93,21 @@ class DevCluster:
             temporary_path.write_text(text.replace(old_text, new_text))
             temporary_path.replace(path)
 
+    def add_token(self, name: str, scopes: str, max_requests_per_s: int) -> str:
+        """Returns the secret, which is in force after `apply`."""
+        self.run_command("token", "add", name, f"--scopes={scopes}", f"--max-requests-per-s={max_requests_per_s}")
+        self._tokens[name] = token = (self.directory / "clients" / name / "token").read_text().strip()
+        return token
+
     def add_capped_tokens(self, caps: Sequence[SpendingCap]) -> None:
         """Creates a token for each of `caps`, which share one period."""
-        tables = ""
+        tables = f"\n[limits]\nperiod_s = {caps[0].period_s}\n"
         for cap in caps:
-            self._tokens[cap.token_name] = token = f"qrt_{cap.token_name}"
-            digest = hashlib.sha256(token.encode()).hexdigest()
-            for executor in self.executors.values():
-                with Path(executor["config"]).with_name("tokens.toml").open("a") as tokens:
-                    tokens.write(f'\n[[token]]\nname = "{cap.token_name}"\nsha256 = "{digest}"\n')
-                    tokens.write('scopes = ["submit"]\nmax_requests_per_s = 1000\n')
+            self.add_token(cap.token_name, "submit", 1000)
             tables += f"token.{cap.token_name}.max_transfer_lamports_per_period = {cap.lamports}\n"
-        self.edit_configs("\n[limits]\n", f"\n[limits]\nperiod_s = {caps[0].period_s}\n{tables}")
-        time.sleep(RELOAD_TIME_S)
+        path = self.directory / "cluster.toml"
+        path.write_text(path.read_text().replace("\n[limits]\n", tables))
+        self.run_command("apply")
 
     def heal_faults(self, targets: Sequence[str] = ()) -> None:
         self.run_command("heal", *targets)

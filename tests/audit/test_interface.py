@@ -1,7 +1,6 @@
 """Each documented HTTP shape and status, against real executors."""
 
 import base64
-import hashlib
 import http.client
 import json
 import re
@@ -67,6 +66,7 @@ def test_cluster_description_has_the_documented_keys(audit: Audit) -> None:
         assert executor["name"].startswith(executor["region"]) and Path(f"/proc/{executor['pid']}").exists()
         assert Path(executor["data_dir"]).is_absolute()
         file_names = {path.name.removesuffix(".tmp") for path in Path(executor["data_dir"]).iterdir()}
+        file_names.remove("cluster-document")
         assert file_names == {"alarms-spare", "identity", "ledger", "location", "log", "outcomes", "pending-landings"}
 
 
@@ -134,10 +134,7 @@ def test_bad_requests_name_the_cause_and_consume_no_id(audit: Audit) -> None:
 
 
 def test_token_is_held_to_its_scopes_and_rate(audit: Audit) -> None:
-    executor, token = audit.cluster.executors[audit.names[0]], "qrt_audit"
-    with Path(executor["config"]).with_name("tokens.toml").open("a") as tokens:
-        tokens.write(f'\n[[token]]\nname = "audit"\nsha256 = "{hashlib.sha256(token.encode()).hexdigest()}"\n')
-        tokens.write('scopes = ["read"]\nmax_requests_per_s = 1\n')
+    executor, token = audit.cluster.executors[audit.names[0]], audit.cluster.add_token("audit", "read", 1)
 
     def read_status() -> tuple[int | None, Any]:
         return call_http(executor["http_url"], "GET", "/v1/status", None, token)

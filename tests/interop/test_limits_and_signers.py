@@ -49,19 +49,11 @@ def list_config_paths(cluster: Cluster) -> list[Path]:
     return [Path(executor["config"]) for executor in cluster.description["executors"]]
 
 
-def edit_configs(cluster: Cluster, edit: Callable[[str], str]) -> None:
-    """Applies `edit` to every executor's file, and waits until each has reloaded it."""
-
-    def list_hashes() -> set[str]:
-        statuses = [get_json(cluster, executor, "/v1/status") for executor in cluster.description["executors"]]
-        return {status["configuration"]["limits_hash"] for status in statuses}
-
-    previous_hashes = list_hashes()
-    for path in list_config_paths(cluster):
-        new_path = path.with_suffix(".new")
-        new_path.write_text(edit(path.read_text()))
-        new_path.replace(path)
-    wait_until("the reload", lambda: list_hashes().isdisjoint(previous_hashes))
+def apply_edit(cluster: Cluster, edit: Callable[[str], str]) -> None:
+    """Edits `cluster.toml`, and puts it in force."""
+    path = list_config_paths(cluster)[0].parents[2] / "cluster.toml"
+    path.write_text(edit(path.read_text()))
+    run_command("apply", "--data-dir", path.parent, "--allow-increase")
 
 
 def submit_instructions(cluster: Cluster, intent_id: str, instructions: list[Instruction], **fields: Any) -> Any:
@@ -108,9 +100,15 @@ def test_authority_and_temporary_signer_wrap_sol_and_cannot_hand_it_over(
         cluster_arguments = ("--cluster-dir", config_paths[0].parents[2])
         authority = Pubkey.from_string(run_command("authority", "add", *cluster_arguments).split()[2])
         assert run_command("authority", "list", *cluster_arguments) == f"{authority}\n"
-        edit_configs(
+        apply_edit(
             cluster, lambda text: text.replace("allowed_programs = [", f'allowed_programs = ["{TOKEN_PROGRAM}",')
         )
+        for executor in cluster.description["executors"]:
+
+            def has_authority(executor: dict[str, Any] = executor) -> bool:
+                return str(authority) in str(get_json(cluster, executor, "/v1/status")["configuration"]["keys"])
+
+            wait_until("the reload of the keys", has_authority)
 
         def create_wrapping(account: Pubkey, owner: Pubkey, seed: str | None = None) -> list[Instruction]:
             fields: Any = {"from_pubkey": fee_payer, "to_pubkey": account, "lamports": 10**7, "space": 165}
@@ -157,14 +155,11 @@ def test_authority_and_temporary_signer_wrap_sol_and_cannot_hand_it_over(
 
 def test_cap_of_a_token_holds_across_the_cluster_and_a_crash_of_all_executors(tmp_path: Path) -> None:
     with run_cluster(get_binary_path(), tmp_path) as cluster:
-        tokens_text = list_config_paths(cluster)[0].with_name("tokens.toml").read_text()
-        [token_name] = re.findall(r'^name = "(.*)"', tokens_text, re.MULTILINE)[:1]
+        token_name = run_command("token", "list", "--data-dir", tmp_path).split()[0]
         own_limits = (
             f"[limits.token.{token_name}]\nmax_transfer_lamports = 50\nmax_transfer_lamports_per_period = 100\n"
         )
-        edit_configs(
-            cluster, lambda text: text.replace("[limits]\n", f"[limits]\nperiod_s = {PERIOD_S}\n") + own_limits
-        )
+        apply_edit(cluster, lambda text: text.replace("[limits]\n", f"[limits]\nperiod_s = {PERIOD_S}\n") + own_limits)
         fee_payer = Pubkey.from_string(cluster.description["fee_payer"])
 
         def submit_transfer(intent_id: str, lamports: int, executor_index: int) -> Any:
@@ -209,7 +204,7 @@ def test_cap_of_a_token_holds_across_the_cluster_and_a_crash_of_all_executors(tm
 def test_limits_of_a_mint_apply_after_a_reload(tmp_path: Path) -> None:
     with run_cluster(get_binary_path(), tmp_path) as cluster:
         settings = f"period_s = {PERIOD_S}\nmint.{NATIVE_MINT} = {{ max_amount = 50, max_amount_per_period = 70 }}\n"
-        edit_configs(
+        apply_edit(
             cluster,
             lambda text: text.replace("allowed_programs = [", f'{settings}allowed_programs = ["{TOKEN_PROGRAM}",'),
         )

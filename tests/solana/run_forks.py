@@ -64,7 +64,7 @@ def create_deployment(binary: str, directory: Path, nodes: list[Node], fee_payer
     paths = sorted(root.glob("executors/*/executor.toml"))
     config = tomllib.loads(paths[0].read_text())
     description = {
-        "executors": [{"http_url": member["api_url"]} for member in config["executor"]],
+        "executors": [{"http_url": "http://" + tomllib.loads(path.read_text())["listen"]["api"]} for path in paths],
         "api_token": (root / "clients/bot/token").read_text().strip(),
         "lifetime_slots": config["settings"]["lifetime_slots"],
         "fee_payer": str(fee_payer.pubkey()),

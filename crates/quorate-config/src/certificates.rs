@@ -1,12 +1,13 @@
 //! The cluster's certificate authority and the executors' TLS identities.
 
+use std::collections::BTreeSet;
 use std::fmt;
-use std::net::IpAddr;
 use std::path::Path;
 
+use aws_lc_rs::hmac;
 use rcgen::{
-    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, NameConstraints,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, NameConstraints, SigningKey,
 };
 use rustls::RootCertStore;
 use rustls::client::WebPkiServerVerifier;
@@ -22,7 +23,9 @@ use crate::cluster_id::ClusterId;
 use crate::error::{ConfigError, WithPath};
 use crate::files::{read_secret_text, read_text};
 use crate::keys::{PublicKey, generate_secret_bytes};
+use crate::tokens::Token;
 
+const PEM_END: &str = "-----END CERTIFICATE-----";
 const MACHINE_NAME_SUFFIX: &str = ".machine.quorate.invalid";
 
 /// The SHA-256 of a DER certificate.
@@ -80,12 +83,22 @@ fn parse_authorities(ca_pem: &str) -> RootCertStore {
 }
 
 /// Returns the subject of the first certificate in `ca_pem`.
-pub(crate) fn parse_subject(ca_pem: &str) -> Option<Vec<u8>> {
+fn parse_subject(ca_pem: &str) -> Option<Vec<u8>> {
     parse_authorities(ca_pem).roots.first().map(|root| root.subject.to_vec())
 }
 
+/// Returns `file_text` with `ca_pem` instead of the certificates that have the subject of `previous_pem`, or `None` if it
+/// has none. The other certificates are those that the operator has added.
+pub(crate) fn replace_authorities(file_text: &str, previous_pem: &str, ca_pem: &str) -> Option<String> {
+    let subject = parse_subject(previous_pem);
+    let (own, foreign): (Vec<_>, Vec<_>) =
+        file_text.split_inclusive(PEM_END).partition(|block| parse_subject(block) == subject);
+    let foreign = foreign.iter().map(|block| block.trim()).filter(|block| !block.is_empty());
+    (!own.is_empty()).then(|| foreign.fold(ca_pem.to_owned(), |text, block| text + block + "\n"))
+}
+
 /// Returns whether a client that trusts `ca_pem` accepts `chain`, which is not empty, from `host`.
-pub(crate) fn is_trusted(chain: &[CertificateDer], ca_pem: &str, host: &str) -> bool {
+fn is_trusted(chain: &[CertificateDer], ca_pem: &str, host: &str) -> bool {
     let verifier =
         WebPkiServerVerifier::builder_with_provider(parse_authorities(ca_pem).into(), default_provider().into())
             .build();
@@ -94,7 +107,7 @@ pub(crate) fn is_trusted(chain: &[CertificateDer], ca_pem: &str, host: &str) -> 
 }
 
 /// Returns whether the authority at `ca_path` has issued the certificate at `path` to an executor.
-pub(crate) fn is_executor_certificate(path: &Path, ca_path: &Path) -> Result<bool, ConfigError> {
+pub fn is_executor_certificate(path: &Path, ca_path: &Path) -> Result<bool, ConfigError> {
     Ok(is_trusted(&load_certificates(path)?, &read_text(ca_path)?, TlsIdentity::PEER_SERVER_NAME))
 }
 
@@ -106,10 +119,6 @@ fn convert_error(error: rcgen::Error) -> ConfigError {
 /// revokes them, whatever their host.
 pub(crate) fn format_machine_name(peer_key: PublicKey) -> String {
     format!("{}{MACHINE_NAME_SUFFIX}", hex::encode(&peer_key.0[..16]))
-}
-
-pub(crate) fn is_machine_name(name: &str) -> bool {
-    name.ends_with(MACHINE_NAME_SUFFIX)
 }
 
 pub(crate) struct IssuedCertificate {
@@ -127,7 +136,7 @@ pub(crate) struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate(cluster_id: ClusterId) -> Result<Self, ConfigError> {
-        Ok(Self::new(cluster_id, KeyPair::generate().map_err(convert_error)?))
+        Ok(Self::new(cluster_id, KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).map_err(convert_error)?))
     }
 
     pub fn load(cluster_id: ClusterId, key_path: &Path) -> Result<Self, ConfigError> {
@@ -139,8 +148,8 @@ impl CertificateAuthority {
 
     fn new(cluster_id: ClusterId, key: KeyPair) -> Self {
         let mut parameters = CertificateParams::default();
-        parameters.distinguished_name.push(DnType::CommonName, format!("quorate cluster {cluster_id}"));
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+        parameters.distinguished_name.push(DnType::CommonName, format!("quorate authority {cluster_id}"));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Self { parameters, key }
     }
@@ -153,41 +162,24 @@ impl CertificateAuthority {
         Ok(self.parameters.self_signed(&self.key).map_err(convert_error)?.pem())
     }
 
-    /// Returns another certificate of this authority, under which no certificate for one of `excluded_hosts` is valid.
-    pub fn create_constrained_pem(&self, excluded_hosts: &[&String]) -> Result<String, ConfigError> {
-        let convert_host = |host: &&String| match host.parse() {
-            Ok(IpAddr::V4(address)) => GeneralSubtree::IpAddress(CidrSubnet::from_v4_prefix(address.octets(), 32)),
-            Ok(IpAddr::V6(address)) => GeneralSubtree::IpAddress(CidrSubnet::from_v6_prefix(address.octets(), 128)),
-            Err(_) => GeneralSubtree::DnsName((*host).clone()),
-        };
-        let mut parameters = self.clone_parameters();
-        let excluded_subtrees = excluded_hosts.iter().map(convert_host).collect();
+    /// Returns another certificate of this authority, under which no certificate with one of `machine_names` is valid.
+    pub fn create_constrained_pem(&self, machine_names: &BTreeSet<String>) -> Result<String, ConfigError> {
+        let mut parameters = self.parameters.clone();
+        // The default serial number follows from the key, and a browser rejects two certificates that share one.
+        parameters.serial_number = Some(generate_secret_bytes::<16>().to_vec().into());
+        let excluded_subtrees = machine_names.iter().cloned().map(GeneralSubtree::DnsName).collect();
         parameters.name_constraints = Some(NameConstraints { permitted_subtrees: Vec::new(), excluded_subtrees });
         Ok(parameters.self_signed(&self.key).map_err(convert_error)?.pem())
     }
 
-    /// Like [`Self::issue_certificate`], but through a new authority whose key is then discarded. Also returns that
-    /// authority's self-signed certificate. A client that trusts either authority accepts the chain.
-    pub fn issue_through_new_authority(
-        &self,
-        executor_name: &str,
-        hosts: &[String],
-    ) -> Result<(IssuedCertificate, String), ConfigError> {
-        // With the same name it is a change of key, which the path length of 0 in earlier releases' authorities permits.
-        let other = Self { parameters: self.parameters.clone(), key: KeyPair::generate().map_err(convert_error)? };
-        let mut parameters = other.clone_parameters();
-        parameters.use_authority_key_identifier_extension = true;
-        let issuer = Issuer::from_params(&self.parameters, &self.key);
-        let mut certificate = other.issue_certificate(executor_name, hosts)?;
-        certificate.certificate_pem += &parameters.signed_by(&other.key, &issuer).map_err(convert_error)?.pem();
-        Ok((certificate, other.create_certificate_pem()?))
+    pub fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, ConfigError> {
+        self.key.sign(message).map_err(convert_error)
     }
 
-    /// The default serial number follows from the key, and a browser rejects two certificates that share one.
-    fn clone_parameters(&self) -> CertificateParams {
-        let mut parameters = self.parameters.clone();
-        parameters.serial_number = Some(generate_secret_bytes::<16>().to_vec().into());
-        parameters
+    /// Returns the token with which `quorate apply` calls the machine with `peer_key`. No other machine accepts it.
+    pub fn derive_apply_token(&self, peer_key: PublicKey) -> Token {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.key.serialized_der());
+        Token::parse(&hex::encode(hmac::sign(&key, &peer_key.0))).expect("hex is printable")
     }
 
     /// Issues the certificate that `executor_name` presents to peers, and to bots that connect to one of `hosts`.

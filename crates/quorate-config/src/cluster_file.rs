@@ -1,124 +1,26 @@
-//! The file from which `quorate init` creates a deployment.
+//! The cluster file, from which `quorate init` creates a deployment and `quorate apply` changes it.
 
-use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use indexmap::IndexMap;
 use quorate_transaction::Limits;
-use rustls::pki_types::DnsName;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use crate::error::{ConfigError, WithPath, check_range, check_unique, check_value};
-use crate::executor_config::ExecutorAddresses;
+use crate::error::{ConfigError, WithPath, check_unique, check_value};
+use crate::executor_config::ExecutorConfig;
 use crate::files::{get_directory, parse_toml, read_text};
 use crate::initialize::{ClusterPlan, ExecutorPlan};
 use crate::ledger::{LedgerConfig, SolanaConfig};
+use crate::machine::Machine;
 use crate::settings::Settings;
 use crate::tokens::{Scope, TokenGrant};
 use crate::topology::{Link, Region, Topology, TopologyFile};
 
 const DEFAULT_DATA_ROOT: &str = "/var/lib/quorate";
 const DEFAULT_LOCAL_RTT_MS: f64 = 0.5;
-const DEFAULT_API_PORT: u16 = 7400;
-const DEFAULT_PEER_PORT: u16 = 7401;
-const DEFAULT_CATCH_UP_PORT: u16 = 7402;
+const HEADER: &str = "# Edit this file, and then run `quorate apply`. docs/configuration.md describes every key.\n\n";
 
-/// Where one executor runs.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Machine {
-    /// The address at which peers and bots reach the machine, and from which peers see its packets.
-    pub address: IpAddr,
-    /// The local address to bind, if `address` is translated on the way.
-    pub listen_address: Option<IpAddr>,
-    /// A DNS name that bots use instead of `address`.
-    pub api_host: Option<String>,
-    /// Serves the API over TLS on a loopback address too. Any other address always has TLS.
-    #[serde(default)]
-    pub loopback_tls: bool,
-    pub api_port: Option<u16>,
-    pub peer_port: Option<u16>,
-    pub catch_up_port: Option<u16>,
-    /// Replaces `ledger.rpc_url` for this machine.
-    pub solana_rpc_url: Option<String>,
-    /// Replaces `ledger.own_fallback_rpc_url` for this machine.
-    pub solana_fallback_rpc_url: Option<String>,
-}
-
-impl Machine {
-    pub fn from_address(address: IpAddr) -> Self {
-        Self {
-            address,
-            listen_address: None,
-            api_host: None,
-            loopback_tls: false,
-            api_port: None,
-            peer_port: None,
-            catch_up_port: None,
-            solana_rpc_url: None,
-            solana_fallback_rpc_url: None,
-        }
-    }
-
-    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
-        let is_unicast = !self.address.is_unspecified() && !self.address.is_multicast();
-        check_value(is_unicast, "address", self.address, "expected the IP address of one machine")?;
-        if let Some(host) = &self.api_host {
-            check_value(DnsName::try_from(host.as_str()).is_ok(), "api_host", host, "expected a DNS name")?;
-        }
-        let ExecutorAddresses { peer, catch_up, api } = self.get_public_addresses();
-        for (key, address) in [("api_port", api), ("peer_port", peer), ("catch_up_port", catch_up)] {
-            check_range(format_args!("machine {}: {key}", self.address), address.port(), 1..=u16::MAX)?;
-        }
-        Ok(())
-    }
-
-    /// Points `ledger` at this machine's own nodes, if it names any.
-    pub(crate) fn update_ledger(&self, ledger: &mut LedgerConfig) -> Result<(), ConfigError> {
-        if self.solana_rpc_url.is_none() && self.solana_fallback_rpc_url.is_none() {
-            return Ok(());
-        }
-        let LedgerConfig::Solana(solana) = ledger else {
-            let key = if self.solana_rpc_url.is_some() { "solana_rpc_url" } else { "solana_fallback_rpc_url" };
-            return Err(ConfigError::from_message(format_args!("{key} needs ledger.kind = \"solana\"")));
-        };
-        if let Some(url) = &self.solana_rpc_url {
-            solana.rpc_url.clone_from(url);
-        }
-        solana.own_fallback_rpc_url = self.solana_fallback_rpc_url.clone().or(solana.own_fallback_rpc_url.take());
-        Ok(())
-    }
-
-    pub(crate) fn get_public_addresses(&self) -> ExecutorAddresses {
-        self.get_addresses(self.address)
-    }
-
-    pub(crate) fn get_listen_addresses(&self) -> ExecutorAddresses {
-        self.get_addresses(self.listen_address.unwrap_or(self.address))
-    }
-
-    /// Returns a plain HTTP URL only if the API is confined to loopback.
-    pub(crate) fn get_api_url(&self) -> String {
-        let (public, listen) = (self.get_public_addresses().api, self.get_listen_addresses().api);
-        match &self.api_host {
-            Some(host) => format!("https://{host}:{}", public.port()),
-            None if !self.loopback_tls && public.ip().is_loopback() && listen.ip().is_loopback() => {
-                format!("http://{public}")
-            }
-            None => format!("https://{public}"),
-        }
-    }
-
-    fn get_addresses(&self, ip_address: IpAddr) -> ExecutorAddresses {
-        ExecutorAddresses {
-            peer: SocketAddr::new(ip_address, self.peer_port.unwrap_or(DEFAULT_PEER_PORT)),
-            catch_up: SocketAddr::new(ip_address, self.catch_up_port.unwrap_or(DEFAULT_CATCH_UP_PORT)),
-            api: SocketAddr::new(ip_address, self.api_port.unwrap_or(DEFAULT_API_PORT)),
-        }
-    }
-}
-
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RegionEntry {
     ledger_rtt_ms: f64,
@@ -126,22 +28,32 @@ struct RegionEntry {
     machines: Vec<Machine>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ClusterFile {
+pub(crate) struct ClusterFile {
     name: Option<String>,
     local_rtt_ms: Option<f64>,
     data_root: Option<PathBuf>,
     ledger: Option<LedgerConfig>,
     regions: IndexMap<String, RegionEntry>,
-    #[serde(default, rename = "link")]
+    #[serde(default, rename = "link", skip_serializing_if = "Vec::is_empty")]
     links: Vec<Link>,
-    #[serde(default, rename = "token")]
-    tokens: Vec<TokenGrant>,
-    #[serde(default)]
+    #[serde(default, rename = "token", skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<TokenGrant>,
+    #[serde(default, skip_serializing)]
     settings: Settings,
     #[serde(default)]
-    limits: Limits,
+    pub limits: Limits,
+}
+
+/// Returns whether only `quorate init` reads the dotted `key`, whose value is then in the executors' own files.
+pub(crate) fn is_initial_key(key: &str) -> bool {
+    let mut names = key.split('.');
+    match names.next() {
+        Some("data_root" | "ledger" | "settings") => true,
+        Some("regions") => names.skip(1).any(|name| name == "ledger" || name.starts_with("solana_")),
+        _ => false,
+    }
 }
 
 impl ClusterPlan {
@@ -157,9 +69,21 @@ impl ClusterPlan {
     }
 
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let mut file: ClusterFile = parse_toml(text)?;
+        let file = ClusterFile::parse(text, false)?;
+        file.settings.validate()?;
+        let topology = file.build_topology()?;
+        let executors = file.build_executor_plans(&topology)?;
+        let ClusterFile { settings, limits, tokens, .. } = file;
+        Ok(Self { settings, limits, tokens, source_text: Some(text.to_owned()), ..Self::new(topology, executors) })
+    }
+}
+
+impl ClusterFile {
+    /// The defaults are Solana's if `is_solana` is true or the file names that ledger.
+    pub fn parse(text: &str, is_solana: bool) -> Result<Self, ConfigError> {
+        let mut file: Self = parse_toml(text)?;
         let mut ledgers = file.regions.values().filter_map(|region| region.ledger.as_ref()).chain(&file.ledger);
-        if ledgers.any(|ledger| matches!(ledger, LedgerConfig::Solana(_))) {
+        if is_solana || ledgers.any(|ledger| matches!(ledger, LedgerConfig::Solana(_))) {
             let (table, defaults) = (parse_toml::<toml::Table>(text)?, SolanaConfig::create_default_settings());
             let is_absent = |name, key| table.get(name).and_then(|table| table.get(key)).is_none();
             for (key, value, default) in [
@@ -175,18 +99,36 @@ impl ClusterPlan {
                 file.limits.allowed_programs = SolanaConfig::list_default_programs();
             }
         }
-        file.settings.validate()?;
-        let topology = file.build_topology()?;
-        let executors = file.build_executor_plans(&topology)?;
-        let tokens = if file.tokens.is_empty() { create_default_grants() } else { file.tokens };
-        Ok(Self { settings: file.settings, limits: file.limits, tokens, ..Self::new(topology, executors) })
+        if file.tokens.is_empty() {
+            file.tokens = create_default_grants();
+        }
+        file.validate_machines()?;
+        Ok(file)
     }
-}
 
-impl ClusterFile {
-    fn build_topology(&self) -> Result<Topology, ConfigError> {
-        let machine_count = self.get_machines().count();
-        check_value([3, 5, 7].contains(&machine_count), "number of machines", machine_count, "expected 3, 5 or 7")?;
+    /// Returns the file that `quorate apply` finds equal to the document of `configs`.
+    pub fn format_text(configs: &[ExecutorConfig]) -> Result<String, ConfigError> {
+        let (document, topology) = (&configs[0].document, TopologyFile::from(configs[0].topology.clone()));
+        let mut machines = configs.iter().map(ExecutorConfig::describe_machine);
+        let create_entry = |(name, region): (String, Region)| {
+            let machines = machines.by_ref().take(region.executor_count).collect();
+            (name, RegionEntry { ledger_rtt_ms: region.ledger_rtt_ms, ledger: None, machines })
+        };
+        let file = Self {
+            name: Some(topology.name),
+            local_rtt_ms: Some(topology.local_rtt_ms),
+            data_root: None,
+            ledger: None,
+            regions: topology.regions.into_iter().map(create_entry).collect(),
+            links: topology.links,
+            tokens: document.tokens.list_grants(),
+            settings: Settings::default(),
+            limits: document.limits.clone(),
+        };
+        Ok(HEADER.to_owned() + &toml::to_string(&file).map_err(ConfigError::from_message)?)
+    }
+
+    pub fn build_topology(&self) -> Result<Topology, ConfigError> {
         let to_region = |(name, entry): (&String, &RegionEntry)| {
             (name.clone(), Region { executor_count: entry.machines.len(), ledger_rtt_ms: entry.ledger_rtt_ms })
         };
@@ -198,18 +140,22 @@ impl ClusterFile {
         })
     }
 
-    fn get_machines(&self) -> impl Iterator<Item = &Machine> {
+    pub fn get_machines(&self) -> impl Iterator<Item = &Machine> {
         self.regions.values().flat_map(|region| &region.machines)
     }
 
-    fn build_executor_plans(&self, topology: &Topology) -> Result<Vec<ExecutorPlan>, ConfigError> {
+    fn validate_machines(&self) -> Result<(), ConfigError> {
+        let machine_count = self.get_machines().count();
+        check_value([3, 5, 7].contains(&machine_count), "number of machines", machine_count, "expected 3, 5 or 7")?;
         self.get_machines().try_for_each(Machine::validate)?;
         let routes: Vec<_> = self.get_machines().map(Machine::get_public_addresses).collect();
         check_unique("address and peer_port", routes.iter().map(|route| route.peer))?;
-        check_unique(
-            "address and api_port or catch_up_port",
-            routes.iter().flat_map(|route| [route.api, route.catch_up]),
-        )?;
+        let tcp_addresses = routes.iter().flat_map(|route| [route.api, route.catch_up]);
+        check_unique("address and api_port or catch_up_port", tcp_addresses)
+    }
+
+    fn build_executor_plans(&self, topology: &Topology) -> Result<Vec<ExecutorPlan>, ConfigError> {
+        let routes: Vec<_> = self.get_machines().map(Machine::get_public_addresses).collect();
         let is_local = routes[0].peer.ip().is_loopback();
         let default_data_root = (!is_local).then_some(Path::new(DEFAULT_DATA_ROOT));
         let data_root = self.data_root.as_deref().or(default_data_root);
@@ -243,4 +189,12 @@ fn create_default_grants() -> Vec<TokenGrant> {
         max_requests_per_s: TokenGrant::get_default_rate(),
     };
     [("bot", TokenGrant::get_default_scopes()), ("operator", vec![Scope::Read, Scope::Admin])].map(create_grant).into()
+}
+
+impl ExecutorConfig {
+    /// Returns this executor's entry in the cluster file.
+    pub(crate) fn describe_machine(&self) -> Machine {
+        let member = self.document.iter_members().find(|member| member.name == self.name);
+        Machine::from_addresses(&member.expect("new() found the name").get_addresses(), self.listen.peer.ip())
+    }
 }

@@ -1,207 +1,131 @@
-//! The configuration of one executor.
+//! The configuration of one executor: its own file together with the cluster document.
 
-use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use quorate_transaction::{Limits, SignerSecret, SigningKey, StrategyRegistry, TransactionBuilder};
+use quorate_transaction::{SignerSecret, SigningKey, StrategyRegistry, TransactionBuilder};
 use quorate_types::ExecutorIndex;
 use rustls::pki_types::CertificateDer;
-use serde::{Deserialize, Serialize};
 
 use crate::certificates::{CertificateHash, TlsIdentity, load_certificates};
-use crate::client_config::parse_api_host;
-use crate::cluster_id::ClusterId;
-use crate::error::{ConfigError, WithPath, check_destination, check_range, check_unique, check_value};
-use crate::fee_payers::{FeePayerEntry, validate_fee_payers};
-use crate::files::{check_version, get_directory, parse_toml, read_text, write_toml};
-use crate::keys::{KeyAlgorithm, Keypair, PublicKey};
+use crate::document::Member;
+use crate::error::{ConfigError, WithPath, check_unique, check_value};
+use crate::executor_file::ExecutorFile;
+use crate::files::get_directory;
+use crate::keys::{KeyAlgorithm, Keypair};
+use crate::layout::DOCUMENT_FILE;
 use crate::ledger::LedgerConfig;
 use crate::settings::Settings;
-use crate::signers::KeyEntry;
-use crate::tokens::TokenSet;
+use crate::signed_document::{AuthorityKey, SignedDocument};
 use crate::topology::Topology;
-use crate::truncation::check_truncation;
 
-const MAX_AUTHORITY_COUNT: usize = 64;
-
-/// The three ports of an executor.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ExecutorAddresses {
-    /// UDP.
-    pub peer: SocketAddr,
-    /// TCP.
-    pub catch_up: SocketAddr,
-    /// TCP: gRPC and HTTP.
-    pub api: SocketAddr,
-}
-
-/// An executor as the owner of the configuration reaches it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    pub name: String,
-    /// Datagrams go to this address, and are accepted only from it.
-    pub peer_address: SocketAddr,
-    pub catch_up_address: SocketAddr,
-    pub api_url: String,
-    pub peer_public_key: PublicKey,
-    pub certificate_sha256: CertificateHash,
-}
-
-/// The files with which an executor authenticates itself to its peers.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct IdentityFiles {
-    pub peer_key_file: PathBuf,
-    pub ca_file: PathBuf,
-    pub certificate_file: PathBuf,
-    pub key_file: PathBuf,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TlsFiles {
-    pub certificate_file: PathBuf,
-    pub key_file: PathBuf,
-}
-
-impl Default for TlsFiles {
-    /// They differ from the [`IdentityFiles`], whose certificate the peers pin, so that an operator can replace them.
-    fn default() -> Self {
-        Self { certificate_file: "api-certificate.pem".into(), key_file: "api-key.pem".into() }
-    }
-}
-
-/// The content of an `executor.toml` file. It holds no secret.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ExecutorConfig {
-    pub version: u32,
-    pub cluster_id: ClusterId,
-    pub name: String,
-    /// An absolute path.
-    pub data_dir: PathBuf,
-    pub tokens_file: PathBuf,
-    pub listen: ExecutorAddresses,
-    pub ledger: LedgerConfig,
-    pub identity: IdentityFiles,
-    /// Required unless `listen.api` is a loopback address.
-    pub api_tls: Option<TlsFiles>,
-    #[serde(default)]
-    pub settings: Settings,
-    #[serde(default)]
-    pub limits: Limits,
-    #[serde(rename = "fee_payer")]
-    pub fee_payers: Vec<FeePayerEntry>,
-    #[serde(default, rename = "authority", skip_serializing_if = "Vec::is_empty")]
-    pub authorities: Vec<KeyEntry>,
-    /// Without it, intents have no temporary signer.
-    pub signer_secret: Option<KeyEntry>,
-    /// Pays for the epoch records, and for nothing else.
-    pub record_payer: KeyEntry,
-    /// All executors, this one included, by executor index.
-    #[serde(rename = "executor")]
+    pub file: ExecutorFile,
+    pub document: Arc<SignedDocument>,
+    /// The executors of this one's group by executor index, each at the addresses at which this one reaches it.
     pub executors: Vec<Member>,
+    /// That of its group.
     pub topology: Topology,
     /// The directory against which relative paths resolve.
-    #[serde(skip)]
     pub base_directory: PathBuf,
 }
 
+/// The keys that a configuration's `[[fee_payer]]`, `[[authority]]` and `[signer_secret]` name, in their order.
+#[derive(Clone, Debug)]
+pub struct SigningKeys {
+    fee_payers: Vec<Keypair>,
+    authorities: Vec<Keypair>,
+    signer_secret: Option<Keypair>,
+}
+
+impl Deref for ExecutorConfig {
+    type Target = ExecutorFile;
+
+    fn deref(&self) -> &ExecutorFile {
+        &self.file
+    }
+}
+
+impl DerefMut for ExecutorConfig {
+    fn deref_mut(&mut self) -> &mut ExecutorFile {
+        &mut self.file
+    }
+}
+
 impl ExecutorConfig {
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse_file(path, &read_text(path)?)
-    }
-
-    /// Reads a later version of this configuration. Fails if the file ends within a line and has lost a part of a
-    /// limit, as a copy that is cut short does.
-    pub fn load_newer(&self, path: &Path) -> Result<Self, ConfigError> {
-        let text = read_text(path)?;
-        let newer = Self::parse_file(path, &text)?;
-        check_truncation(&text, &self.limits, &newer.limits).with_path(path)?;
-        Ok(newer)
-    }
-
-    fn parse_file(path: &Path, text: &str) -> Result<Self, ConfigError> {
-        Ok(Self { base_directory: get_directory(path).to_owned(), ..Self::parse(text).with_path(path)? })
-    }
-
-    pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let config: Self = parse_toml(text)?;
-        config.validate()?;
-        Ok(config)
-    }
-
-    /// Validates the configuration and replaces `path` atomically.
-    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        self.validate()?;
-        write_toml(path, self)
-    }
-
-    pub fn validate(&self) -> Result<(), ConfigError> {
-        check_version(self.version)?;
-        check_value(self.data_dir.is_absolute(), "data_dir", &self.data_dir, "expected an absolute path")?;
-        let is_protected = self.api_tls.is_some() || self.listen.api.ip().is_loopback();
-        check_value(is_protected, "listen.api", self.listen.api, "an address other than loopback needs [api_tls]")?;
-        self.settings.validate()?;
-        self.ledger.validate(&self.settings)?;
-        validate_fee_payers(&self.fee_payers)?;
-        check_range("number of authority entries", self.authorities.len(), 0..=MAX_AUTHORITY_COUNT)?;
-        let signers = self.authorities.iter().chain(&self.signer_secret).chain([&self.record_payer]);
-        let signers = signers.map(|entry| entry.address);
-        let fee_payers = self.fee_payers.iter().map(|entry| entry.address);
-        check_unique("the address of a fee_payer, an authority or another key", fee_payers.chain(signers))?;
-        self.validate_members()
-    }
-
-    fn validate_members(&self) -> Result<(), ConfigError> {
-        let expected = self.topology.get_executor_names();
-        let names: Vec<String> = self.executors.iter().map(|member| member.name.clone()).collect();
-        check_value(names == expected, "executor.name", &names, format_args!("the topology has {expected:?}"))?;
-        check_value(names.contains(&self.name), "name", &self.name, format_args!("expected one of {expected:?}"))?;
-        for member in &self.executors {
-            parse_api_host(&format!("executor {}: api_url", member.name), &member.api_url)?;
-            check_destination(format_args!("executor {}: peer_address", member.name), member.peer_address)?;
-            check_destination(format_args!("executor {}: catch_up_address", member.name), member.catch_up_address)?;
-            let has_same_family = member.peer_address.is_ipv4() == self.listen.peer.is_ipv4();
+    pub fn new(
+        file: ExecutorFile,
+        document: Arc<SignedDocument>,
+        base_directory: PathBuf,
+    ) -> Result<Self, ConfigError> {
+        let requirement = format_args!("the cluster document has {}", document.cluster_id);
+        check_value(file.cluster_id == document.cluster_id, "cluster_id", file.cluster_id.to_string(), requirement)?;
+        let group = document.find_group(&file.name).ok_or_else(|| {
+            let names = Vec::from_iter(document.iter_members().map(|member| &member.name));
+            ConfigError::from_value("name", &file.name, format_args!("expected one of {names:?}"))
+        })?;
+        let mut executors = group.executors.clone();
+        for member in &mut executors {
+            member.peer_address = file.resolve_address(member.peer_address);
+            member.catch_up_address = file.resolve_address(member.catch_up_address);
+            let has_same_family = member.peer_address.is_ipv4() == file.listen.peer.is_ipv4();
             let key = format_args!("executor {}: peer_address", member.name);
             check_value(has_same_family, key, member.peer_address, "expected the IP version of listen.peer")?;
         }
-        check_unique("executor.peer_address", self.executors.iter().map(|member| member.peer_address))?;
-        check_unique("executor.peer_public_key", self.executors.iter().map(|member| member.peer_public_key))?;
-        check_unique("executor.certificate_sha256", self.executors.iter().map(|member| member.certificate_sha256))
+        check_unique("the peer_address after [[route]]", executors.iter().map(|member| member.peer_address))?;
+        Ok(Self { executors, topology: group.topology.clone(), file, document, base_directory })
+    }
+
+    /// Reads `path`, and the cluster document beside it.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let (file, directory) = (ExecutorFile::load(path)?, get_directory(path));
+        let key = AuthorityKey::load(&directory.join(&file.identity.ca_file))?;
+        let document = SignedDocument::load(&directory.join(DOCUMENT_FILE), &key)?;
+        Self::new(file, Arc::new(document), directory.to_owned()).with_path(path)
+    }
+
+    pub fn with_document(&self, document: Arc<SignedDocument>) -> Result<Self, ConfigError> {
+        Self::new(self.file.clone(), document, self.base_directory.clone())
     }
 
     /// Returns this configuration with the parts of `newer` that an executor can apply while it serves, and the
     /// top-level keys in which `newer` still differs from that.
-    pub fn merge_reloadable(&self, newer: Self) -> Result<(Self, Vec<String>), ConfigError> {
+    pub fn merge_reloadable(&self, newer: &ExecutorFile) -> Result<(Self, Vec<String>), ConfigError> {
         let requirement = format_args!("this process is {} of cluster {}", self.name, self.cluster_id);
         let is_same_executor = (newer.cluster_id, &newer.name) == (self.cluster_id, &self.name);
         check_value(is_same_executor, "cluster_id and name", (newer.cluster_id.to_string(), &newer.name), requirement)?;
-        let merged = Self {
-            limits: newer.limits.clone(),
-            fee_payers: newer.fee_payers.clone(),
-            authorities: newer.authorities.clone(),
-            signer_secret: newer.signer_secret.clone(),
-            ..self.clone()
-        };
+        let mut merged = self.clone();
+        merged.fee_payers.clone_from(&newer.fee_payers);
+        merged.authorities.clone_from(&newer.authorities);
+        merged.signer_secret.clone_from(&newer.signer_secret);
         let [merged_value, newer_value] =
-            [&merged, &newer].map(|config| serde_json::to_value(config).expect("a configuration is JSON"));
+            [&merged.file, newer].map(|file| serde_json::to_value(file).expect("a configuration is JSON"));
         let keys = newer_value.as_object().into_iter().flatten().filter(|(key, value)| merged_value[key] != **value);
         Ok((merged, keys.map(|(key, _)| key.clone()).collect()))
     }
 
     pub fn get_own_index(&self) -> ExecutorIndex {
-        self.topology.find_executor(&self.name).expect("validate() found the name in the topology")
+        self.topology.find_executor(&self.name).expect("new() found the name in the topology")
     }
 
     pub fn get_region_name(&self, executor: ExecutorIndex) -> &str {
         self.topology.get_region_name(self.topology.get_region_index(executor))
     }
 
-    pub fn get_tokens_path(&self) -> PathBuf {
-        self.base_directory.join(&self.tokens_file)
+    pub fn get_own_member(&self) -> &Member {
+        &self.executors[self.get_own_index()]
+    }
+
+    /// The operator's copy of the cluster document.
+    pub fn get_document_path(&self) -> PathBuf {
+        self.base_directory.join(DOCUMENT_FILE)
+    }
+
+    /// The executor's own copy of the document in force.
+    pub fn get_stored_document_path(&self) -> PathBuf {
+        self.data_dir.join("cluster-document")
     }
 
     /// The file has one address per line, by which outcomes can name a fee payer after its retirement. It may not exist.
@@ -209,29 +133,40 @@ impl ExecutorConfig {
         self.base_directory.join("retired-fee-payers.txt")
     }
 
-    pub fn load_tokens(&self) -> Result<TokenSet, ConfigError> {
-        TokenSet::load(&self.get_tokens_path())
+    pub fn load_authority_key(&self) -> Result<AuthorityKey, ConfigError> {
+        AuthorityKey::load(&self.base_directory.join(&self.identity.ca_file))
     }
 
-    /// Fails if a table of the limits names no token of the tokens file.
-    pub fn check_token_limits(&self) -> Result<(), ConfigError> {
-        if self.limits.tokens.is_empty() { Ok(()) } else { self.load_tokens()?.check_limits(&self.limits) }
+    pub fn load_signing_keys(&self) -> Result<SigningKeys, ConfigError> {
+        let directory = &self.base_directory;
+        let fee_payers = self.fee_payers.iter().map(|entry| entry.load_keypair(directory));
+        let authorities = self.authorities.iter().map(|entry| entry.load_keypair("authority", directory));
+        let secret = self.signer_secret.as_ref().map(|entry| entry.load_keypair("signer_secret", directory));
+        Ok(SigningKeys {
+            fee_payers: fee_payers.collect::<Result<_, _>>()?,
+            authorities: authorities.collect::<Result<_, _>>()?,
+            signer_secret: secret.transpose()?,
+        })
     }
 
     /// Reads the signing keys, and returns the builder for this executor's settings and limits.
     pub fn create_transaction_builder(&self, registry: StrategyRegistry) -> Result<TransactionBuilder, ConfigError> {
-        let directory = &self.base_directory;
-        let convert_key = |keypair: Keypair| SigningKey::from_seed(*keypair.expose_secret());
-        let fee_payers = self.fee_payers.iter().map(|entry| entry.load_keypair(directory).map(convert_key));
-        let authorities =
-            self.authorities.iter().map(|entry| entry.load_keypair("authority", directory).map(convert_key));
-        let (fee_payers, authorities) = (fee_payers.collect::<Result<_, _>>()?, authorities.collect::<Result<_, _>>()?);
-        let secret = self.signer_secret.as_ref().map(|entry| entry.load_keypair("signer_secret", directory));
-        let signer_secret = secret.transpose()?.map(|keypair| SignerSecret::from_bytes(keypair.expose_secret()));
+        self.create_builder_with_keys(&self.load_signing_keys()?, registry)
+    }
+
+    pub fn create_builder_with_keys(
+        &self,
+        keys: &SigningKeys,
+        registry: StrategyRegistry,
+    ) -> Result<TransactionBuilder, ConfigError> {
+        let convert_keys =
+            |keypairs: &[Keypair]| keypairs.iter().map(|key| SigningKey::from_seed(*key.expose_secret())).collect();
+        let (fee_payers, authorities) = (convert_keys(&keys.fee_payers), convert_keys(&keys.authorities));
+        let signer_secret = keys.signer_secret.as_ref().map(|key| SignerSecret::from_bytes(key.expose_secret()));
         let schedule =
             self.fee_payers.iter().filter_map(|entry| Some((entry.default_from_slot?, entry.address.0.into())));
         let Settings { lifetime_slots, max_blockhash_age, .. } = self.settings;
-        TransactionBuilder::new(fee_payers, lifetime_slots, max_blockhash_age, self.limits.clone(), registry)
+        TransactionBuilder::new(fee_payers, lifetime_slots, max_blockhash_age, self.document.limits.clone(), registry)
             .map(|builder| builder.with_memo_cost(matches!(self.ledger, LedgerConfig::Solana(_))))
             .and_then(|builder| builder.with_default_schedule(schedule.collect()))
             .and_then(|builder| builder.with_signer_secret(signer_secret).with_authorities(authorities))

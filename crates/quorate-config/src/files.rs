@@ -23,7 +23,7 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError
 }
 
 /// Replaces `path` atomically and durably with a file of mode 600.
-pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), ConfigError> {
+pub fn write_text(path: &Path, text: &str) -> Result<(), ConfigError> {
     let write = || -> std::io::Result<()> {
         let directory = get_directory(path);
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;

@@ -7,7 +7,9 @@ use crate::error::{ConfigError, WithPath, check_value};
 use crate::keys::PublicKey;
 
 pub(crate) const CA_FILE: &str = "ca.pem";
+pub(crate) const DOCUMENT_FILE: &str = "cluster-document.json";
 
+const CLUSTER_FILE: &str = "cluster.toml";
 const AUTHORITY: &str = "authority";
 const CLIENTS: &str = "clients";
 const DATA: &str = "data";
@@ -24,6 +26,9 @@ pub struct ClusterLayout {
 }
 
 impl ClusterLayout {
+    /// The entries of `root` that hold configuration and keys.
+    pub const CONFIGURATION_ENTRIES: [&str; 4] = [EXECUTORS, CLIENTS, AUTHORITY, CLUSTER_FILE];
+
     pub fn new(root: &Path) -> Result<Self, ConfigError> {
         Ok(Self { root: std::path::absolute(root).with_path(root)? })
     }
@@ -53,18 +58,23 @@ impl ClusterLayout {
         self.root.join(AUTHORITY).join("client-ca.pem")
     }
 
-    /// Like [`Self::get_client_ca_path`], but it excludes the hosts of replaced machines.
-    pub fn get_strict_ca_path(&self) -> PathBuf {
-        self.root.join(AUTHORITY).join("ca-strict.pem")
+    pub(crate) fn get_replaced_machines_path(&self) -> PathBuf {
+        self.root.join(AUTHORITY).join("replaced-machines.txt")
     }
 
-    /// It is missing or empty unless the executor's API has the host of a replaced machine.
-    pub(crate) fn get_api_ca_path(&self, executor_name: &str) -> PathBuf {
-        self.root.join(AUTHORITY).join(format!("api-ca-{executor_name}.pem"))
+    /// The file that the operator edits for `quorate apply`.
+    pub fn get_cluster_file_path(&self) -> PathBuf {
+        self.root.join(CLUSTER_FILE)
     }
 
-    pub(crate) fn get_replaced_hosts_path(&self) -> PathBuf {
-        self.root.join(AUTHORITY).join("replaced-hosts.txt")
+    /// A copy of the input of `quorate init`.
+    pub(crate) fn get_initial_file_path(&self) -> PathBuf {
+        self.root.join(AUTHORITY).join("initial-cluster.toml")
+    }
+
+    /// The newest document that this directory has signed. The executors' directories have copies.
+    pub fn get_document_path(&self) -> PathBuf {
+        self.root.join(AUTHORITY).join(DOCUMENT_FILE)
     }
 
     pub fn get_ca_key_path(&self) -> PathBuf {
@@ -96,14 +106,14 @@ impl ClusterLayout {
     /// Returns the directories in which commands write files.
     pub(crate) fn list_written_directories(&self) -> impl Iterator<Item = PathBuf> {
         let directories = [EXECUTORS, CLIENTS].into_iter().flat_map(|name| list_entries(self.root.join(name)));
-        directories.chain([self.root.join(AUTHORITY)])
+        directories.chain([self.root.join(AUTHORITY), self.root.clone()])
     }
 
-    pub(crate) fn list_executor_config_paths(&self) -> Vec<PathBuf> {
+    pub fn list_executor_config_paths(&self) -> Vec<PathBuf> {
         self.list_existing_paths(EXECUTORS, Self::get_executor_config_path)
     }
 
-    pub(crate) fn list_client_config_paths(&self) -> Vec<PathBuf> {
+    pub fn list_client_config_paths(&self) -> Vec<PathBuf> {
         self.list_existing_paths(CLIENTS, Self::get_client_config_path)
     }
 

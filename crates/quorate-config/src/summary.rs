@@ -27,7 +27,7 @@ pub struct ConfigurationSummary {
 
 impl ConfigurationSummary {
     pub fn new(config: &ExecutorConfig, registry: &StrategyRegistry) -> Self {
-        let limits = serde_json::to_value(&config.limits).expect("limits are JSON");
+        let limits = serde_json::to_value(&config.document.limits).expect("limits are JSON");
         let mut transaction_limits = list_numbers("limits", &limits);
         transaction_limits.retain(|key, _| !key.ends_with("_per_period") && key != "limits.period_s");
         let limits_hash = hash_text(&format_canonical(limits));

@@ -1,7 +1,6 @@
 //! API tokens. Executors store only their SHA-256.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 pub use quorate_api::config::Token;
 use quorate_transaction::Limits;
@@ -9,8 +8,7 @@ use quorate_types::TokenId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::error::{ConfigError, WithPath, check_name, check_range, check_unique, check_value};
-use crate::files::{FORMAT_VERSION, check_version, parse_toml, read_text, write_toml};
+use crate::error::{ConfigError, check_name, check_range, check_unique, check_value};
 
 /// Scopes are independent: `admin` implies neither of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,7 +53,7 @@ impl TokenHash {
 }
 
 /// What a new token permits.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenGrant {
     pub name: String,
@@ -89,11 +87,10 @@ pub struct TokenRecord {
     pub is_previous: bool,
 }
 
-/// The content of a `tokens.toml` file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The tokens of a cluster document.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenSet {
-    version: u32,
     /// The names of revoked tokens, whose limits may stay in the configuration.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked_names: BTreeSet<String>,
@@ -101,32 +98,26 @@ pub struct TokenSet {
     pub records: Vec<TokenRecord>,
 }
 
-impl Default for TokenSet {
-    fn default() -> Self {
-        Self { version: FORMAT_VERSION, revoked_names: BTreeSet::new(), records: Vec::new() }
+impl TokenRecord {
+    pub fn to_grant(&self) -> TokenGrant {
+        TokenGrant { name: self.name.clone(), scopes: self.scopes.clone(), max_requests_per_s: self.max_requests_per_s }
     }
 }
 
 impl TokenSet {
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&read_text(path)?).with_path(path)
-    }
-
-    pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let tokens: Self = parse_toml(text)?;
-        check_version(tokens.version)?;
-        tokens.records.iter().try_for_each(validate_record)?;
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.records.iter().try_for_each(validate_record)?;
         for is_previous in [false, true] {
-            let records = tokens.records.iter().filter(|record| record.is_previous == is_previous);
+            let records = self.records.iter().filter(|record| record.is_previous == is_previous);
             check_unique("token.name", records.map(|record| &record.name))?;
         }
-        check_unique("the hash of token.name", tokens.list_names().into_iter().map(TokenId::from_name))?;
-        check_unique("token.sha256", tokens.records.iter().map(|record| record.sha256))?;
-        Ok(tokens)
+        check_unique("the hash of token.name", self.list_names().into_iter().map(TokenId::from_name))?;
+        check_unique("token.sha256", self.records.iter().map(|record| record.sha256))
     }
 
-    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        write_toml(path, self)
+    /// Returns one grant for each name.
+    pub fn list_grants(&self) -> Vec<TokenGrant> {
+        self.records.iter().filter(|record| !record.is_previous).map(TokenRecord::to_grant).collect()
     }
 
     pub fn list_names(&self) -> BTreeSet<&str> {
@@ -151,6 +142,7 @@ impl TokenSet {
         let sha256 = TokenHash::from_token(token.expose_secret());
         let record = TokenRecord { name, sha256, scopes, max_requests_per_s, is_previous: false };
         validate_record(&record)?;
+        self.revoked_names.remove(&record.name);
         self.records.push(record);
         Ok(token)
     }

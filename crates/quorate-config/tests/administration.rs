@@ -5,10 +5,10 @@ mod common;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use common::{CLUSTER_FILE, assert_error, create_cluster};
+use common::{CLUSTER_FILE, assert_error, create_cluster, load_token_sets};
 use quorate_config::{
-    ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, IdentityFiles, InitializedCluster, KeyAlgorithm,
-    Keypair, Machine, Scope, TlsFiles, TlsIdentity, TokenGrant, initialize_cluster,
+    ClientConfig, ClusterDirectory, ClusterPlan, ExecutorConfig, ExecutorFile, InitializedCluster, KeyAlgorithm,
+    Keypair, Machine, Scope, TlsIdentity, TokenGrant, initialize_cluster,
 };
 use quorate_simulated_ledger::market::{ActionKind, Market};
 use quorate_transaction::{SlotWindow, StrategyRegistry, parse_transaction};
@@ -22,13 +22,13 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 #[test]
 fn a_token_is_added_to_and_revoked_from_every_executor() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
-    let cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
     let grant = TokenGrant { name: "rebalancer".into(), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
     let path = cluster.add_token(&grant).unwrap();
     assert_error(cluster.add_token(&grant), "a token with this name exists");
     let token = ClientConfig::load(&path).unwrap().load_token().unwrap();
     let get_rates = |token: &str| -> Vec<_> {
-        let token_sets = initialized.configs.iter().map(|config| config.load_tokens().unwrap());
+        let token_sets = load_token_sets(&initialized);
         token_sets.map(|tokens| tokens.find_record(token).map(|record| record.max_requests_per_s)).collect()
     };
     assert_eq!(get_rates(token.expose_secret()), [Some(7); 5]);
@@ -42,12 +42,12 @@ fn a_token_is_added_to_and_revoked_from_every_executor() {
 #[test]
 fn a_rotated_token_keeps_its_name_and_has_two_secrets_until_the_previous_is_revoked() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
-    let cluster = ClusterDirectory::open(directory.path()).unwrap();
+    let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
     assert_error(cluster.revoke_previous_secret("liquidator"), "it has no previous secret");
     let newer = ClientConfig::load(&cluster.rotate_token("liquidator").unwrap()).unwrap().load_token().unwrap();
     assert_error(cluster.rotate_token("liquidator"), "revoke its previous secret first");
     let check_names = |expected: [Option<&str>; 2]| {
-        for tokens in initialized.configs.iter().map(|config| config.load_tokens().unwrap()) {
+        for tokens in load_token_sets(&initialized) {
             let records = [&initialized.tokens[0], &newer].map(|token| tokens.find_record(token.expose_secret()));
             assert_eq!(records.map(|record| record.map(|record| record.name.as_str())), expected);
         }
@@ -64,12 +64,10 @@ fn limits_must_name_a_token_that_exists_or_was_revoked() {
     let expected = r#""Liquidator": expected one of {"liquidator", "operator"}"#;
     assert_error(initialize_cluster(&plan, tempfile::tempdir().unwrap().path()), expected);
     let (initialized, directory) = create_cluster(&add_limits("liquidator"));
-    assert_error(
-        ExecutorConfig { limits: plan.limits, ..initialized.configs[0].clone() }.check_token_limits(),
-        expected,
-    );
     ClusterDirectory::open(directory.path()).unwrap().revoke_token("liquidator").unwrap();
-    initialized.configs[0].check_token_limits().unwrap();
+    assert!(ClusterDirectory::open(directory.path()).unwrap().read_pending_changes().unwrap().changes.is_empty());
+    fs::write(initialized.layout.get_cluster_file_path(), add_limits("Liquidator")).unwrap();
+    assert_error(ClusterDirectory::open(directory.path()).unwrap().read_pending_changes(), expected);
 }
 
 #[test]
@@ -120,7 +118,7 @@ fn a_cluster_without_a_signer_secret_gets_one_for_all_executors_once() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
     for config in &initialized.configs {
         let path = initialized.layout.get_executor_config_path(&config.name);
-        ExecutorConfig { signer_secret: None, ..config.clone() }.save(&path).unwrap();
+        ExecutorFile { signer_secret: None, ..config.file.clone() }.save(&path).unwrap();
     }
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
     let derive_signer = |config: &ExecutorConfig| {
@@ -201,28 +199,36 @@ fn executors_at_adjacent_steps_of_a_rotation_build_equal_bytes() {
 #[test]
 fn changes_keep_the_comments_of_an_operator() {
     let (initialized, directory) = create_cluster(CLUSTER_FILE);
-    let path = initialized.layout.get_executor_config_path("us-east-1");
-    let mut text = fs::read_to_string(&path).unwrap();
+    let (config_path, cluster_path) =
+        (initialized.layout.get_executor_config_path("us-east-1"), initialized.layout.get_cluster_file_path());
     let commented_lines = [
-        ("version = 1\n", "# Owned by the trading desk.\nversion = 1\n"),
-        ("vote_timeout_ms = 15\n", "vote_timeout_ms = 2_0 # A slow disk.\n"),
-        ("[[executor]]\nname = \"ap-northeast-1\"", "# Tokyo.\n[[executor]]\nname = \"ap-northeast-1\""),
-        ("\"10.3.0.1:7401\"\n", "\"10.3.0.1:7401\" # Rack 4.\n"),
+        (&config_path, "version = 2\n", "# Owned by the trading desk.\nversion = 2\n"),
+        (&config_path, "vote_timeout_ms = 15\n", "vote_timeout_ms = 2_0 # A slow disk.\n"),
+        (&cluster_path, "[[token]]\nname = \"operator\"", "# On call.\n[[token]]\nname = \"operator\""),
+        (&cluster_path, "\"10.1.0.2\"\n", "\"10.1.0.2\" # Rack 4.\n"),
+        (&cluster_path, "max_fee_lamports = 1000000\n", "max_fee_lamports = 9_000 # Not applied yet.\n"),
     ];
-    for (line, commented) in commented_lines {
+    for (path, line, commented) in commented_lines {
+        let text = fs::read_to_string(path).unwrap();
         assert!(text.contains(line), "line={line}");
-        text = text.replace(line, commented);
+        fs::write(path, text.replace(line, commented)).unwrap();
     }
-    fs::write(&path, &text).unwrap();
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
-    cluster.replace_machine("ap-northeast-1", &Machine::from_address("10.3.0.9".parse().unwrap())).unwrap();
+    cluster.replace_machine("us-east-1", &Machine::from_address("10.1.0.9".parse().unwrap())).unwrap();
     cluster.add_fee_payer(&Keypair::generate(KeyAlgorithm::Ed25519)).unwrap();
+    cluster.revoke_token("liquidator").unwrap();
+    cluster.add_token(&TokenGrant { name: "new".into(), scopes: vec![Scope::Submit], max_requests_per_s: 7 }).unwrap();
 
-    assert_eq!(ExecutorConfig::load(&path).unwrap(), cluster.get_configs()[0]);
-    let text = fs::read_to_string(&path).unwrap();
-    for (_, commented) in commented_lines {
-        assert!(text.contains(&commented.replace("10.3.0.1", "10.3.0.9")), "commented={commented}, text={text}");
+    assert_eq!(ExecutorConfig::load(&config_path).unwrap(), cluster.get_configs()[0]);
+    for (path, _, commented) in commented_lines {
+        let text = fs::read_to_string(path).unwrap();
+        assert!(text.contains(commented), "commented={commented}, text={text}");
     }
+    let changes = cluster.read_pending_changes().unwrap().changes;
+    assert_eq!(
+        Vec::from_iter(changes.iter().map(|change| change.to_string())),
+        ["limits.max_fee_lamports: 1000000 -> 9000"]
+    );
 }
 
 #[test]
@@ -251,11 +257,9 @@ fn renewing_keys_and_rotating_a_secret_change_no_setting() {
     cluster.rotate_token("liquidator").unwrap();
 
     for (config, previous) in cluster.get_configs().iter().zip(&initialized.configs) {
-        let mut expected = previous.clone();
-        expected.executors[4].peer_public_key = config.executors[4].peer_public_key;
-        expected.executors[4].certificate_sha256 = config.executors[4].certificate_sha256;
-        assert_eq!(*config, expected);
-        assert_ne!(config, previous);
+        assert_eq!((&config.file, &config.executors[..4]), (&previous.file, &previous.executors[..4]));
+        assert_eq!(config.executors[4].get_addresses(), previous.executors[4].get_addresses());
+        assert_ne!(config.executors[4], previous.executors[4]);
     }
     assert_eq!(fs::read_to_string(&client_path).unwrap(), client_text);
 }
@@ -279,11 +283,6 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
         let api_host = host_name.map(|name| format!(", api_host = {name:?}")).unwrap_or_default();
         let (initialized, directory) =
             create_cluster(&CLUSTER_FILE.replace("\"10.3.0.1\"", &format!("\"10.3.0.1\"{api_host}")));
-        // Earlier releases gave the API the peers' certificate.
-        let mut config = initialized.configs[4].clone();
-        let IdentityFiles { certificate_file, key_file, .. } = config.identity.clone();
-        config.api_tls = Some(TlsFiles { certificate_file, key_file });
-        config.save(&initialized.layout.get_executor_config_path(&config.name)).unwrap();
         let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
         let (mut client_pems, mut replaced) = (vec![load_client_ca_pem(&initialized, "liquidator")], Vec::new());
         let mut host = host_name.unwrap_or("10.3.0.1");
@@ -295,54 +294,25 @@ fn bot_rejects_every_certificate_of_a_replaced_machine_and_its_earlier_file_stil
             );
             let machine =
                 Machine { api_host: host_name.map(str::to_owned), ..Machine::from_address(address.parse().unwrap()) };
-            assert!(cluster.replace_machine("ap-northeast-1", &machine).unwrap().is_empty());
+            cluster.replace_machine("ap-northeast-1", &machine).unwrap();
             host = host_name.unwrap_or(address);
             let grant = TokenGrant { name: format!("new{index}"), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
             cluster.add_token(&grant).unwrap();
 
             let ca_pem = load_client_ca_pem(&initialized, "liquidator");
             assert_eq!(load_client_ca_pem(&initialized, &grant.name), ca_pem);
-            let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
-            for pem in [&ca_pem, &strict_pem] {
-                assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, pem, host)), "index={index}");
-            }
+            assert!(!replaced.iter().any(|(identity, host)| is_accepted(identity, &ca_pem, host)), "index={index}");
             client_pems.push(ca_pem);
             for (executor, host) in [(4, host), (0, "10.1.0.1")] {
                 let identity = cluster.get_configs()[executor].load_api_identity().unwrap().unwrap();
-                assert!(
-                    client_pems.iter().chain([&strict_pem]).all(|pem| is_accepted(&identity, pem, host)),
-                    "index={index}"
-                );
+                assert!(client_pems.iter().all(|pem| is_accepted(&identity, pem, host)), "index={index}");
             }
         }
     }
 }
 
-/// A certificate of an earlier release has only its host to tell it apart. BoringSSL rejects every certificate under a
-/// constraint on IP addresses, so a bot's default file must have none.
 #[test]
-#[should_panic(expected = "a bot accepts the replaced certificate")]
-fn known_issue_default_file_accepts_a_replaced_machine_of_an_earlier_release() {
-    let (initialized, directory) = create_cluster(CLUSTER_FILE);
-    let old_identity = initialized.configs[4].load_api_identity().unwrap().unwrap();
-    // With another peer key, the certificate lacks the name that the replacement excludes.
-    for mut config in initialized.configs.clone() {
-        config.executors[4].peer_public_key.0[0] ^= 1;
-        config.save(&initialized.layout.get_executor_config_path(&config.name)).unwrap();
-    }
-    let machine = Machine::from_address("10.3.0.1".parse().unwrap());
-    ClusterDirectory::open(directory.path()).unwrap().replace_machine("ap-northeast-1", &machine).unwrap();
-    assert!(!is_accepted(
-        &old_identity,
-        &fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap(),
-        "10.3.0.1"
-    ));
-    let ca_pem = load_client_ca_pem(&initialized, "liquidator");
-    assert!(!is_accepted(&old_identity, &ca_pem, "10.3.0.1"), "a bot accepts the replaced certificate");
-}
-
-#[test]
-fn host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_authorities_stay() {
+fn machine_that_shares_its_host_is_excluded_alone_and_added_authorities_stay() {
     let add_host = |text: String, address: &str, port: u16| {
         text.replace(&format!("{address:?}"), &format!("{address:?}, api_host = \"eu.example.com\", api_port = {port}"))
     };
@@ -353,16 +323,10 @@ fn host_that_two_executors_share_is_excluded_once_both_are_replaced_and_added_au
     fs::write(ca_path, foreign_pem.clone() + &load_client_ca_pem(&initialized, "liquidator")).unwrap();
     let old_identity = initialized.configs[3].load_api_identity().unwrap().unwrap();
     let mut cluster = ClusterDirectory::open(directory.path()).unwrap();
-    for (name, address, expected_names) in
-        [("eu-central-1", "10.2.0.1", &["eu-central-2"][..]), ("eu-central-2", "10.2.0.2", &[])]
-    {
-        let names = cluster.replace_machine(name, &Machine::from_address(address.parse().unwrap())).unwrap();
+    for (name, address, expected) in [("eu-central-1", "10.2.0.1", true), ("eu-central-2", "10.2.0.2", false)] {
+        cluster.replace_machine(name, &Machine::from_address(address.parse().unwrap())).unwrap();
         let ca_pem = load_client_ca_pem(&initialized, "liquidator");
-        assert_eq!(Vec::from_iter(&names), expected_names);
-        let strict_pem = fs::read_to_string(initialized.layout.get_strict_ca_path()).unwrap();
-        for pem in [&ca_pem, &strict_pem] {
-            assert_eq!(is_accepted(&old_identity, pem, "eu.example.com"), !names.is_empty());
-        }
+        assert_eq!(is_accepted(&old_identity, &ca_pem, "eu.example.com"), expected);
         assert!(ca_pem.ends_with(&foreign_pem), "{ca_pem}");
     }
 }
@@ -382,69 +346,6 @@ fn key_that_would_fail_the_next_start_is_reported() {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
         config.check_certificate_files().unwrap();
     }
-}
-
-#[test]
-fn file_that_is_cut_within_a_line_lifts_no_limit() {
-    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
-    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
-    let first_text = fs::read_to_string(&path).unwrap();
-    let text = format!("{first_text}\n[limits.token.liquidator]\n# A day's fees.\nmax_fee_lamports_per_period = 95\n");
-    fs::write(&path, &text).unwrap();
-    let config = ExecutorConfig::load(&path).unwrap();
-    for length in (0..text.len() - 1).filter(|&length| !text[..length].ends_with('\n')) {
-        fs::write(&path, &text[..length]).unwrap();
-        assert!(config.load_newer(&path).is_err(), "length={length}");
-    }
-    fs::write(&path, &first_text).unwrap();
-    assert_eq!(config.load_newer(&path).unwrap(), initialized.configs[0]);
-    fs::write(&path, first_text.trim_end()).unwrap();
-    assert_eq!(ExecutorConfig::load(&path).unwrap(), initialized.configs[0]);
-}
-
-#[test]
-fn appended_table_without_a_final_line_break_is_reloaded_unless_it_may_be_cut() {
-    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
-    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
-    let first_text = fs::read_to_string(&path).unwrap();
-    let write_table =
-        |lines: &str| fs::write(&path, format!("{first_text}[limits.token.liquidator]\n{lines}")).unwrap();
-    write_table("max_fee_lamports = 9_500\nmax_transfer_lamports = 700");
-    let config = initialized.configs[0].load_newer(&path).unwrap();
-    assert_ne!(config.limits, initialized.configs[0].limits);
-    for (lines, is_accepted) in [
-        ("max_fee_lamports = 9_500\nmax_transfer_lamports = 700", true),
-        ("max_fee_lamports = 9_500\nmax_transfer_lamports = 700\n# A comment", true),
-        ("max_fee_lamports = 950\nmax_transfer_lamports = 7000", true),
-        ("max_transfer_lamports = 700\nmax_fee_lamports = 9_50", false),
-        ("max_fee_lamports = 9_500\nmax_fee_lamports_per_period = 800", false),
-    ] {
-        write_table(lines);
-        assert_eq!(config.load_newer(&path).ok(), is_accepted.then(|| ExecutorConfig::load(&path).unwrap()), "{lines}");
-    }
-}
-
-/// The bytes are those of a complete file without a final line break.
-#[test]
-#[should_panic(expected = "the start accepts the cut")]
-fn known_issue_start_rejects_a_file_that_is_cut_within_a_line() {
-    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
-    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
-    fs::write(&path, fs::read_to_string(&path).unwrap() + "\n[limits.token.liquidator]\n# A day").unwrap();
-    assert!(ExecutorConfig::load(&path).is_err(), "the start accepts the cut");
-}
-
-/// The bytes are those of a file from which the operator has removed the limit.
-#[test]
-#[should_panic(expected = "the cut lifts a limit")]
-fn known_issue_file_that_is_cut_between_two_lines_lifts_no_limit() {
-    let (initialized, _directory) = create_cluster(CLUSTER_FILE);
-    let path = initialized.layout.get_executor_config_path(&initialized.configs[0].name);
-    let cut_text = fs::read_to_string(&path).unwrap() + "\n[limits.token.liquidator]\n";
-    fs::write(&path, format!("{cut_text}max_fee_lamports_per_period = 9\n")).unwrap();
-    let config = ExecutorConfig::load(&path).unwrap();
-    fs::write(&path, cut_text).unwrap();
-    assert!(config.load_newer(&path).ok().is_none_or(|newer| newer.limits == config.limits), "the cut lifts a limit");
 }
 
 #[test]

@@ -2,11 +2,10 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quorate_config::{ClientConfig, ClusterPlan, ExecutorConfig, KeyAlgorithm, Keypair, Token, TokenSet, Topology};
+use quorate_config::{ClientConfig, ClusterPlan, ExecutorFile, KeyAlgorithm, Keypair, Token, Topology};
 
 const EXECUTOR: &str = include_str!("golden/executor.toml");
 const CLIENT: &str = include_str!("golden/client.toml");
-const TOKENS: &str = include_str!("golden/tokens.toml");
 const CLUSTER: &str = include_str!("../../../deploy/cluster.toml");
 const TOPOLOGY: &str = include_str!("../../../topologies/global.toml");
 const SOLANA_KEYS: &str = "genesis_hash = \"11111111111111111111111111111111\"\nfirst_block_height = 1\n";
@@ -20,16 +19,13 @@ const ED25519_VECTOR: &str = "9d61b19deffd5a60ba844af492ec2cc44449c5697b32691970
 
 #[test]
 fn golden_files_are_read_and_written_unchanged() {
-    assert_eq!(toml::to_string(&ExecutorConfig::parse(EXECUTOR).unwrap()).unwrap(), EXECUTOR);
+    assert_eq!(toml::to_string(&ExecutorFile::parse(EXECUTOR).unwrap()).unwrap(), EXECUTOR);
     assert_eq!(toml::to_string(&ClientConfig::parse(CLIENT).unwrap()).unwrap(), CLIENT);
-    let tokens = TokenSet::parse(TOKENS).unwrap();
-    assert_eq!(toml::to_string(&tokens).unwrap(), TOKENS);
-    assert_eq!(tokens.find_record("abc").unwrap().name, "liquidator");
 }
 
 #[test]
 fn the_reference_names_every_key() {
-    for line in [EXECUTOR, CLIENT, TOKENS, CLUSTER].into_iter().flat_map(str::lines) {
+    for line in [EXECUTOR, CLIENT, CLUSTER].into_iter().flat_map(str::lines) {
         if let Some((key, _)) = line.split_once(" = ") {
             assert!(REFERENCE.contains(&format!("`{key}`")) || REFERENCE.contains(&format!(".{key}`")), "key={key}");
         }
@@ -40,21 +36,20 @@ fn the_reference_names_every_key() {
 fn invalid_executor_configurations_name_the_key() {
     let api_tls = "[api_tls]\ncertificate_file = \"api-certificate.pem\"\nkey_file = \"api-key.pem\"\n";
     let cases = [
-        ("version = 1", "version = 2", "version = 2"),
-        ("version = 1", "version = 1\ndata_directory = \"/\"", "unknown field `data_directory`"),
+        ("version = 2", "version = 3", "version = 3: expected 2"),
+        ("version = 2", "version = 1", "run `quorate migrate`"),
+        ("[settings]", "[limits.token.bot]\n[settings]", "cluster.toml, and run `quorate apply`"),
+        ("version = 2", "version = 2\ndata_directory = \"/\"", "unknown field `data_directory`"),
         ("\"/var/lib", "\"var/lib", "data_dir = \"var/lib"),
         (api_tls, "", "listen.api = 10.1.0.1:7400: an address other than loopback needs [api_tls]"),
-        ("https://10.2.0.1", "http://10.2.0.1", "needs https"),
-        ("name = \"us-east-1\"\ndata_dir", "name = \"us-east-3\"\ndata_dir", "name = \"us-east-3\""),
-        ("name = \"us-east-2\"", "name = \"us-east-3\"", "executor.name"),
-        ("10.2.0.2:7401", "10.2.0.1:7401", "executor.peer_address = 10.2.0.1:7401"),
+        ("192.168.0.2:7401", "0.0.0.0:7401", "route.via = 0.0.0.0:7401"),
         ("default_from_slot = 0", "", "fee_payer.default_from_slot"),
         ("vote_timeout_ms = 15", "vote_timeout_ms = 0", "settings.vote_timeout_ms = 0"),
         ("vote_timeout_ms = 15", "vote_timeout_ms = -1", "settings.vote_timeout_ms: invalid value: integer `-1`"),
         ("vote_timeout_ms = 15", "slot_bound_retention_slots = 8", "settings.slot_bound_retention_slots = 8"),
     ];
     for (original, replacement, expected) in cases {
-        let message = ExecutorConfig::parse(&EXECUTOR.replace(original, replacement)).unwrap_err().to_string();
+        let message = ExecutorFile::parse(&EXECUTOR.replace(original, replacement)).unwrap_err().to_string();
         assert!(message.contains(expected), "expected={expected}, message={message}");
     }
 }
@@ -109,7 +104,7 @@ fn no_error_quotes_a_url_whichever_key_has_it() {
     let (start, rest) = EXECUTOR.split_once("[ledger]").unwrap();
     let solana = format!("{start}{ledger}\n{}", rest.split_once("\n\n").unwrap().1);
     let solana = solana.replace("max_blockhash_age = 150", "max_blockhash_age = 151");
-    ExecutorConfig::parse(&solana).unwrap();
+    ExecutorFile::parse(&solana).unwrap();
     let values = [
         "\"https://host/?api-key=SECRET",
         "https://host/?api-key=SECRET",
@@ -117,10 +112,9 @@ fn no_error_quotes_a_url_whichever_key_has_it() {
         "\"host/?api-key=SECRET\"",
         "[\"wss://host/SECRET\"]",
     ];
-    let parsers: [(&str, Parser); 4] = [
-        (&solana, |text| ExecutorConfig::parse(text).err()),
+    let parsers: [(&str, Parser); 3] = [
+        (&solana, |text| ExecutorFile::parse(text).err()),
         (CLIENT, |text| ClientConfig::parse(text).err()),
-        (TOKENS, |text| TokenSet::parse(text).err()),
         (CLUSTER, |text| ClusterPlan::parse(text).err()),
     ];
     for (text, find_error) in parsers {
@@ -132,7 +126,7 @@ fn no_error_quotes_a_url_whichever_key_has_it() {
         }
     }
     let message =
-        ExecutorConfig::parse(&solana.replace("[]\ngenesis", "\"host/SECRET\"\ngenesis")).unwrap_err().to_string();
+        ExecutorFile::parse(&solana.replace("[]\ngenesis", "\"host/SECRET\"\ngenesis")).unwrap_err().to_string();
     assert!(message.contains("send_rpc_urls") && !message.contains("SECRET"), "{message}");
 }
 
@@ -141,21 +135,18 @@ proptest! {
 
     #[test]
     fn edited_files_are_refused_or_survive_a_round_trip(
-        original in prop::sample::select(vec![EXECUTOR, CLIENT, TOKENS, CLUSTER, TOPOLOGY]),
+        original in prop::sample::select(vec![EXECUTOR, CLIENT, CLUSTER, TOPOLOGY]),
         position in any::<prop::sample::Index>(),
         deleted_count in 0..4usize,
         insertion in prop_oneof!["[0-9]{0,19}", "[-#\\[\\]\"=.:\n]{0,2}", "\\PC{0,4}"],
     ) {
         let start = position.index(original.len());
         let text = [&original[..start], &insertion, &original[(start + deleted_count).min(original.len())..]].concat();
-        if let Ok(config) = ExecutorConfig::parse(&text) {
-            prop_assert_eq!(ExecutorConfig::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
+        if let Ok(config) = ExecutorFile::parse(&text) {
+            prop_assert_eq!(ExecutorFile::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
         }
         if let Ok(config) = ClientConfig::parse(&text) {
             prop_assert_eq!(ClientConfig::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
-        }
-        if let Ok(tokens) = TokenSet::parse(&text) {
-            prop_assert_eq!(TokenSet::parse(&toml::to_string(&tokens).unwrap()).unwrap(), tokens);
         }
         if let Ok(topology) = Topology::parse(&text).or_else(|_| ClusterPlan::parse(&text).map(|plan| plan.topology)) {
             prop_assert_eq!(Topology::parse(&toml::to_string(&topology).unwrap()).unwrap(), topology);

@@ -37,7 +37,7 @@ fn an_executor_directory_works_after_a_move() {
 
     let client = ClientConfig::load(&cluster.layout.get_client_config_path("operator")).unwrap();
     assert_eq!(client.endpoints[4].url, "https://10.3.0.1:7400");
-    let tokens = config.load_tokens().unwrap();
+    let tokens = &config.document.tokens;
     let record = tokens.find_record(client.load_token().unwrap().expose_secret()).unwrap();
     assert_eq!(record.scopes, [Scope::Read, Scope::Admin]);
     assert_eq!(tokens.find_record("qrt_unknown"), None);
@@ -109,7 +109,7 @@ fn files_saved_on_windows_read_like_clean_ones() {
         let keys =
             (config.load_peer_key().unwrap().to_secret_bytes(), identity.private_key, client.load_token().unwrap());
         let certificates = (identity.certificate_chain, config.load_ca_certificates().unwrap());
-        (keys, certificates, config.load_tokens().unwrap(), config, client)
+        (keys, certificates, config, client)
     };
     let expected = read_all();
     for path in [list_files(&cluster.configs[0].base_directory), list_files(client_path.parent().unwrap())].concat() {
@@ -194,7 +194,7 @@ fn solana_cluster_gets_its_own_defaults_and_a_node_per_machine() {
         (first.settings.slot_ms, first.settings.lifetime_slots, first.settings.max_blockhash_age),
         (200, 32, 151)
     );
-    let is_allowed = |program| first.limits.allowed_programs.contains(&program);
+    let is_allowed = |program| first.document.limits.allowed_programs.contains(&program);
     assert_eq!(
         [TOKEN_PROGRAM, TOKEN_2022_PROGRAM, ASSOCIATED_TOKEN_PROGRAM, LENDING_PROGRAM].map(is_allowed),
         [true, true, true, false]

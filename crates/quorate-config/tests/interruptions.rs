@@ -5,12 +5,14 @@ mod common;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use common::{CLUSTER_FILE, assert_error, create_cluster};
+use common::{CLUSTER_FILE, assert_error, create_cluster, load_token_sets};
 use quorate_config::{
-    ClientConfig, ClusterDirectory, ConfigError, ExecutorConfig, InitializedCluster, KeyAlgorithm, Keypair, Machine,
+    ClientConfig, ClusterDirectory, ConfigError, ExecutorFile, InitializedCluster, KeyAlgorithm, Keypair, Machine,
     Scope, TokenGrant,
 };
 use quorate_transaction::StrategyRegistry;
+
+const DOCUMENT_FILE: &str = "cluster-document.json";
 
 /// Runs `change`, and then restores the file `file_name` of the executors at `indexes`, as if it had not reached them.
 fn run_partially<T>(
@@ -35,7 +37,7 @@ fn load_secret(cluster: &InitializedCluster, name: &str) -> String {
 }
 
 fn count_accepting_executors(cluster: &InitializedCluster, secret: &str) -> usize {
-    cluster.configs.iter().filter(|config| config.load_tokens().unwrap().find_record(secret).is_some()).count()
+    load_token_sets(cluster).filter(|tokens| tokens.find_record(secret).is_some()).count()
 }
 
 fn list_key_files(directory: &Path) -> Vec<PathBuf> {
@@ -58,41 +60,53 @@ fn assert_equal_keys(cluster: &InitializedCluster, expected_count: usize) {
     }
 }
 
+/// Runs `change`, and then restores every copy of the document, as if it had been interrupted before it wrote one.
+fn run_without_document<T>(
+    cluster: &InitializedCluster,
+    change: impl FnOnce(&mut ClusterDirectory) -> Result<T, ConfigError>,
+) {
+    let document = open_directory(cluster).get_document().clone();
+    run_partially(cluster, DOCUMENT_FILE, &[0, 1, 2, 3, 4], change);
+    document.save(&cluster.layout.get_document_path()).unwrap();
+}
+
+#[test]
+fn next_command_completes_the_copies_of_the_document() {
+    let (cluster, _directory) = create_cluster(CLUSTER_FILE);
+    let leaked = load_secret(&cluster, "liquidator");
+    run_partially(&cluster, DOCUMENT_FILE, &[2, 3, 4], |directory| directory.revoke_token("liquidator"));
+    assert_eq!(count_accepting_executors(&cluster, &leaked), 3);
+    open_directory(&cluster);
+    assert_eq!(count_accepting_executors(&cluster, &leaked), 0);
+}
+
 #[test]
 fn interrupted_rotation_is_repeated_before_the_previous_secret_is_revoked() {
     let (cluster, _directory) = create_cluster(CLUSTER_FILE);
     let leaked = load_secret(&cluster, "liquidator");
-    run_partially(&cluster, "tokens.toml", &[0, 1, 2], |directory| directory.rotate_token("liquidator"));
-    assert_error(open_directory(&cluster).revoke_previous_secret("liquidator"), "was interrupted");
+    run_without_document(&cluster, |directory| directory.rotate_token("liquidator"));
+    assert_error(open_directory(&cluster).revoke_previous_secret("liquidator"), "it has no previous secret");
     open_directory(&cluster).rotate_token("liquidator").unwrap();
-    run_partially(&cluster, "tokens.toml", &[0, 1], |directory| directory.revoke_previous_secret("liquidator"));
+    run_without_document(&cluster, |directory| directory.revoke_previous_secret("liquidator"));
     open_directory(&cluster).revoke_previous_secret("liquidator").unwrap();
     assert_eq!(count_accepting_executors(&cluster, &leaked), 0);
     assert_eq!(count_accepting_executors(&cluster, &load_secret(&cluster, "liquidator")), 5);
-    assert_eq!(open_directory(&cluster).list_tokens().unwrap().len(), 2);
-}
-
-#[test]
-fn previous_secret_is_revoked_in_files_that_the_rotation_did_not_reach() {
-    let (cluster, _directory) = create_cluster(CLUSTER_FILE);
-    let leaked = load_secret(&cluster, "liquidator");
-    run_partially(&cluster, "tokens.toml", &[2, 3, 4], |directory| directory.rotate_token("liquidator"));
-    open_directory(&cluster).revoke_previous_secret("liquidator").unwrap();
-    assert_eq!(count_accepting_executors(&cluster, &leaked), 0);
-    assert_eq!(count_accepting_executors(&cluster, &load_secret(&cluster, "liquidator")), 5);
+    assert_eq!(open_directory(&cluster).get_tokens().len(), 2);
 }
 
 #[test]
 fn interrupted_addition_and_revocation_of_a_token_are_repeated() {
     let (cluster, _directory) = create_cluster(CLUSTER_FILE);
     let grant = TokenGrant { name: "new".into(), scopes: vec![Scope::Submit], max_requests_per_s: 7 };
-    run_partially(&cluster, "tokens.toml", &[0, 1], |directory| directory.add_token(&grant));
+    run_without_document(&cluster, |directory| directory.add_token(&grant));
     let first_secret = load_secret(&cluster, "new");
     let path = open_directory(&cluster).add_token(&grant).unwrap();
     let secret = load_secret(&cluster, "new");
     assert_eq!([&first_secret, &secret].map(|secret| count_accepting_executors(&cluster, secret)), [0, 5]);
+    assert_eq!(open_directory(&cluster).read_pending_changes().unwrap().changes, []);
 
-    run_partially(&cluster, "tokens.toml", &[0], |directory| directory.revoke_token("new"));
+    run_without_document(&cluster, |directory| directory.revoke_token("new"));
+    assert_error(open_directory(&cluster).read_pending_changes(), "quorate token revoke new");
     open_directory(&cluster).revoke_token("new").unwrap();
     assert_eq!(count_accepting_executors(&cluster, &secret), 0);
     fs::create_dir(path.parent().unwrap()).unwrap();
@@ -136,7 +150,7 @@ fn repeated_creation_keeps_a_signer_secret_that_some_executors_have() {
     let (cluster, _directory) = create_cluster(CLUSTER_FILE);
     let first = &cluster.configs[0];
     let path = cluster.layout.get_executor_config_path(&first.name);
-    ExecutorConfig { signer_secret: None, ..first.clone() }.save(&path).unwrap();
+    ExecutorFile { signer_secret: None, ..first.file.clone() }.save(&path).unwrap();
     open_directory(&cluster).create_signer_secret().unwrap();
     assert_eq!(open_directory(&cluster).get_configs(), cluster.configs);
 }
@@ -145,9 +159,7 @@ fn repeated_creation_keeps_a_signer_secret_that_some_executors_have() {
 fn interrupted_replacement_is_repeated() {
     let (cluster, _directory) = create_cluster(CLUSTER_FILE);
     let machine = Machine::from_address("10.3.0.9".parse().unwrap());
-    run_partially(&cluster, "executor.toml", &[3, 4], |directory| {
-        directory.replace_machine("ap-northeast-1", &machine)
-    });
+    run_without_document(&cluster, |directory| directory.replace_machine("ap-northeast-1", &machine));
     open_directory(&cluster).replace_machine("ap-northeast-1", &machine).unwrap();
     let directory = open_directory(&cluster);
     for config in directory.get_configs() {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use quorate_config::ExecutorConfig;
+use quorate_config::{ClusterVersion, DocumentReceipt, ExecutorConfig, SignedPublicDocument};
 use quorate_gateway::{Engine, ExecutorStatus, Explanation, Rejection, Reply, Waiter};
 use quorate_ledger::Route;
 use quorate_node::ClientCall;
@@ -195,6 +195,25 @@ impl Engine for ExecutorEngine {
 
     fn get_outcome_store(&self) -> &OutcomeStore {
         self.get_store()
+    }
+
+    fn get_public_document(&self) -> SignedPublicDocument {
+        self.node.get_driver().configuration.get_status().config.document.get_public_part()
+    }
+
+    fn offer_document(&self, bytes: Vec<u8>) -> Option<DocumentReceipt> {
+        let driver = self.node.get_driver();
+        let result = driver.configuration.offer_document(bytes).recv_timeout(STATUS_TIMEOUT).ok()?;
+        let document = Arc::clone(&driver.configuration.get_status().config.document);
+        let awaited = futures::executor::block_on(self.node.await_document(document.get_id()));
+        let is_in_force = result.as_ref().is_ok_and(|offered| offered.get_id() == document.get_id());
+        Some(DocumentReceipt {
+            other_document: (!is_in_force).then(|| document.to_text()),
+            error: result.err().map(|error| error.to_string()),
+            awaited_executors: awaited.iter().map(|index| self.config.executors[index].name.clone()).collect(),
+            max_cluster_version: ClusterVersion::NEWEST.0,
+            newest_slot: self.state_sender.borrow().newest_slot,
+        })
     }
 
     fn clear_alarms(&self) -> io::Result<u64> {

@@ -142,6 +142,8 @@ impl StatusSources<'_> {
             strategies: status.summary.strategies.clone(),
             reload_error: status.reload_error.clone(),
             fee_payers,
+            document: status.config.document.get_id().to_string(),
+            cluster_version: status.config.document.cluster_version.0.into(),
             ..Configuration::default()
         }
     }

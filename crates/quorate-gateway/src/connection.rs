@@ -74,6 +74,7 @@ fn find_resource(path: &str) -> Option<Resource> {
 /// Returns the largest body of a request that has a token and a quota.
 fn get_max_body_bytes(path: &str) -> usize {
     match path {
+        "/v1/cluster" => quorate_wire::MAX_DOCUMENT_BYTES,
         "/v1/outcomes/find" => MAX_FIND_BODY_BYTES,
         _ if path.starts_with(GRPC_PATH_PREFIX) => GRPC_PREFIX_BYTES + MAX_MESSAGE_BYTES,
         _ => MAX_JSON_BODY_BYTES,

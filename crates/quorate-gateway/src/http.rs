@@ -18,7 +18,7 @@ use quorate_api::proto::{
     StreamOutcomesRequest,
 };
 use quorate_api::{ApiError, ErrorCode, parse_intent_json};
-use quorate_config::Scope;
+use quorate_config::{DocumentReceipt, Scope, SignedPublicDocument};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -55,6 +55,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> Router {
         .route("/v1/outcomes", get(list_outcomes))
         .route("/v1/outcomes/find", post(find_outcomes))
         .route("/v1/status", get(get_status))
+        .route("/v1/cluster", get(get_cluster).post(offer_document))
         .route("/v1/history", get(get_history))
         .route("/v1/alarms/clear", post(clear_alarms))
         .route("/v1/stop", post(|context| set_stopped(context, true)))
@@ -267,6 +268,15 @@ async fn find_outcomes(context: RequestContext, body: Bytes) -> Result<Json<Foun
 async fn get_status(context: RequestContext) -> Result<Json<ExecutorStatus>, HttpError> {
     let (service, _) = context.authorize(Scope::Read)?;
     Ok(Json(service.get_status().await?))
+}
+
+async fn get_cluster(State(service): State<Arc<Service>>) -> Json<SignedPublicDocument> {
+    Json(service.engine.get_public_document())
+}
+
+async fn offer_document(context: RequestContext, body: Bytes) -> Result<Json<DocumentReceipt>, HttpError> {
+    let (service, _) = context.authorize(Scope::Admin)?;
+    Ok(Json(service.offer_document(body.into()).await?))
 }
 
 async fn get_history(context: RequestContext) -> Result<Json<Vec<Sample>>, HttpError> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate_api::proto::{ClearedAlarms, ExecutorStatus, Explanation, StopState, TemporarySigner};
 use quorate_api::{ApiError, ErrorCode, parse_intent_id};
-use quorate_config::{TokenSet, read_text};
+use quorate_config::{DocumentReceipt, read_text};
 use quorate_transaction::{RefusalReason, ValidationError};
 use quorate_types::{IntentKey, OutcomeStatus};
 use tokio::sync::{Semaphore, watch};
@@ -39,7 +39,7 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(settings: GatewaySettings, engine: Arc<dyn Engine>, tokens: TokenTable) -> Self {
+    pub fn new(settings: GatewaySettings, engine: Arc<dyn Engine>, tokens: Arc<TokenTable>) -> Self {
         let engine_state = engine.watch_state();
         let server_state = StatePublisher::new(&engine_state.borrow());
         Self {
@@ -47,7 +47,7 @@ impl Service {
             settings,
             engine_state,
             engine,
-            tokens: Arc::new(tokens),
+            tokens,
             metrics: Metrics::new(),
             history: History::default(),
             server_state,
@@ -78,7 +78,7 @@ impl Service {
 
     /// Blocking. As [`Self::update_names`], with the revoked tokens and the retired fee payers, which a new disk lacks.
     fn add_retired_names(&self) -> Arc<Names> {
-        let tokens = Vec::from_iter(TokenSet::load(&self.settings.tokens_path).unwrap_or_default().revoked_names);
+        let tokens = self.tokens.get_revoked_names();
         let text = read_text(&self.settings.retired_fee_payers_path).unwrap_or_default();
         let fee_payers: Vec<_> = text.lines().filter_map(|line| line.parse().ok()).collect();
         let mut names = self.names.lock();
@@ -205,6 +205,14 @@ impl Service {
             is_stopped,
             quorum_size: self.settings.get_quorum_size(),
         })
+    }
+
+    /// Takes no blocking permit, so that a revocation never waits behind the reads of the token that it revokes.
+    pub async fn offer_document(&self, bytes: Vec<u8>) -> Result<DocumentReceipt, ApiError> {
+        let engine = self.engine.clone();
+        let result = tokio::task::spawn_blocking(move || engine.offer_document(bytes)).await;
+        let receipt = result.map_err(|error| ErrorCode::Internal.with_message(error))?;
+        receipt.ok_or_else(|| ErrorCode::Overloaded.with_message("the executor is still storing other documents"))
     }
 
     pub async fn clear_alarms(self: &Arc<Self>, caller: &Caller) -> Result<ClearedAlarms, ApiError> {

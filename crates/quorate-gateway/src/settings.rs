@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quorate_config::{ConfigError, ExecutorConfig, TlsIdentity};
+use quorate_config::{ConfigError, ExecutorConfig, TlsIdentity, TokenHash, TokenSet};
 use quorate_rules::Quorums;
 use quorate_types::ExecutorIndex;
 
@@ -13,8 +13,9 @@ pub struct GatewaySettings {
     pub listen_address: SocketAddr,
     /// Required unless `listen_address` is a loopback address.
     pub tls_identity: Option<TlsIdentity>,
-    /// Read again on SIGHUP and once a second.
-    pub tokens_path: PathBuf,
+    /// The first content of the [`TokenTable`](crate::TokenTable).
+    pub tokens: TokenSet,
+    pub apply_token_sha256: TokenHash,
     pub retired_fee_payers_path: PathBuf,
     pub executor_names: Vec<String>,
     pub executor_index: ExecutorIndex,
@@ -36,7 +37,8 @@ impl GatewaySettings {
         Ok(Self {
             listen_address: config.listen.api,
             tls_identity: config.load_api_identity()?,
-            tokens_path: config.get_tokens_path(),
+            tokens: config.document.tokens.clone(),
+            apply_token_sha256: config.get_own_member().apply_token_sha256,
             retired_fee_payers_path: config.get_retired_fee_payers_path(),
             executor_names: config.topology.get_executor_names().to_vec(),
             executor_index,

@@ -1,21 +1,18 @@
 //! Authentication, scopes and the limits of each token.
 
 use std::collections::{BTreeMap, HashMap};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use arc_swap::ArcSwap;
 use axum::http::{HeaderMap, header};
-use parking_lot::Mutex;
 use quorate_api::limits::MAX_WAITING_CALL_COUNT;
 use quorate_api::proto::Configuration;
 use quorate_api::{ApiError, ErrorCode};
-use quorate_config::{ConfigError, Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
+use quorate_config::{Scope, TokenHash, TokenRecord, TokenSet, compute_tokens_hash};
 use quorate_types::{MAX_EXECUTOR_COUNT, TokenId};
-use tokio::signal::unix::Signal;
 use tokio::sync::Semaphore;
 
 use crate::quotas::{Permit, Quota, Resource, ResourcePool};
@@ -23,7 +20,8 @@ use crate::quotas::{Permit, Quota, Resource, ResourcePool};
 /// The extension that every request gets before it is routed.
 pub(crate) type Authentication = Result<Arc<Caller>, ApiError>;
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// No other token can have this name.
+const AUTHORITY_NAME: &str = "(authority)";
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -128,68 +126,54 @@ impl Caller {
 }
 
 /// The tokens in force.
-pub(crate) struct TokenTable {
-    path: PathBuf,
+pub struct TokenTable {
     pool: Arc<ResourcePool>,
     callers: ArcSwap<HashMap<TokenHash, Arc<Caller>>>,
-    /// Why the file is not in force.
-    reload_error: Mutex<Option<String>>,
+    revoked_names: ArcSwap<Vec<String>>,
+    /// `quorate apply`, which must work whatever tokens the cluster has.
+    authority: Arc<Caller>,
 }
 
 impl TokenTable {
-    pub fn load(path: PathBuf, connection_capacity: usize) -> Result<Self, ConfigError> {
+    pub(crate) fn new(tokens: &TokenSet, apply_token_sha256: TokenHash, connection_capacity: usize) -> Self {
         let pool = ResourcePool::new(connection_capacity);
-        let table = Self { path, pool, callers: ArcSwap::default(), reload_error: Mutex::default() };
-        table.reload()?;
-        Ok(table)
+        let record = TokenRecord {
+            name: AUTHORITY_NAME.to_owned(),
+            sha256: apply_token_sha256,
+            scopes: vec![Scope::Admin],
+            max_requests_per_s: 1,
+            is_previous: false,
+        };
+        let authority = Arc::new(Caller { record, usage: Usage::new(AUTHORITY_NAME, &pool) });
+        let table = Self { pool, callers: ArcSwap::default(), revoked_names: ArcSwap::default(), authority };
+        table.set_tokens(tokens);
+        table
     }
 
-    /// Returns whether the tokens changed. After an error the earlier tokens stay in force.
-    fn reload(&self) -> Result<bool, ConfigError> {
-        let records = TokenSet::load(&self.path)?.records;
-        let previous = self.callers.load();
-        let is_known = |record: &TokenRecord| previous.get(&record.sha256).is_some_and(|old| old.record == *record);
-        if records.len() == previous.len() && records.iter().all(is_known) {
-            return Ok(false);
-        }
+    /// They apply to every later call, also on an open stream. Only one thread may call this.
+    pub fn set_tokens(&self, tokens: &TokenSet) {
         // Both secrets of a rotation share the limits of their name.
         let mut usages: HashMap<_, _> =
-            previous.values().map(|caller| (caller.record.name.clone(), caller.usage.clone())).collect();
-        let callers = records.into_iter().map(|record| {
+            self.callers.load().values().map(|caller| (caller.record.name.clone(), caller.usage.clone())).collect();
+        let callers = tokens.records.iter().cloned().map(|record| {
             let usage = usages.entry(record.name.clone()).or_insert_with(|| Usage::new(&record.name, &self.pool));
             (record.sha256, Arc::new(Caller { record, usage: usage.clone() }))
         });
         self.callers.store(Arc::new(callers.collect()));
-        Ok(true)
+        self.revoked_names.store(Arc::new(tokens.revoked_names.iter().cloned().collect()));
     }
 
-    /// Reads the file again on each `hangup` and once a second.
-    pub async fn reload_continuously(self: Arc<Self>, mut hangup: Signal) {
-        loop {
-            _ = tokio::time::timeout(RELOAD_INTERVAL, hangup.recv()).await;
-            let table = self.clone();
-            let Ok(result) = tokio::task::spawn_blocking(move || table.reload()).await else { return };
-            if let Ok(true) = result {
-                tracing::info!(token_count = self.callers.load().len(), "reloaded the tokens");
-            }
-            let error = result.err().map(|error| error.to_string());
-            let last_error = std::mem::replace(&mut *self.reload_error.lock(), error.clone());
-            if let Some(message) = error.as_ref().filter(|_| error != last_error) {
-                tracing::error!(error = message, "cannot reload the tokens; the earlier tokens stay in force");
-            }
-        }
+    pub(crate) fn get_revoked_names(&self) -> Arc<Vec<String>> {
+        self.revoked_names.load_full()
     }
 
-    /// Adds the tokens in force, and why their file is not, to the engine's `configuration`.
-    pub fn complete_configuration(&self, configuration: &mut Configuration) {
+    /// Adds the tokens in force to the engine's `configuration`.
+    pub(crate) fn complete_configuration(&self, configuration: &mut Configuration) {
         let hash = compute_tokens_hash(self.callers.load().values().map(|caller| &caller.record));
         configuration.tokens_hash = format!("{hash:08x}");
-        let errors = configuration.reload_error.take().into_iter().chain(self.reload_error.lock().clone());
-        configuration.reload_error =
-            errors.reduce(|first, last| if first == last { first } else { first + "; " + &last });
     }
 
-    pub fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, ApiError> {
+    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Caller>, ApiError> {
         let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         match value.and_then(|value| value.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
@@ -200,17 +184,18 @@ impl TokenTable {
     }
 
     /// Streams call this for every message, so that a revocation or a change of scopes reaches them.
-    pub fn find_caller(&self, hash: &TokenHash) -> Result<Arc<Caller>, ApiError> {
+    pub(crate) fn find_caller(&self, hash: &TokenHash) -> Result<Arc<Caller>, ApiError> {
         let caller = self.callers.load().get(hash).cloned();
+        let caller = caller.or_else(|| (self.authority.record.sha256 == *hash).then(|| self.authority.clone()));
         caller.ok_or_else(|| ErrorCode::Unauthenticated.with_message("the bearer token is unknown or revoked"))
     }
 
-    pub fn list_names(&self) -> Vec<String> {
+    pub(crate) fn list_names(&self) -> Vec<String> {
         self.callers.load().values().map(|caller| caller.record.name.clone()).collect()
     }
 
     /// Returns each token's name and number of calls. During a rotation a name has two secrets.
-    pub fn list_call_counts(&self) -> Vec<(String, u64)> {
+    pub(crate) fn list_call_counts(&self) -> Vec<(String, u64)> {
         let get_count = |caller: &Arc<Caller>| (caller.record.name.clone(), caller.usage.call_count.load(Relaxed));
         let counts: BTreeMap<_, _> = self.callers.load().values().map(get_count).collect();
         counts.into_iter().collect()

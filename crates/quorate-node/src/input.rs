@@ -105,6 +105,10 @@ pub enum RouterInput<W> {
     },
     /// It follows the earlier messages, so `Accepted` means that the peers get the request.
     Reply(W, Reply),
+    /// See [`Node::set_document`](super::Node::set_document).
+    Document(std::sync::Arc<quorate_wire::HeldDocument>),
+    /// See [`Node::await_document`](super::Node::await_document).
+    AwaitDocument(quorate_rules::DocumentId, oneshot::Sender<ExecutorSet>),
     /// An event that concerns the whole executor.
     Event(IntentKey, Event),
     /// The shard has appended the outcomes of all landings through `slot` to the log, and has reported their events.

@@ -17,6 +17,7 @@ mod catch_up;
 mod checkpoint;
 mod client;
 mod default_pin;
+mod documents;
 mod driver;
 mod input;
 mod logged_requests;

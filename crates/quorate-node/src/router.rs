@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::channel::oneshot;
-use quorate_membership::{Effect, HealthInput, HealthMonitor, LocalStatus, MembershipTracker, RecoveryWait};
+use quorate_membership::{
+    DocumentEffect, DocumentGossip, Effect, HealthInput, HealthMonitor, LocalStatus, MembershipTracker, RecoveryWait,
+};
 use quorate_recovery::Replay;
 use quorate_rules::{FeePayerAddress, Incarnations, LogSequence};
 use quorate_types::{ExecutorIndex, ExecutorSet, Slot};
@@ -44,6 +46,8 @@ pub enum Task {
     RescanBlocks { slots: RangeInclusive<Slot> },
     /// Run [`Node::activate`].
     Activate,
+    /// See [`DocumentEffect::Adopt`]. Then call [`Node::set_document`].
+    AdoptDocument(Vec<u8>),
     /// Log what the recovery waits for.
     ReportWait(RecoveryWait),
 }
@@ -52,6 +56,7 @@ pub struct FrameRouter<D: Driver, C> {
     pub channel: C,
     node: Arc<Node<D>>,
     tracker: MembershipTracker,
+    documents: DocumentGossip,
     shard_batches: ShardBatches<ShardInput<D::Waiter>>,
     followed_slots: Vec<Slot>,
     /// The appended progress records that are not durable yet.
@@ -77,6 +82,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let cluster = Arc::clone(&node.cluster);
         let mut router = Self {
             channel,
+            documents: DocumentGossip::new(cluster.get_own_index(), cluster.peers),
             tracker: MembershipTracker::new(cluster, replay.progress, replay.initial_outcome_count, nonce),
             shard_batches: node.create_shard_batches(),
             followed_slots: vec![0; node.settings.shard_count],
@@ -185,6 +191,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     spending.refund_presumed_spending(&report, sender, &self.node.cluster);
                 }
                 Frame::Spending(_) => {}
+                Frame::Document(message) => self.documents.handle_message(now_us, sender, *message),
                 Frame::FeePayers(report) => self.tracker.handle_fee_payer_report(sender, &report),
                 Frame::Message(message) if self.tracker.is_message_suspended(&message) => {}
                 Frame::Message(message) => {
@@ -202,6 +209,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
         let is_due = now_us >= self.get_next_timeout_us().min(self.advanced_us + TRACKER_INTERVAL_US);
         if is_due {
             self.advance_tracker();
+            self.advance_documents(now_us);
         }
         self.apply_effects();
         is_due
@@ -219,6 +227,13 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::Event(_, Event::UnknownLanding { slot }) => self.tracker.handle_unknown_landing(slot),
             RouterInput::UnvotedLanding(landing) => self.tracker.handle_unvoted_landing(landing),
             RouterInput::Event(..) | RouterInput::AwaitedMembers { .. } => {}
+            RouterInput::Document(document) => self.documents.set_document(document),
+            RouterInput::AwaitDocument(id, reply) => {
+                self.advance_documents(now_us);
+                let members = self.documents.list_awaited_members(id);
+                self.handle_input(now_us, RouterInput::AwaitedMembers { members, waited_us: 0 });
+                self.reply_to_task(reply, members);
+            }
             RouterInput::Followed { shard_index, slot } => self.followed_slots[shard_index] = slot,
             RouterInput::CreateCheckpoint(reply) => {
                 self.reply_to_task(reply, self.tracker.create_checkpoint(self.get_followed_slot()));
@@ -265,6 +280,20 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
             RouterInput::CatchUpResult(peer, reply) => {
                 self.tracker.handle_catch_up_result(now_us, peer, reply.map(|reply| *reply));
                 self.apply_effects();
+            }
+        }
+    }
+
+    fn advance_documents(&mut self, now_us: u64) {
+        self.apply_effects();
+        let has_incarnation = self.tracker.get_phase() != quorate_wire::Phase::Starting && !self.is_superseded;
+        self.documents.advance_state(now_us, has_incarnation);
+        while let Some(effect) = self.documents.poll_effect() {
+            match effect {
+                DocumentEffect::Send { receivers, message, delivery } => {
+                    self.channel.send_frame(now_us, receivers, &Frame::Document(Box::new(message)), delivery);
+                }
+                DocumentEffect::Adopt(bytes) => self.tasks.push_back(Task::AdoptDocument(bytes)),
             }
         }
     }
@@ -414,6 +443,7 @@ impl<D: Driver, C: PeerChannel<D::Waiter>> FrameRouter<D, C> {
                     self.node.send_to_shards(&mut self.shard_batches);
                     self.node.broadcast_input(|| ShardInput::Membership(Box::new(membership)));
                     self.channel.set_incarnations(&membership.incarnations);
+                    self.documents.set_membership(&membership);
                 }
                 Effect::SendHeartbeat { peer, heartbeat } => {
                     let (receivers, frame) = (ExecutorSet::from_index(peer), Frame::Heartbeat(Box::new(heartbeat)));

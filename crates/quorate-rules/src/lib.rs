@@ -10,6 +10,7 @@
 //! | When an absent outcome proves nothing | [`StoreCoverage::is_outside_retention`] |
 //! | When a client hears an outcome, or that there is none | [`is_answer_durable`], [`is_intent_unknown`] |
 //! | A fee payer is used only while every executor watches it | [`FeePayerTable`] |
+//! | Which cluster document may replace which | [`DocumentLineage`] |
 //! | Which ledger's blocks count | [`ExpectedLedger`] |
 //! | Which epoch record counts, and which may be sent | [`EpochKnowledge`], [`Endorsers`] |
 //! | No vote passes an unread record by more than the fence | [`compute_max_pin_slot`] |
@@ -18,6 +19,7 @@
 //! The rules of the emergency stop are in `quorate-membership`.
 
 mod answer;
+mod documents;
 mod epoch;
 mod fee_payers;
 mod incarnation;
@@ -30,6 +32,7 @@ mod tally;
 mod unsynced;
 
 pub use answer::{IntentKind, StoreCoverage, is_answer_durable, is_intent_unknown};
+pub use documents::{DocumentId, DocumentLineage};
 pub use epoch::{
     Endorsers, Epoch, EpochKnowledge, EpochNumber, EpochRecord, compute_max_pin_slot, compute_superseded_expiry_slot,
 };

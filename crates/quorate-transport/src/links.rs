@@ -22,6 +22,7 @@ pub struct PeerLinks {
     /// By executor index; `None` for this executor.
     links: Vec<Option<PeerLink>>,
     peers: ExecutorSet,
+    settings: LinkSettings,
 }
 
 impl PeerLinks {
@@ -37,7 +38,22 @@ impl PeerLinks {
             |peer| peers.contains(peer).then(|| PeerLink::new(settings, peer, now_us, Box::new(create_random())));
         let links: Vec<_> = indexes.map(create_link).collect();
         let max_packet_bytes = links.iter().flatten().map(PeerLink::get_max_payload_bytes).min().unwrap_or(0);
-        Self { codec: PacketCodec::new(settings.own_index, links.len(), max_packet_bytes), links, peers }
+        let codec = PacketCodec::new(settings.own_index, links.len(), max_packet_bytes);
+        Self { codec, links, peers, settings: settings.clone() }
+    }
+
+    /// If `public_key` is new, ends the sessions with `peer`, and accepts only a machine that has that key.
+    pub fn set_peer_key(
+        &mut self,
+        now_us: u64,
+        peer: ExecutorIndex,
+        public_key: [u8; 32],
+        random: impl RngCore + Send + 'static,
+    ) {
+        if std::mem::replace(&mut self.settings.public_keys[peer], public_key) != public_key {
+            let link = PeerLink::new(&self.settings, peer, now_us, Box::new(random));
+            self.get_link_mut(peer).replace_peer(link);
+        }
     }
 
     pub fn get_peers(&self) -> ExecutorSet {

@@ -112,6 +112,10 @@ impl PeerSocket {
         self.link_loads.clone()
     }
 
+    pub fn set_peer_address(&mut self, peer: ExecutorIndex, address: SocketAddr) {
+        self.peers[peer].address = address;
+    }
+
     /// Flushes `links` into the socket.
     pub fn flush_links(&mut self, now_us: u64, links: &mut PeerLinks) {
         links.flush(now_us, |peer, batch| self.port.send_batch(self.peers[peer].address, batch));

@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwap;
 use quorate_types::ExecutorIndex;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -26,7 +27,7 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 pub struct StreamEndpoint {
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
-    members: Arc<[PeerSettings]>,
+    members: Arc<ArcSwap<Vec<PeerSettings>>>,
     server_name: &'static str,
     link_loads: SharedLinkLoads,
     own_index: ExecutorIndex,
@@ -49,12 +50,17 @@ impl StreamEndpoint {
         Ok(Self {
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
-            members: settings.executors.into(),
+            members: Arc::new(ArcSwap::from_pointee(settings.executors)),
             server_name: settings.server_name,
             link_loads,
             own_index: settings.own_index,
             listen_address: settings.listen_address,
         })
+    }
+
+    /// Applies to the later connections of every clone.
+    pub fn set_members(&self, executors: Vec<PeerSettings>) {
+        self.members.store(Arc::new(executors));
     }
 
     /// Binds `listen.catch_up`.
@@ -70,13 +76,14 @@ impl StreamEndpoint {
 
     /// Connects to `peer`. `timeout` applies to the TCP connection, to the handshake, and to each read and write.
     pub fn connect(&self, peer: ExecutorIndex, timeout: Duration) -> io::Result<PeerStream> {
-        let address = self.members[peer].catch_up_address;
+        let address = self.members.load()[peer].catch_up_address;
         let socket = TcpStream::connect_timeout(&address, timeout)?;
         let server_name = self.server_name.try_into().map_err(io::Error::other)?;
         let connection = ClientConnection::new(self.client_config.clone(), server_name).map_err(io::Error::other)?;
         let stream = self.run_handshake(connection.into(), socket, timeout)?;
         if stream.peer != peer {
-            let (actual, expected) = (&self.members[stream.peer].name, &self.members[peer].name);
+            let members = self.members.load();
+            let (actual, expected) = (&members[stream.peer].name, &members[peer].name);
             let message = format!("catch_up_address {address} reaches executor {actual}; expected {expected}");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
@@ -100,7 +107,7 @@ impl StreamEndpoint {
         }
         socket.set_read_timeout(Some(timeout))?;
         let hash = connection.peer_certificates().and_then(<[_]>::first).map(hash_certificate);
-        let peer = self.members.iter().position(|member| Some(member.certificate_sha256) == hash);
+        let peer = self.members.load().iter().position(|member| Some(member.certificate_sha256) == hash);
         let peer = peer.filter(|&peer| peer != self.own_index).ok_or_else(|| {
             io::Error::new(io::ErrorKind::PermissionDenied, "the certificate matches no peer's certificate_sha256")
         })?;

@@ -3,10 +3,11 @@
 
 use quorate_rules::FeePayerReport;
 
-use crate::{DecodeError, Heartbeat, Message, SpendingReport, decode_value, encode_value};
+use crate::{DecodeError, DocumentMessage, Heartbeat, Message, SpendingReport, decode_value, encode_value};
 
 /// No variant of [`Message`] has one of these tags.
 const HEARTBEAT_TAG: u8 = 0x7f;
+const DOCUMENT_TAG: u8 = 0x7c;
 const FEE_PAYERS_TAG: u8 = 0x70;
 const SPENDING_TAG: u8 = 0x71;
 
@@ -15,6 +16,7 @@ pub enum Frame {
     Message(Message),
     /// Boxed, because it would double the size of every frame.
     Heartbeat(Box<Heartbeat>),
+    Document(Box<DocumentMessage>),
     FeePayers(FeePayerReport),
     Spending(SpendingReport),
 }
@@ -23,6 +25,7 @@ impl Frame {
     pub fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Message(message) => encode_value(message, output),
+            Self::Document(message) => encode_value(&(DOCUMENT_TAG, message), output),
             Self::FeePayers(report) => encode_value(&(FEE_PAYERS_TAG, report), output),
             Self::Spending(report) => encode_value(&(SPENDING_TAG, report), output),
             Self::Heartbeat(heartbeat) => encode_value(&(HEARTBEAT_TAG, heartbeat), output),
@@ -35,6 +38,10 @@ pub fn decode_frame(input: &mut &[u8], executor_count: usize) -> Result<Frame, D
     if let [HEARTBEAT_TAG, rest @ ..] = *input {
         *input = rest;
         return decode_value(input).map(Frame::Heartbeat);
+    }
+    if let [DOCUMENT_TAG, rest @ ..] = *input {
+        *input = rest;
+        return decode_value(input).map(Frame::Document);
     }
     if let [FEE_PAYERS_TAG, rest @ ..] = *input {
         *input = rest;

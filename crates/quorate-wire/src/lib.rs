@@ -6,9 +6,11 @@ mod catch_up;
 mod catch_up_request;
 mod client;
 mod cluster;
+mod cluster_version;
 mod condition;
 mod delivery;
 mod dictionary;
+mod document;
 mod driver;
 mod frame;
 mod header;
@@ -30,8 +32,10 @@ pub use catch_up::CatchUpFrame;
 pub use catch_up_request::{CatchUpReply, CatchUpRequest, CatchUpScope};
 pub use client::{Backup, NodeState, Rejection, Reply};
 pub use cluster::{CONGESTION_DELAY_US, Cluster, ClusterSettings};
+pub use cluster_version::ClusterVersion;
 pub use condition::{Condition, ConditionEffect, Conditions};
 pub use delivery::{Delivery, Priority};
+pub use document::{DocumentMessage, DocumentReport, HeldDocument, MAX_DOCUMENT_BYTES};
 pub use driver::{
     Clock, Damaged, Landing, Ledger, LedgerDelay, LedgerStatus, Log, Lookup, StopFlag, Store, StoreRepair, StoreStatus,
     Ticket,

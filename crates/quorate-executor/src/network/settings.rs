@@ -1,19 +1,32 @@
 //! Opens the transport that an executor's configuration describes.
 
-use quorate_config::{ExecutorConfig, Redundancy, TlsIdentity};
+use quorate_config::{ExecutorConfig, Member, Redundancy, TlsIdentity};
 use quorate_transport::{LinkSettings, PeerLinks, PeerSettings, PeerSocket, StreamEndpoint, StreamSettings};
 use rand::TryRngCore;
 
 use crate::clock::get_monotonic_us;
 
-pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, PeerLinks, StreamEndpoint)> {
-    let members = config.executors.iter().map(|member| PeerSettings {
+fn convert_member(member: &Member) -> PeerSettings {
+    PeerSettings {
         name: member.name.clone(),
         peer_address: member.peer_address,
         catch_up_address: member.catch_up_address,
         certificate_sha256: member.certificate_sha256.0,
-    });
-    let executors: Vec<_> = members.collect();
+    }
+}
+
+/// Gives the transport the addresses and keys of `config`. The link to a peer with a new key loses its sessions.
+pub fn update_peers(config: &ExecutorConfig, socket: &mut PeerSocket, links: &mut PeerLinks, streams: &StreamEndpoint) {
+    for peer in links.get_peers().iter() {
+        let member = &config.executors[peer];
+        socket.set_peer_address(peer, member.peer_address);
+        links.set_peer_key(get_monotonic_us(), peer, member.peer_public_key.0, rand::rngs::OsRng.unwrap_err());
+    }
+    streams.set_members(config.executors.iter().map(convert_member).collect());
+}
+
+pub fn open_transport(config: &ExecutorConfig) -> anyhow::Result<(PeerSocket, PeerLinks, StreamEndpoint)> {
+    let executors: Vec<_> = config.executors.iter().map(convert_member).collect();
     let links = PeerLinks::new(&create_link_settings(config)?, get_monotonic_us(), || rand::rngs::OsRng.unwrap_err());
     let socket = PeerSocket::bind(config.listen.peer, &executors)?;
     let TlsIdentity { certificate_chain, private_key } = config.load_peer_identity()?;

@@ -32,7 +32,7 @@ use crate::ledger::IdleBalances;
 pub struct Tasks {
     node: Arc<ProcessNode>,
     config: Arc<ExecutorConfig>,
-    streams: StreamEndpoint,
+    pub streams: StreamEndpoint,
     early_connections: Mutex<EarlyConnections>,
     pub unknown_landings: UnknownLandings,
     skipped_blocks: SkippedBlocks,
@@ -58,10 +58,6 @@ impl Tasks {
                 driver.builder.set_rent(driver.ledger.get_rent());
                 tasks.node.broadcast_input(|| ShardInput::NewSlot)
             })
-        });
-        tasks.spawn("reload", Placement::Any, |tasks| {
-            let driver = tasks.node.get_driver();
-            driver.configuration.reload_continuously(&driver.builder, tasks.node.get_spending())
         });
         tasks.spawn("confirmations", Placement::Any, |tasks| tasks.record_confirmations());
         for fallback_index in tasks.node.get_driver().ledger.list_fallback_readers() {
@@ -140,6 +136,7 @@ impl Tasks {
                 disk.fingerprints.mark_verified();
                 Ok(())
             }),
+            Task::AdoptDocument(bytes) => drop(self.node.get_driver().configuration.offer_document(bytes)),
             Task::ReportWait(wait) => {
                 tracing::warn!(
                     "recovery is not complete: {}",

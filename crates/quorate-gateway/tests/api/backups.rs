@@ -155,7 +155,7 @@ async fn datagrams_need_the_submit_scope_and_a_token_that_is_not_revoked() {
     socket.send(&seal_backups(&stream, 1, vec![create_backup(&fixture, 2)])).unwrap();
     wait_for_backups(&fixture, 1).await;
     fixture.tokens.records.clear();
-    fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
+    fixture.apply_tokens();
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
     fixture.engine.promote_backups();
     assert_eq!(read_error(&mut stream).await, (2, "unauthenticated".into()));

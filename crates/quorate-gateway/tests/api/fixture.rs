@@ -9,7 +9,7 @@ use quorate_api::proto::executor_client::ExecutorClient;
 use quorate_api::{Intent, format_intent_json};
 use quorate_client::{ClientOptions, Endpoint};
 use quorate_cluster::emulator::PortAllocator;
-use quorate_config::{Scope, TlsIdentity, Token, TokenGrant, TokenSet};
+use quorate_config::{Scope, TlsIdentity, Token, TokenGrant, TokenHash, TokenSet};
 use quorate_gateway::{Gateway, GatewayError, GatewaySettings, serve};
 use quorate_transaction::{Action, Address};
 use reqwest::Method;
@@ -18,6 +18,8 @@ use tempfile::TempDir;
 use tonic::transport::Channel;
 
 use crate::scripted_engine::ScriptedEngine;
+
+pub const APPLY_TOKEN: &str = "apply";
 
 pub static OPENAPI: LazyLock<Value> =
     LazyLock::new(|| serde_norway::from_str(include_str!("../../../../proto/openapi.yaml")).unwrap());
@@ -79,20 +81,24 @@ impl Fixture {
         token
     }
 
-    pub fn get_tokens_path(&self) -> PathBuf {
-        self.directory.path().join("tokens.toml")
+    pub fn apply_tokens(&self) {
+        self.gateway.as_ref().unwrap().get_token_table().set_tokens(&self.tokens);
+    }
+
+    pub fn get_retired_fee_payers_path(&self) -> PathBuf {
+        self.directory.path().join("retired-fee-payers.txt")
     }
 
     pub fn restart(&mut self, tls_identity: Option<TlsIdentity>) -> Result<(), GatewayError> {
         self.gateway = None;
         // The old client's pool holds closed connections.
         self.http_client = reqwest::Client::builder().no_proxy().build().unwrap();
-        self.tokens.save(&self.get_tokens_path()).unwrap();
         let settings = GatewaySettings {
             listen_address: self.address,
             tls_identity,
-            tokens_path: self.get_tokens_path(),
-            retired_fee_payers_path: self.get_tokens_path().with_file_name("retired-fee-payers.txt"),
+            tokens: self.tokens.clone(),
+            apply_token_sha256: TokenHash::from_token(APPLY_TOKEN),
+            retired_fee_payers_path: self.get_retired_fee_payers_path(),
             executor_names: ["us-east-1", "us-east-2", "eu-central-1"].map(String::from).into(),
             executor_index: 0,
             region: "us-east".into(),

@@ -217,22 +217,32 @@ async fn tokens_rotate_without_a_restart() {
     let mut fixture = Fixture::start();
     let get_configuration = async |fixture: &Fixture| fixture.get("/v1/status").await.1["configuration"].take();
     let first_hash = get_configuration(&fixture).await["tokens_hash"].take();
-    std::fs::write(fixture.get_tokens_path(), "not toml").unwrap();
-    // SAFETY: `raise` has no preconditions, and the gateway has installed a handler for SIGHUP.
-    assert_eq!(unsafe { libc::raise(libc::SIGHUP) }, 0);
-    wait_until(async || get_configuration(&fixture).await["reload_error"].to_string().contains("tokens.toml")).await;
-    assert_eq!(get_configuration(&fixture).await["tokens_hash"], first_hash);
-    assert!(fixture.get("/metrics").await.1.as_str().unwrap().contains("\nquorate_reload_failed 1"));
-
     fixture.tokens.records.clear();
     let grant = TokenGrant { name: "new".into(), scopes: vec![Scope::Read], max_requests_per_s: 1_000 };
     let new_token = fixture.tokens.issue_token(&grant).unwrap();
-    fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
+    fixture.apply_tokens();
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
     fixture.token = new_token;
     assert_eq!(fixture.get("/v1/status").await.0, 200);
     assert_ne!(get_configuration(&fixture).await["tokens_hash"], first_hash);
-    wait_until(async || get_configuration(&fixture).await["reload_error"].is_null()).await;
+}
+
+#[tokio::test]
+async fn public_document_needs_no_token_and_an_offer_needs_the_authority_or_an_admin() {
+    let mut fixture = Fixture::start();
+    let (status, body) = fixture.send_request(Method::GET, "/v1/cluster", None, Vec::new()).await;
+    assert_eq!((status, &body["groups"][0]["name"]), (200, &json!("g0")));
+    assert!(["limits", "token", "sha256"].iter().all(|word| !body.to_string().contains(word)), "{body}");
+
+    let bot_token = fixture.issue_token("bot", &[Scope::Submit, Scope::Read], 1_000);
+    let apply_token = quorate_config::Token::parse(crate::fixture::APPLY_TOKEN).unwrap();
+    let document = json!({"padding": "x".repeat(500_000)}).to_string();
+    for (token, expected) in
+        [(None, 401), (Some(&bot_token), 403), (Some(&apply_token), 200), (Some(&fixture.token), 200)]
+    {
+        assert_eq!(fixture.send_request(Method::POST, "/v1/cluster", token, document.clone().into()).await.0, expected);
+    }
+    assert_eq!(fixture.send_request(Method::GET, "/v1/status", Some(&apply_token), Vec::new()).await.0, 403);
 }
 
 #[tokio::test]

@@ -119,8 +119,8 @@ async fn new_disk_names_a_revoked_token_and_a_retired_fee_payer() {
     let details = OutcomeDetails { token, fee_payer, ..OutcomeDetails::default() };
     fixture.engine.add_outcomes([Outcome { details, ..create_outcome(IntentKey([1; 16])) }]);
     fixture.tokens.revoked_names.insert("revoked".into());
-    fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
-    std::fs::write(fixture.get_tokens_path().with_file_name("retired-fee-payers.txt"), format!("{address}\n")).unwrap();
+    fixture.apply_tokens();
+    std::fs::write(fixture.get_retired_fee_payers_path(), format!("{address}\n")).unwrap();
     wait_until(async || {
         let row = fixture.get("/v1/outcomes").await.1["outcomes"][0].take();
         row["token"] == "revoked" && row["fee_payer"] == address.to_string()

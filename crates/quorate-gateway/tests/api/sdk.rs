@@ -150,7 +150,7 @@ async fn revoked_token_fails_at_once() {
     let client = Client::connect(ClientOptions { timeout: Duration::from_secs(3_600), ..fixture.get_client_options() });
     let client = client.await.unwrap();
     fixture.tokens.records.clear();
-    fixture.tokens.save(&fixture.get_tokens_path()).unwrap();
+    fixture.apply_tokens();
     wait_until(async || fixture.get("/v1/status").await.0 == 401).await;
     let mut in_doubt_count = 0;
     for _ in 0..10 {

@@ -1,6 +1,7 @@
 //! What an executor refuses to sign, whatever a bot or a strategy asks for. A limit never changes the bytes.
 
 mod amounts;
+mod comparison;
 mod instruction_rules;
 mod settings;
 mod token_batch;
@@ -43,6 +44,13 @@ pub(crate) struct PolicyTable {
     default_policy: Policy,
     token_policies: Vec<(TokenId, Policy)>,
     pub period_caps: PeriodCaps,
+}
+
+impl Limits {
+    /// Fails if no executor could put these limits in force.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        PolicyTable::new(self.clone()).map(drop)
+    }
 }
 
 impl PolicyTable {

@@ -26,7 +26,7 @@ fn is_only_executor_on_machine(config: &ExecutorConfig) -> bool {
 }
 
 pub fn run(arguments: Arguments, strategies: StrategyRegistry) -> anyhow::Result<ExitCode> {
-    // SIGHUP reloads the tokens. The API installs its handler last, and until then the signal would end the process.
+    // A supervisor's reload must not end the process, which reads its files every second anyway.
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
     super::reserve_resources()?;
     let config = ExecutorConfig::load(&arguments.config)?;

@@ -77,6 +77,10 @@ fn print_summary(
         print_line("Then run `quorate executor --config executor.toml` on each machine.")?;
     }
     print_line("")?;
+    print_line(format_args!(
+        "To change limits, edit {} and run `quorate apply`.",
+        layout.get_cluster_file_path().display()
+    ))?;
     for grant in tokens {
         print_line(format_args!("Token {}: {}", grant.name, layout.get_client_config_path(&grant.name).display()))?;
     }

@@ -1,15 +1,18 @@
 //! One module per subcommand.
 
 mod answer;
+mod apply;
 mod authority;
 mod clear_alarms;
 mod client_arguments;
 mod cluster_arguments;
+mod distribution;
 mod executor;
 mod explain;
 mod fee_payer;
 mod init;
 mod key_source;
+mod migrate;
 mod outcomes;
 mod output;
 mod replace;
@@ -19,6 +22,7 @@ mod stop;
 mod submit;
 mod temporary_signer;
 mod token;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -51,6 +55,13 @@ pub enum Command {
     ClearAlarms(client_arguments::ClientArguments),
     /// Creates a deployment's configuration, keys and data directories.
     Init(init::Arguments),
+    /// Puts the limits, tokens and addresses of the cluster directory's cluster.toml in force. Exits with 3 if a quorum
+    /// may still lack them.
+    Apply(apply::Arguments),
+    /// Converts the cluster directory of a release before 0.5.0. Repeat it after an interruption.
+    Migrate(migrate::Arguments),
+    /// Completes a rolling upgrade.
+    Upgrade(upgrade::Arguments),
     /// Adds, revokes and lists API tokens.
     Token(token::Arguments),
     /// Adds, promotes, retires and lists fee payers.
@@ -82,6 +93,9 @@ impl Command {
             Self::Resume(arguments) => stop::run(arguments, false),
             Self::ClearAlarms(arguments) => clear_alarms::run(arguments),
             Self::Init(arguments) => init::run(arguments),
+            Self::Apply(arguments) => apply::run(arguments),
+            Self::Migrate(arguments) => migrate::run(arguments),
+            Self::Upgrade(arguments) => upgrade::run(arguments),
             Self::Token(arguments) => token::run(arguments),
             Self::FeePayer(arguments) => fee_payer::run(arguments),
             Self::Authority(arguments) => authority::run(arguments),

@@ -31,23 +31,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { cluster, executor, address, listen_address, api_host, solana_rpc_url } = arguments;
     let machine = Machine { listen_address, api_host, solana_rpc_url, ..Machine::from_address(address) };
-    let dependent_names = cluster.open_directory()?.replace_machine(&executor, &machine)?;
+    cluster.open_directory()?.replace_machine(&executor, &machine)?;
     print_line(format_args!("{executor} has new keys and the address {address}."))?;
     print_line("1. Stop the old machine's executor for good.")?;
-    print_line("2. Copy executors/NAME to each other machine and restart its executor, one at a time.")?;
+    print_line("2. Run `quorate apply`, after which the other executors accept only the new machine.")?;
     print_line(format_args!(
         "3. Copy executors/{executor} to {address} and start it. With an empty data_dir it copies from its peers."
     ))?;
     print_line("4. Give each bot its updated clients/NAME/client.toml and ca.pem, and restart it.")?;
-    print_line(
-        "   To reject an old machine whose certificate is from an earlier release, it needs authority/ca-strict.pem as its ca.pem; see docs/security.md. \
-         A bot with an earlier ca-strict.pem may reject the new machine until this step.",
-    )?;
-    if !dependent_names.is_empty() {
-        print_line(format_args!(
-            "Bots still accept a replaced machine, because the API certificates of {dependent_names:?} share its host. \
-             Run `quorate replace` for each, with its present address."
-        ))?;
-    }
     Ok(ExitCode::SUCCESS)
 }

@@ -7,7 +7,7 @@ use quorate_config::{Scope, TokenGrant};
 use super::cluster_arguments::ClusterArguments;
 use super::output::print_line;
 
-const NEXT_STEP: &str = "Copy executors/NAME/tokens.toml to each machine. Executors read it again without a restart.";
+const NEXT_STEP: &str = "Run `quorate apply` to put the change in force.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,7 +43,7 @@ enum Operation {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let cluster = arguments.cluster.open_directory()?;
+    let mut cluster = arguments.cluster.open_directory()?;
     match arguments.operation {
         Operation::Add { name, scopes, max_requests_per_s } => {
             let path = cluster.add_token(&TokenGrant { name, scopes, max_requests_per_s })?;
@@ -63,7 +63,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             print_line(format_args!("Removed token {name}.\n{NEXT_STEP}"))?;
         }
         Operation::List => {
-            for record in cluster.list_tokens()? {
+            for record in cluster.get_tokens() {
                 let scopes: Vec<_> = record.scopes.iter().map(|scope| scope.to_name()).collect();
                 let note = if record.is_previous { " (previous secret)" } else { "" };
                 print_line(format_args!(

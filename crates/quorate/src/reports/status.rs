@@ -163,7 +163,11 @@ fn list_configuration(status: &ExecutorStatus) -> Vec<String> {
     let keys = configuration.keys.iter().map(|key| format!("key {key}"));
     let strategies = configuration.strategies.iter().map(|strategy| format!("strategy {strategy}"));
     let limits = configuration.transaction_limits.iter().map(|(key, maximum)| format!("{key} = {maximum}"));
-    let hashes = [format!("limits {}", configuration.limits_hash), format!("tokens {}", configuration.tokens_hash)];
+    let hashes = [
+        format!("document {}, cluster_version {}", configuration.document, configuration.cluster_version),
+        format!("limits {}", configuration.limits_hash),
+        format!("tokens {}", configuration.tokens_hash),
+    ];
     keys.chain(strategies).chain(hashes).chain(limits).collect()
 }
 

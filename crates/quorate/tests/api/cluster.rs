@@ -122,6 +122,18 @@ impl TestCluster {
         ClusterLayout::new(self.directory.path()).unwrap().get_executor_config_path(executor_name)
     }
 
+    pub fn get_cluster_file_path(&self) -> PathBuf {
+        self.directory.path().join("cluster.toml")
+    }
+
+    /// Edits `cluster.toml`, and puts it in force.
+    pub fn apply_edit(&self, edit: impl FnOnce(String) -> String) {
+        let path = self.get_cluster_file_path();
+        std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
+        let (exit_code, text) = self.run_command(&["apply", "--allow-increase", "--timeout-s=60"]);
+        assert_eq!(exit_code, 0, "{text}");
+    }
+
     pub fn open_directory(&self) -> ClusterDirectory {
         ClusterDirectory::open(self.directory.path()).unwrap()
     }

@@ -2,12 +2,10 @@
 
 use std::fs;
 
-use quorate_api::Intent;
 use quorate_cluster::{Fault, FaultKind};
-use quorate_config::ExecutorConfig;
 use quorate_storage::DataDirectory;
-use quorate_transaction::programs::{MEMO_PROGRAM, SYSTEM_PROGRAM};
-use quorate_transaction::{Action, FeePayer, Hash, Instruction, encode_intent_address};
+use quorate_transaction::programs::SYSTEM_PROGRAM;
+use quorate_transaction::{FeePayer, Hash, encode_intent_address};
 use quorate_types::IntentKey;
 use serde_json::{Value, json};
 
@@ -101,43 +99,6 @@ async fn lagging_feeds_show_their_lag_and_nothing_lands_on_stale_state() {
     assert_eq!(cluster.list_sent_signatures("stale"), [""; 0]);
     cluster.cluster.undo_fault(fault_id).unwrap();
     assert_serves_again(&cluster, "stale").await;
-}
-
-fn create_memo_intent(intent_id: &str) -> Intent {
-    let instructions = vec![Instruction { program_id: MEMO_PROGRAM, accounts: Vec::new(), data: b"memo".into() }];
-    Intent { action: Action::Instructions { instructions, lookup_tables: Vec::new() }, ..create_intent(intent_id, 0) }
-}
-
-#[tokio::test]
-async fn differing_limits_lower_the_margin_without_a_restart() {
-    let cluster = TestCluster::start().await;
-    let get_path = |name: &str| cluster.get_config_path(name);
-    let original_text = fs::read_to_string(get_path("us-east-1")).unwrap();
-    for name in ["us-east-1", "us-east-2"] {
-        let mut config = ExecutorConfig::load(&get_path(name)).unwrap();
-        config.limits.allowed_programs.retain(|&program| program != MEMO_PROGRAM);
-        config.save(&get_path(name)).unwrap();
-    }
-    let status = wait_for_problem(&cluster, 0, "configuration_differs", 2).await;
-    assert_eq!(list_executors(&status, "configuration_differs"), ["us-east-1", "us-east-2"]);
-    assert_eq!(status["quorum_margin"], 0);
-    let text = cluster.run_command(&["status"]).1;
-    assert!(text.lines().any(|line| line.starts_with("us-east-1, us-east-2  ") && line.contains(" limits ")), "{text}");
-    assert_eq!(cluster.post_intent(0, &create_memo_intent("forbidden"), 5_000).await.0, 403);
-    assert_eq!(cluster.submit(2, &create_memo_intent("three-voters")).await["status"], "submitted");
-
-    cluster.apply_fault(FaultKind::Kill, "ap-northeast-1");
-    wait_for_problem(&cluster, 1, "unreachable", 1).await;
-    assert_eq!(cluster.submit(2, &create_memo_intent("two-voters")).await["status"], "refused");
-
-    // A file with an error leaves the earlier limits in force.
-    fs::write(get_path("us-east-1"), original_text.replace("allowed_programs", "alowed_programs")).unwrap();
-    wait_until(async || cluster.run_command(&["status"]).1.contains("unknown field `alowed_programs`")).await;
-    assert_eq!(cluster.post_intent(0, &create_memo_intent("forbidden"), 5_000).await.0, 403);
-    fs::write(get_path("us-east-1"), original_text).unwrap();
-    wait_for_problem(&cluster, 0, "configuration_differs", 1).await;
-    assert_eq!(cluster.submit(0, &create_memo_intent("forbidden")).await["status"], "submitted");
-    assert_eq!(cluster.get(0, "/v1/status").await.1["configuration"]["reload_error"], Value::Null);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod cluster;
 mod commands;
 mod damage;
+mod documents;
 mod exports;
 mod failover;
 mod faults;

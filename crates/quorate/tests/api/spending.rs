@@ -24,17 +24,10 @@ async fn submit_transfer(cluster: &TestCluster, executor: usize, intent_id: &str
     answer.get("reason").filter(|reason| reason.is_string()).unwrap_or(&answer["status"]).clone()
 }
 
-fn edit_configs(cluster: &TestCluster, edit: impl Fn(String) -> String) {
-    for executor in &cluster.description.executors {
-        let path = cluster.get_config_path(&executor.name);
-        fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
-    }
-}
-
 /// Caps the transfers of the cluster's one token at 1,000 lamports in a period of centuries. Returns its name.
 async fn add_cap(cluster: &TestCluster) -> String {
     let token_name = cluster.get(0, "/v1/status").await.1["token_names"][0].as_str().unwrap().to_owned();
-    edit_configs(cluster, |text| {
+    cluster.apply_edit(|text| {
         let text = text.replace("[limits]\n", "[limits]\nperiod_s = 10_000_000_000\n");
         format!("{text}\n[limits.token.{token_name}]\n{CAP_KEY} = 1000\n")
     });
@@ -82,10 +75,14 @@ async fn cap_is_shown_and_outlives_a_typo_a_rotation_a_crash_and_lost_disks() {
     }
 
     let misspelled = token_name.to_uppercase();
-    edit_configs(&cluster, |text| text.replace(&format!("token.{token_name}]"), &format!("token.{misspelled}]")));
-    let expected_note = format!("[limits.token.NAME] = \"{misspelled}\": expected one of");
-    let has_note = |line: &str| line.starts_with("all that answered") && line.contains(&expected_note);
-    wait_until(async || cluster.run_command(&["status"]).1.lines().any(has_note)).await;
+    let (path, tables) =
+        (cluster.get_cluster_file_path(), [&token_name, &misspelled].map(|name| format!("token.{name}]")));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&tables[0], &tables[1])).unwrap();
+    let (exit_code, text) = cluster.run_command(&["apply", "--allow-increase"]);
+    assert!(
+        exit_code == 1 && text.contains(&format!("[limits.token.NAME] = \"{misspelled}\": expected one")),
+        "{text}"
+    );
     assert_eq!(submit_transfer(&cluster, 1, "after-typo", 401).await, "period_limit_exceeded");
 
     cluster.rotate_token(&token_name).await;
@@ -119,13 +116,13 @@ async fn refused_and_failed_transfers_leave_the_cap_unused() {
         (&token_table, "max_fee_lamports"),
     ] {
         let edited_table = format!("{table}{key} = 4999\n");
-        edit_configs(&cluster, |text| text.replace(table, &edited_table));
+        cluster.apply_edit(|text| text.replace(table, &edited_table));
         wait_until(async || {
             let (exit_code, text) = cluster.run_command(&["status"]);
             exit_code == 1 && text.contains("cap_spent")
         })
         .await;
-        edit_configs(&cluster, |text| text.replace(&edited_table, table));
+        cluster.apply_edit(|text| text.replace(&edited_table, table));
         wait_until(async || !cluster.run_command(&["status"]).1.contains("cap_spent")).await;
     }
 }

@@ -27,7 +27,7 @@ pub fn check_ledger(
         config.fee_payers.iter().map(|entry| entry.address.0.into()).collect(),
         settings.lifetime_slots,
         settings.max_blockhash_age,
-        config.limits.clone(),
+        config.document.limits.clone(),
         StrategyRegistry::new(),
     )?;
     let schedule =
@@ -38,8 +38,11 @@ pub fn check_ledger(
     let slot_end_times_us = slot_end_times_ns.iter().map(|time_ns| (time_ns / 1000) as i64).collect();
     let expected = ExpectedTransactions::new(market, builder, settings.max_blockhash_age as usize, slot_end_times_us);
     let record_payer = config.record_payer.address.0.into();
-    let mut fees =
-        FeeCounter::new(&config.limits, settings.max_blockhash_age - settings.lifetime_slots, &slot_end_times_ns);
+    let mut fees = FeeCounter::new(
+        &config.document.limits,
+        settings.max_blockhash_age - settings.lifetime_slots,
+        &slot_end_times_ns,
+    );
     let mut convert = |arrival| {
         fees.add_arrival(&arrival);
         convert_arrival(arrival, &record_payer)

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use quorate_config::ExecutorConfig;
+use quorate_config::{ExecutorConfig, Route};
 use quorate_shim::ignore_missing;
 use quorate_types::ExecutorIndex;
 
@@ -38,9 +38,10 @@ impl Supervisor {
         let original_path = self.directory.get_executor_config_path(&executor.config.name);
         let mut config = ExecutorConfig::load(&original_path)?;
         (config.listen, config.data_dir) = (addresses.listen, self.directory.get_root().join("clones").join(&name));
-        for (member, address) in config.executors.iter_mut().zip(&addresses.catch_up_routes) {
-            member.catch_up_address = *address;
-        }
+        let members = config.document.iter_members().zip(&addresses.catch_up_routes);
+        let routes = Vec::from_iter(members.map(|(member, &via)| Route { address: member.catch_up_address, via }));
+        // The first route of an address applies.
+        config.routes.splice(..0, routes);
         let config_path = original_path.with_file_name("clone.toml");
         config.save(&config_path)?;
 

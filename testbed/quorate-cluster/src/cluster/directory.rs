@@ -96,9 +96,7 @@ impl ClusterDirectory {
             ),
             None => self.create_cluster(options, network)?,
         }
-        let names = options.topology.get_executor_names();
-        let configs = (0..names.len()).map(|index| self.update_executor_config(&names[index], index, options, network));
-        let configs = configs.collect::<Result<Vec<_>>>()?;
+        let configs = self.update_executor_configs(options, network)?;
         self.update_client_configs(&options.topology, network)?;
         Ok(configs)
     }
@@ -122,38 +120,27 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn update_executor_config(
+    fn update_executor_configs(
         &self,
-        name: &str,
-        index: usize,
         options: &ClusterOptions,
         network: &NetworkLayout,
-    ) -> Result<ExecutorConfig> {
-        let path = self.get_executor_config_path(name);
-        let existing = ExecutorConfig::load(&path)?;
-        let plan = &network.executors[index];
-        let ledger = match (&existing.ledger, &options.validator) {
-            (LedgerConfig::Simulated(_), None) => plan.ledger.clone(),
+    ) -> Result<Vec<ExecutorConfig>> {
+        let (root, mut cluster) = (self.get_root(), quorate_config::ClusterDirectory::open(self.get_root())?);
+        let select_ledger = |(index, existing): (usize, &ExecutorConfig)| match (&existing.ledger, &options.validator) {
+            (LedgerConfig::Simulated(_), None) => Ok(network.executors[index].ledger.clone()),
             (LedgerConfig::Solana(solana), Some(validator)) => {
-                validator.update_config(Some(solana), network.node_addresses[index], &existing.settings)
+                Ok(validator.update_config(Some(solana), network.node_addresses[index], &existing.settings))
             }
-            (LedgerConfig::Simulated(_), Some(_)) => {
-                bail!("data_dir={} uses the simulated ledger", self.get_root().display())
-            }
+            (LedgerConfig::Simulated(_), Some(_)) => bail!("data_dir={} uses the simulated ledger", root.display()),
             (LedgerConfig::Solana(_), None) => {
-                bail!("data_dir={} needs --ledger solana --validator-binary FILE", self.get_root().display())
+                bail!("data_dir={} needs --ledger solana --validator-binary FILE", root.display())
             }
         };
-        let data_dir = self.layout.get_data_directory(name);
-        let mut config = ExecutorConfig { listen: plan.listen, ledger, data_dir, ..existing.clone() };
-        for ((member, route), peer) in config.executors.iter_mut().zip(&plan.routes).zip(&network.executors) {
-            (member.peer_address, member.catch_up_address) = (route.peer, route.catch_up);
-            member.api_url.clone_from(&peer.api_url);
-        }
-        if config != existing {
-            config.save(&path)?;
-        }
-        Ok(config)
+        let ledgers = cluster.get_configs().iter().enumerate().map(select_ledger).collect::<Result<Vec<_>>>()?;
+        cluster.set_local_addresses(&network.executors, |index, file| {
+            (file.ledger, file.data_dir) = (ledgers[index].clone(), self.layout.get_data_directory(&file.name));
+        })?;
+        Ok(cluster.get_configs().to_vec())
     }
 
     fn update_client_configs(&self, topology: &Topology, network: &NetworkLayout) -> Result<()> {

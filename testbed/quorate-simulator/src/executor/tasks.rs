@@ -57,7 +57,7 @@ impl Process {
                     node.get_driver().get_machine().disk.is_store_unverified = false;
                 });
             }
-            Task::ReportWait(_) => {}
+            Task::AdoptDocument(_) | Task::ReportWait(_) => {}
         }
     }
 

@@ -181,7 +181,7 @@ class LedgerStatus(_message.Message):
     def __init__(self, feed_lag_slots: _Optional[int] = ..., follower_lag_slots: _Optional[int] = ..., rejection_counts: _Optional[_Mapping[str, int]] = ..., send_failure_counts: _Optional[_Mapping[str, int]] = ..., errors: _Optional[_Iterable[str]] = ..., fee_payer_balances: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class Configuration(_message.Message):
-    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error", "tokens_hash", "fee_payers", "transaction_limits")
+    __slots__ = ("hash", "limits_hash", "keys", "strategies", "reload_error", "tokens_hash", "document", "cluster_version", "fee_payers", "transaction_limits")
     class TransactionLimitsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -195,6 +195,8 @@ class Configuration(_message.Message):
     STRATEGIES_FIELD_NUMBER: _ClassVar[int]
     RELOAD_ERROR_FIELD_NUMBER: _ClassVar[int]
     TOKENS_HASH_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     FEE_PAYERS_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_LIMITS_FIELD_NUMBER: _ClassVar[int]
     hash: str
@@ -203,9 +205,11 @@ class Configuration(_message.Message):
     strategies: _containers.RepeatedScalarFieldContainer[str]
     reload_error: str
     tokens_hash: str
+    document: str
+    cluster_version: int
     fee_payers: _containers.RepeatedCompositeFieldContainer[FeePayerStatus]
     transaction_limits: _containers.ScalarMap[str, int]
-    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ..., tokens_hash: _Optional[str] = ..., fee_payers: _Optional[_Iterable[_Union[FeePayerStatus, _Mapping]]] = ..., transaction_limits: _Optional[_Mapping[str, int]] = ...) -> None: ...
+    def __init__(self, hash: _Optional[str] = ..., limits_hash: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., strategies: _Optional[_Iterable[str]] = ..., reload_error: _Optional[str] = ..., tokens_hash: _Optional[str] = ..., document: _Optional[str] = ..., cluster_version: _Optional[int] = ..., fee_payers: _Optional[_Iterable[_Union[FeePayerStatus, _Mapping]]] = ..., transaction_limits: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class FeePayerStatus(_message.Message):
     __slots__ = ("address", "is_pending", "default_from_slot", "is_funded")

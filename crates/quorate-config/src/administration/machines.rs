@@ -1,0 +1,170 @@
+//! Changing an executor's addresses, and moving it to another machine.
+//!
+//! Each certificate has a DNS name of its machine alone. In a bot's `ca.pem`, a name constraint keeps the authority from
+//! vouching for the names of replaced machines, and TLS clients enforce that.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::ClusterDirectory;
+use crate::certificates::{CertificateAuthority, format_machine_name};
+use crate::client_config::parse_api_host;
+use crate::client_files::{replace_client_authority, update_client_endpoints};
+use crate::document::{Member, MemberAddresses};
+use crate::error::ConfigError;
+use crate::executor_config::ExecutorConfig;
+use crate::executor_file::ExecutorFile;
+use crate::files::{read_text, write_text};
+use crate::initialize::ExecutorPlan;
+use crate::ledger::LedgerConfig;
+use crate::machine::Machine;
+use crate::machine_secrets::{MachineSecrets, renew_api_certificate};
+use crate::signed_document::SignedDocument;
+
+impl ClusterDirectory {
+    /// Gives executor `name` a new address, peer key and certificate, so that peers and bots no longer accept the old machine.
+    /// `[api_tls]` and any port that `machine` omits stay as they were, and at the old address everything that it omits.
+    /// No data directory is formatted: the executor starts empty and copies from its peers.
+    pub fn replace_machine(&mut self, name: &str, machine: &Machine) -> Result<(), ConfigError> {
+        let topology = &self.configs[0].topology;
+        let index = topology.find_executor(name).ok_or_else(|| {
+            let requirement = format_args!("expected one of {:?}", topology.get_executor_names());
+            ConfigError::from_value("executor", name, requirement)
+        })?;
+        let (previous, present) = (&self.configs[index], self.configs[index].describe_machine());
+        let has_moved = machine.address != present.address;
+        let machine = Machine {
+            listen_address: machine.listen_address.or(present.listen_address.filter(|_| !has_moved)),
+            api_host: machine.api_host.clone().or(present.api_host.filter(|_| !has_moved)),
+            api_port: machine.api_port.or(present.api_port),
+            peer_port: machine.peer_port.or(present.peer_port),
+            catch_up_port: machine.catch_up_port.or(present.catch_up_port),
+            loopback_tls: machine.loopback_tls || previous.api_tls.is_some(),
+            ..machine.clone()
+        };
+        machine.validate()?;
+        self.check_node_change(index, has_moved, &machine)?;
+        let (mut file, addresses) = self.plan_addresses(index, &machine);
+        machine.update_ledger(&mut file.ledger)?;
+        let authority = self.load_authority()?;
+        let secrets = MachineSecrets::generate(&authority, name, addresses)?;
+        let mut content = self.copy_content();
+        let old_member = std::mem::replace(&mut content.groups[0].executors[index], secrets.member.clone());
+        let document = self.sign_successor(content, &[])?;
+        let config = self.create_config(index, file, &document)?;
+        if machine.solana_rpc_url.is_some() {
+            let mut configs = self.configs.clone();
+            configs[index] = config.clone();
+            config.check_own_nodes(&configs)?;
+        }
+        self.set_machine_entries(std::slice::from_ref(&config))?;
+        self.save_retired_fee_payers()?;
+        self.revoke_machine(&authority, &old_member)?;
+        secrets.save(&config, &authority)?;
+        self.save_moved_config(config)?;
+        self.save_document(document)
+    }
+
+    /// Gives a cluster on one machine the ports, routes and ledgers of `plans`. `update_file` makes any other change.
+    pub fn set_local_addresses(
+        &mut self,
+        plans: &[ExecutorPlan],
+        update_file: impl Fn(usize, &mut ExecutorFile),
+    ) -> Result<(), ConfigError> {
+        let mut content = self.copy_content();
+        for (index, member) in content.groups[0].executors.iter_mut().enumerate() {
+            member.set_addresses(plans[index].get_member_addresses(index));
+        }
+        let has_changed = content.groups != self.get_document().groups;
+        let document = if has_changed { self.sign_successor(content, &[])? } else { Arc::clone(self.get_document()) };
+        let create_config = |(index, plan): (usize, &ExecutorPlan)| {
+            let routes = plan.list_routes(plans);
+            let mut file = ExecutorFile { listen: plan.listen, routes, ..self.configs[index].file.clone() };
+            update_file(index, &mut file);
+            self.create_config(index, file, &document)
+        };
+        let configs = plans.iter().enumerate().map(create_config).collect::<Result<Vec<_>, _>>()?;
+        if has_changed {
+            self.set_machine_entries(&configs)?;
+        }
+        configs.into_iter().try_for_each(|config| self.save_moved_config(config))?;
+        self.save_document(document)
+    }
+
+    /// Returns the file and the addresses of executor `index` on `machine`. Where `machine` agrees with the present ones,
+    /// they stay, although they may have details that a [`Machine`] cannot express.
+    pub(super) fn plan_addresses(&self, index: usize, machine: &Machine) -> (ExecutorFile, MemberAddresses) {
+        let (config, present) = (&self.configs[index], self.configs[index].describe_machine());
+        let mut file = config.file.clone();
+        let addresses = machine.get_member_addresses();
+        let has_same_addresses = addresses == present.get_member_addresses();
+        if !has_same_addresses || machine.listen_address.is_some_and(|address| address != file.listen.peer.ip()) {
+            file.listen = machine.get_listen_addresses();
+        }
+        if has_same_addresses {
+            return (file, self.get_document().groups[0].executors[index].get_addresses());
+        }
+        file.api_tls = addresses.api_url.starts_with("https:").then(|| file.api_tls.take().unwrap_or_default());
+        (file, addresses)
+    }
+
+    pub(super) fn create_config(
+        &self,
+        index: usize,
+        file: ExecutorFile,
+        document: &Arc<SignedDocument>,
+    ) -> Result<ExecutorConfig, ConfigError> {
+        file.validate()?;
+        ExecutorConfig::new(file, Arc::clone(document), self.configs[index].base_directory.clone())
+    }
+
+    /// Writes the files that follow from the addresses of `config`, whose document is not saved yet.
+    pub(super) fn save_moved_config(&mut self, config: ExecutorConfig) -> Result<(), ConfigError> {
+        let (index, api_url) = (config.get_own_index(), &config.get_own_member().api_url);
+        let old_api_url = &self.configs[index].get_own_member().api_url;
+        if api_url != old_api_url {
+            update_client_endpoints(&self.layout, &config.name, api_url)?;
+        }
+        let has_same_host = parse_api_host("api_url", api_url)? == parse_api_host("api_url", old_api_url)?;
+        if !has_same_host || config.api_tls != self.configs[index].api_tls {
+            renew_api_certificate(&config, &self.load_authority()?)?;
+        }
+        if config.file != self.configs[index].file {
+            config.save(&self.layout.get_executor_config_path(&config.name))?;
+        }
+        self.configs[index].file = config.file;
+        Ok(())
+    }
+
+    /// Returns the content of a new bot's `ca.pem`.
+    pub(super) fn read_client_ca_pem(&self) -> Result<String, ConfigError> {
+        let path = self.layout.get_client_ca_path();
+        read_text(&if path.exists() { path } else { self.layout.get_ca_certificate_path() })
+    }
+
+    fn revoke_machine(&self, authority: &CertificateAuthority, member: &Member) -> Result<(), ConfigError> {
+        let path = self.layout.get_replaced_machines_path();
+        let text = if path.exists() { read_text(&path)? } else { String::new() };
+        let mut names = BTreeSet::from_iter(text.lines().map(str::to_owned));
+        names.insert(format_machine_name(member.peer_public_key));
+        write_text(&path, &String::from_iter(names.iter().map(|name| format!("{name}\n"))))?;
+        let ca_pem = authority.create_constrained_pem(&names)?;
+        write_text(&self.layout.get_client_ca_path(), &ca_pem)?;
+        replace_client_authority(&self.layout, &ca_pem, &ca_pem)
+    }
+
+    /// A Solana node that only this executor uses belongs to the old machine, so a move must name the new one's.
+    fn check_node_change(&self, index: usize, has_moved: bool, machine: &Machine) -> Result<(), ConfigError> {
+        let get_rpc_url = |config: &ExecutorConfig| match &config.ledger {
+            LedgerConfig::Solana(solana) => Some(solana.rpc_url.clone()),
+            LedgerConfig::Simulated(_) => None,
+        };
+        let own = &self.configs[index];
+        let user_count = self.configs.iter().filter(|config| get_rpc_url(config) == get_rpc_url(own)).count();
+        if has_moved && user_count == 1 && machine.solana_rpc_url.is_none() {
+            let message = format!("{} has a Solana node of its own; name the new one with --solana-rpc-url", own.name);
+            return Err(ConfigError::from_message(message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! The cluster document: everything that all executors share, and that `quorate apply` changes without a restart.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use quorate_rules::DocumentId;
+use quorate_transaction::Limits;
+use quorate_types::Slot;
+use quorate_wire::ClusterVersion;
+use serde::{Deserialize, Serialize};
+
+use crate::certificates::{CertificateHash, format_machine_name};
+use crate::client_config::parse_api_host;
+use crate::cluster_id::ClusterId;
+use crate::error::{ConfigError, check_destination, check_range, check_unique, check_value};
+use crate::keys::PublicKey;
+use crate::tokens::{TokenHash, TokenSet};
+use crate::topology::Topology;
+
+pub(crate) const FIRST_GROUP: &str = "g0";
+const LAST_PARTITION: u16 = (1 << 12) - 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterDocument {
+    /// The formats that executors write.
+    pub cluster_version: ClusterVersion,
+    /// Requests that are pinned before this slot get the transaction bytes of the previous `cluster_version`.
+    pub cluster_version_slot: Slot,
+    pub cluster_id: ClusterId,
+    pub version: u64,
+    /// See [`quorate_rules::DocumentLineage`].
+    pub ancestors: Vec<DocumentId>,
+    pub groups: Vec<Group>,
+    pub partition_map: Vec<PartitionRange>,
+    pub limits: Limits,
+    pub tokens: TokenSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    pub name: String,
+    pub topology: Topology,
+    /// By executor index.
+    pub executors: Vec<Member>,
+}
+
+/// The group that owns the keys of some partitions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PartitionRange {
+    pub partitions: RangeInclusive<u16>,
+    pub group: String,
+    pub ownership_number: u64,
+}
+
+/// Where others reach an executor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberAddresses {
+    /// Datagrams go to this address, and are accepted only from it.
+    pub peer_address: SocketAddr,
+    pub catch_up_address: SocketAddr,
+    pub api_url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    pub peer_address: SocketAddr,
+    pub catch_up_address: SocketAddr,
+    pub api_url: String,
+    pub peer_public_key: PublicKey,
+    pub certificate_sha256: CertificateHash,
+    /// The hash of the token with which `quorate apply` calls this executor. The token follows from the CA key.
+    pub apply_token_sha256: TokenHash,
+}
+
+/// The part of the document that needs no token.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublicDocument {
+    pub cluster_id: ClusterId,
+    pub version: u64,
+    pub cluster_version: ClusterVersion,
+    pub groups: Vec<PublicGroup>,
+    pub partition_map: Vec<PartitionRange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublicGroup {
+    pub name: String,
+    pub executors: Vec<PublicMember>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublicMember {
+    pub name: String,
+    pub region: String,
+    pub url: String,
+    /// A DNS name that only the certificates of this executor's present machine have.
+    pub machine_name: String,
+}
+
+impl Member {
+    pub fn get_addresses(&self) -> MemberAddresses {
+        let Self { peer_address, catch_up_address, api_url, .. } = self.clone();
+        MemberAddresses { peer_address, catch_up_address, api_url }
+    }
+
+    pub(crate) fn set_addresses(&mut self, addresses: MemberAddresses) {
+        MemberAddresses {
+            peer_address: self.peer_address,
+            catch_up_address: self.catch_up_address,
+            api_url: self.api_url,
+        } = addresses;
+    }
+}
+
+impl Group {
+    pub fn get_region_name(&self, index: usize) -> &str {
+        self.topology.get_region_name(self.topology.get_region_index(index))
+    }
+
+    fn validate(&self) -> Result<(), ConfigError> {
+        let expected = self.topology.get_executor_names();
+        let names: Vec<String> = self.executors.iter().map(|member| member.name.clone()).collect();
+        check_value(names == expected, "executors", &names, format_args!("the topology has {expected:?}"))?;
+        for Member { name, peer_address, catch_up_address, api_url, .. } in &self.executors {
+            parse_api_host(&format!("executor {name}: api_url"), api_url)?;
+            check_destination(format_args!("executor {name}: peer_address"), *peer_address)?;
+            check_destination(format_args!("executor {name}: catch_up_address"), *catch_up_address)?;
+            let has_same_family = peer_address.is_ipv4() == self.executors[0].peer_address.is_ipv4();
+            let key = format_args!("executor {name}: peer_address");
+            check_value(has_same_family, key, peer_address, "expected one IP version for all executors")?;
+        }
+        check_unique("peer_address", self.executors.iter().map(|member| member.peer_address))?;
+        check_unique("peer_public_key", self.executors.iter().map(|member| member.peer_public_key))?;
+        check_unique("certificate_sha256", self.executors.iter().map(|member| member.certificate_sha256))
+    }
+}
+
+impl ClusterDocument {
+    /// Returns the first document of a cluster, whose one `group` owns every partition.
+    pub(crate) fn new(cluster_id: ClusterId, group: Group, limits: Limits, tokens: TokenSet) -> Self {
+        let range = PartitionRange { partitions: 0..=LAST_PARTITION, group: group.name.clone(), ownership_number: 0 };
+        Self {
+            cluster_version: ClusterVersion::NEWEST,
+            cluster_version_slot: 0,
+            cluster_id,
+            version: 1,
+            ancestors: Vec::new(),
+            groups: vec![group],
+            partition_map: vec![range],
+            limits,
+            tokens,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+        check_range("number of groups", self.groups.len(), 1..=1)?;
+        self.groups.iter().try_for_each(Group::validate)?;
+        self.tokens.validate()?;
+        self.tokens.check_limits(&self.limits)?;
+        self.limits.validate().map_err(ConfigError::from_message)
+    }
+
+    /// Returns the version whose transaction bytes a request with `pinned_slot` gets.
+    pub fn get_transaction_version(&self, pinned_slot: Slot) -> ClusterVersion {
+        ClusterVersion(self.cluster_version.0 - u8::from(pinned_slot < self.cluster_version_slot))
+    }
+
+    pub fn find_group(&self, executor_name: &str) -> Option<&Group> {
+        self.groups.iter().find(|group| group.topology.find_executor(executor_name).is_some())
+    }
+
+    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        self.groups.iter().flat_map(|group| &group.executors)
+    }
+
+    pub(crate) fn to_public(&self) -> PublicDocument {
+        let convert_group = |group: &Group| {
+            let convert_member = |(index, member): (usize, &Member)| PublicMember {
+                name: member.name.clone(),
+                region: group.get_region_name(index).to_owned(),
+                url: member.api_url.clone(),
+                machine_name: format_machine_name(member.peer_public_key),
+            };
+            let executors = group.executors.iter().enumerate().map(convert_member).collect();
+            PublicGroup { name: group.name.clone(), executors }
+        };
+        PublicDocument {
+            cluster_id: self.cluster_id,
+            version: self.version,
+            cluster_version: self.cluster_version,
+            groups: self.groups.iter().map(convert_group).collect(),
+            partition_map: self.partition_map.clone(),
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The cluster document with the signatures of the cluster's authority. No part of the text can be lost unnoticed.
+
+use std::ops::Deref;
+use std::path::Path;
+
+use aws_lc_rs::signature::{ECDSA_P384_SHA384_ASN1, UnparsedPublicKey};
+use quorate_rules::{DocumentId, DocumentLineage};
+use quorate_wire::{ClusterVersion, MAX_DOCUMENT_BYTES};
+use rustls::server::ParsedCertificate;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::certificates::{CertificateAuthority, load_certificates};
+use crate::document::{ClusterDocument, PublicDocument};
+use crate::error::{ConfigError, WithPath, check_range};
+use crate::files::{read_text, write_text};
+
+/// Each precedes its payload under the signature, so that neither passes for the other or for a certificate.
+const FULL_CONTEXT: &str = "quorate cluster document\n";
+const PUBLIC_CONTEXT: &str = "quorate public cluster document\n";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SignedPayload {
+    /// JSON.
+    payload: String,
+    /// ECDSA with P-384 and SHA-384, in DER.
+    #[serde(with = "hex")]
+    signature: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Envelope {
+    public: SignedPayload,
+    full: SignedPayload,
+}
+
+/// The body of `GET /v1/cluster`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedPublicDocument {
+    #[serde(flatten)]
+    pub content: PublicDocument,
+    signed: SignedPayload,
+}
+
+/// The public key of the cluster's authority.
+#[derive(Clone, Debug)]
+pub struct AuthorityKey(UnparsedPublicKey<Vec<u8>>);
+
+impl AuthorityKey {
+    /// Reads the first certificate of `ca_path`.
+    pub fn load(ca_path: &Path) -> Result<Self, ConfigError> {
+        let certificates = load_certificates(ca_path)?;
+        let certificate =
+            ParsedCertificate::try_from(&certificates[0]).map_err(ConfigError::from_message).with_path(ca_path)?;
+        Ok(Self(UnparsedPublicKey::new(&ECDSA_P384_SHA384_ASN1, certificate.subject_public_key_info().to_vec())))
+    }
+
+    fn verify_payload(&self, context: &str, signed: &SignedPayload) -> Result<(), ConfigError> {
+        let result = self.0.verify([context, &signed.payload].concat().as_bytes(), &signed.signature);
+        result.map_err(|_| {
+            ConfigError::from_message(
+                "the cluster document lacks the signature of this cluster's authority; only `quorate apply` changes it",
+            )
+        })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DocumentError {
+    /// The document is authentic, so the cluster has moved to formats that this binary cannot read.
+    #[error(
+        "the cluster has cluster_version={}, and this binary supports {} to {}; install a release that supports it",
+        .0.0, ClusterVersion::OLDEST.0, ClusterVersion::NEWEST.0
+    )]
+    UnsupportedVersion(ClusterVersion),
+    #[error(transparent)]
+    Invalid(#[from] ConfigError),
+}
+
+impl From<DocumentError> for ConfigError {
+    fn from(error: DocumentError) -> Self {
+        Self::from_message(error)
+    }
+}
+
+/// A valid document whose signatures have been verified.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SignedDocument {
+    content: ClusterDocument,
+    lineage: DocumentLineage,
+    envelope: Envelope,
+}
+
+impl Deref for SignedDocument {
+    type Target = ClusterDocument;
+
+    fn deref(&self) -> &ClusterDocument {
+        &self.content
+    }
+}
+
+fn parse_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, ConfigError> {
+    serde_json::from_str(text)
+        .map_err(|error| ConfigError::from_message(format_args!("the cluster document is damaged: {error}")))
+}
+
+fn format_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("a document is JSON")
+}
+
+impl SignedDocument {
+    pub(crate) fn sign(content: &ClusterDocument, authority: &CertificateAuthority) -> Result<Self, ConfigError> {
+        let sign_payload = |context: &str, payload: String| {
+            let signature = authority.sign_message([context, &payload].concat().as_bytes())?;
+            Ok::<_, ConfigError>(SignedPayload { payload, signature })
+        };
+        content.validate()?;
+        let public = sign_payload(PUBLIC_CONTEXT, format_json(&content.to_public()))?;
+        let document =
+            Self::from_envelope(Envelope { public, full: sign_payload(FULL_CONTEXT, format_json(content))? })?;
+        check_range("bytes of the cluster document", document.to_text().len(), 0..=MAX_DOCUMENT_BYTES)?;
+        Ok(document)
+    }
+
+    pub fn load(path: &Path, key: &AuthorityKey) -> Result<Self, ConfigError> {
+        Self::parse(&read_text(path)?, key).with_path(path)
+    }
+
+    pub fn parse(text: &str, key: &AuthorityKey) -> Result<Self, DocumentError> {
+        let envelope: Envelope = parse_json(text)?;
+        key.verify_payload(PUBLIC_CONTEXT, &envelope.public)?;
+        key.verify_payload(FULL_CONTEXT, &envelope.full)?;
+        Self::from_envelope(envelope)
+    }
+
+    fn from_envelope(envelope: Envelope) -> Result<Self, DocumentError> {
+        #[derive(Deserialize)]
+        struct VersionField {
+            cluster_version: ClusterVersion,
+        }
+        let payload = &envelope.full.payload;
+        // Another version may have other fields.
+        let VersionField { cluster_version } = parse_json(payload)?;
+        if !cluster_version.is_supported() {
+            return Err(DocumentError::UnsupportedVersion(cluster_version));
+        }
+        let content: ClusterDocument = parse_json(payload)?;
+        content.validate()?;
+        if parse_json::<PublicDocument>(&envelope.public.payload)? != content.to_public() {
+            return Err(ConfigError::from_message("the two parts of the cluster document differ").into());
+        }
+        let hash = *Sha256::digest(payload).first_chunk().expect("a SHA-256 digest has 32 bytes");
+        let id = DocumentId { version: content.version, hash };
+        Ok(Self { lineage: DocumentLineage { id, ancestors: content.ancestors.clone() }, content, envelope })
+    }
+
+    /// Replaces `path` atomically and durably.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        write_text(path, &self.to_text())
+    }
+
+    pub fn to_text(&self) -> String {
+        format_json(&self.envelope) + "\n"
+    }
+
+    pub fn get_id(&self) -> DocumentId {
+        self.lineage.id
+    }
+
+    pub fn get_lineage(&self) -> &DocumentLineage {
+        &self.lineage
+    }
+
+    pub fn get_public_part(&self) -> SignedPublicDocument {
+        SignedPublicDocument { content: self.to_public(), signed: self.envelope.public.clone() }
+    }
+}
+
+impl SignedPublicDocument {
+    /// Returns the content that `key` has signed.
+    pub fn verify(&self, key: &AuthorityKey) -> Result<PublicDocument, ConfigError> {
+        key.verify_payload(PUBLIC_CONTEXT, &self.signed)?;
+        parse_json(&self.signed.payload)
+    }
+}
+
+/// The reply to `POST /v1/cluster`, whose body is a document.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DocumentReceipt {
+    /// The text of the executor's document, if the posted one is not in force there.
+    pub other_document: Option<String>,
+    /// Why the posted document is not in force.
+    pub error: Option<String>,
+    /// The executors that must have the executor's document before no restart or lost disk can undo it, and that it does
+    /// not know to have it.
+    pub awaited_executors: Vec<String>,
+    /// The newest `cluster_version` that the executor's binary supports.
+    pub max_cluster_version: u8,
+    pub newest_slot: u64,
+}

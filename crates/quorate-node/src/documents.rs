@@ -1,0 +1,22 @@
+//! The cluster document. The driver verifies and stores it, and puts it in force.
+
+use std::sync::Arc;
+
+use quorate_rules::DocumentId;
+use quorate_types::ExecutorSet;
+use quorate_wire::HeldDocument;
+
+use crate::{Driver, Node, RouterInput};
+
+impl<D: Driver> Node<D> {
+    /// The driver calls this before the router's first pass, and after it has adopted a document.
+    pub fn set_document(&self, document: Arc<HeldDocument>) {
+        self.driver.send_to_router(&mut vec![RouterInput::Document(document)]);
+    }
+
+    /// Returns the members that are not known to have document `id`. Once there is none, no quorum can lack it again. A
+    /// caller that repeats this call makes the cluster remove the members that do not respond.
+    pub async fn await_document(&self, id: DocumentId) -> ExecutorSet {
+        self.query_router(|reply| RouterInput::AwaitDocument(id, reply)).await
+    }
+}

@@ -1,0 +1,20 @@
+//! The version gate: one number for the formats of packets, catch-up frames, log records and transactions.
+//!
+//! A binary reads its own version and the previous one, and writes the *active* one, which the cluster document names.
+//! `docs/upgrades.md` says how to add a version.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u8);
+
+impl ClusterVersion {
+    /// This binary's own version.
+    pub const NEWEST: Self = Self(8);
+    /// The previous version, unless only `quorate migrate` reads that.
+    pub const OLDEST: Self = Self(8);
+
+    pub fn is_supported(self) -> bool {
+        (Self::OLDEST..=Self::NEWEST).contains(&self)
+    }
+}
